@@ -1,6 +1,6 @@
 # 202. One damaged file on one disk erased confirmed blobs from the two sound disks
 
-**Open** in part: for some seconds after a whole file is lost, its node may lead.
+**Open** in part: for some seconds after a running node loses a whole file, it may lead.
 
 **Showed.** One sector of zeros, a flipped bit, or a file cut short or deleted, on one node. Each sound node was then away for a while, as in two runs of
 `fleettune restart store`. The released version was on no node. The ledger's stream spread its hole too, and it needed no restart of the damaged node.
@@ -19,20 +19,23 @@ what that calls deleted. The gate asked only how far a disk had got, so the dama
 - NATS's own report of a corrupt record marks the disk, and the gate stops the server.
 - With two or three damaged disks the gates wait, and say what is wrong with each. Three used to count as one store with no name.
 
-**Not done.** A gap with no tombstone is no sign of damage: NATS removes and compacts files, with their tombstones. Nor can the node's snapshot or index say
-what should be there, since its log may since have deleted a blob by name, and the name was in the lost file. Comparing stopped disks would accuse the newest
-one, which alone may have applied a deletion. So a lost file is noticed only beside running peers, after two looks. If in those seconds one node catches up
-from it, and the other goes down and falls a snapshot behind, the messages are lost. This was reasoned, not reproduced.
+**A file lost while all three were stopped** was at first noticed only beside running peers, and its node led for 16 s. Four tries to lose messages by that lost none, probably since a leader sends the snapshot that it has, from before the loss.
 
-A later try to reproduce it lost nothing, four times of four. One node was 30 blobs behind, all three were killed, and the newest lost a file. In the three runs whose logs were read it led, and gave up the lead
-16 s after its start. The node that was behind kept its messages, probably since a leader sends the snapshot that it has, which is from before the loss. If so, the leader must also make a new one in those seconds.
+A gap alone is no sign: NATS removes files with their tombstones. The snapshot says which messages should be there, but the log may since have deleted a blob by name, and the name was in the lost file.
+So `store/absences.py` takes the names from the peers, before any of the three starts. A message that the snapshot has, the files lack, and the log neither deletes nor writes again, is lost, and the disk is damaged.
+Only a node with the newest log is judged so. It is the one that will lead, and any other may have fetched from a leader that had applied a deletion which its own log lacks.
 
-Two fixes were weighed and not written. Counting a disk's messages against its snapshot's is exact only while the log has no later deletion or chunk, so it would pass the test below and miss any store that was in use.
-Having a starting node wait until the leader has checked itself guards only that one way of catching up, and makes every start depend on one more answer.
+**Not done.** A running node is still caught only after two looks, and so is the pair's follower, which may lead if its leader fails in those seconds. So is a file whose messages no peer has in its files yet.
+If meanwhile one node catches up from it, and the other goes down and falls a snapshot behind, the messages are lost. This was reasoned, not reproduced.
+No gate can close that: a file may go between any look and NATS's next read, NATS then records the loss as a deletion, and a node that was only cut off catches up without passing its gate.
 
-**Test.** `tests/store/test_holes.py`, and `test_known_limits.py` for what is open.
+Two other fixes were weighed and not written. Counting a disk's messages against its snapshot's is exact only while the log has no later deletion or chunk, so it would miss any store that was in use.
+A note of which files a disk had is out of date whenever NATS has just removed one.
+
+**Test.** `tests/store/test_holes.py`, `test_absences.py`, and `test_known_limits.py` for what is open.
 
 **Cost.** Every start reads the whole disk, at about 7 s of one core for each GB and with up to 400 MB of memory; `fleettune restart` waits that much longer. A start
 also reads up to one chunk from the leader for each gap, and so does each new gap later. A node that is set aside needs room for a second copy. A node on which NATS finds a corrupt record
-stops even while a peer is down, and the store then waits for that peer. The gates' reports have one more field.
+stops even while a peer is down, and the store then waits for that peer. The gates' reports have two more fields, and a gate answers one more question.
+A start reads the records' headers once more, and if NATS has removed a file since its snapshot, a start of all three waits while the peers list their names.
 A node is also down for longer, and does not start if a peer goes meanwhile. On starved cores its check took 12 s, and a script that stopped the next node after a fixed 12 s had two down.

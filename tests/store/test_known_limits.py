@@ -1,13 +1,18 @@
 """Where the start gate cannot tell a safe start from an unsafe one. README.md lists these under "Known issues"."""
 
+import asyncio
+import signal
+
 import pytest
 
 from fleettune.store.damage import find_damage
+from fleettune.store.gate import vouch_for_disk
 from fleettune.store.gate_rules import Report, Step, decide
 from tests.store.test_gate_rules import stopped
-from tests.store.test_holes import blob_file, fill, stop
-from tests.store.test_power_cut import EMPTY, OLD, shortened, steps
-from tests.support.store import running_trio
+from tests.store.test_gate_stall import lose_stream
+from tests.store.test_holes import blob_file, change, fill, stop
+from tests.store.test_power_cut import EMPTY, OLD, restart, shortened, steps
+from tests.support.store import NODES, running_trio
 
 SOUND = {"log": (9, 9, 0), "blobs": (9, 9, 0)}
 
@@ -29,12 +34,39 @@ def test_so_it_does_if_two_can_and_the_third_is_empty_or_far_behind(third):
     assert Step.MARK_END in steps(shortened(0, 4, 8), shortened(1, 4, 7), third)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only a running peer tells a lost file from deleted blobs."
-)
-async def test_a_stopped_node_sees_that_it_has_lost_a_file_of_messages(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a gate's next two looks show it.")
+async def test_a_leader_that_loses_a_file_of_messages_while_it_runs_leads_no_more(tmp_path):
     async with running_trio(tmp_path) as trio:
         await fill(trio)
-        stop(trio, 0)
+        await restart(trio, 0)
+        await trio.make_leader(0)
+        trio.processes[0].send_signal(signal.SIGSTOP)  # only the gate, which stays between two looks
         blob_file(trio, 0).unlink()
-        assert find_damage(trio.nodes[0].data_folder)
+        assert await trio.leader("BLOBS") != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing tells a torn fetch from a damaged file.")
+async def test_what_a_power_cut_tears_of_a_fetch_is_no_damage(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        await fill(trio)
+        stop(trio, *NODES)
+        change(blob_file(trio, 0, 3), lambda data: data[:-5000] + bytes(5000))
+        blob_file(trio, 0, 4).write_bytes(b"")
+        blob_file(trio, 0).with_name("index.db").unlink()
+        assert not find_damage(trio.nodes[0].data_folder)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A log is copied only when all three gates answer.")
+async def test_a_vouched_pair_goes_on_alone_though_one_has_no_log_of_a_stream_yet(tmp_path, capfd):
+    async with running_trio(tmp_path) as trio, asyncio.timeout(300):
+        await fill(trio, 1)
+        trio.kill(*NODES)
+        lose_stream(trio.nodes[2], "LOG", keep_folders=False)
+        for node in trio.nodes[1:]:
+            vouch_for_disk(node.folder)
+        trio.start(1, 2)
+        said = ""
+        while not trio.server(2):
+            assert "vouching cannot help" not in (said := said + capfd.readouterr().err)
+            await asyncio.sleep(0.1)
+        await (await trio.connect()).log.append(b"after")

@@ -24,6 +24,11 @@ class Record(NamedTuple):
     body: int  # where its subject ends
     end: int
 
+    @property
+    def subject(self) -> int:
+        """Where it begins."""
+        return self.start + _HEADER.size
+
 
 class Block(NamedTuple):
     path: Path
@@ -90,7 +95,7 @@ def drop_misleading_indexes(data_folder: Path) -> None:
                 index.unlink()
 
 
-def varints(data: bytes) -> Iterator[int]:
+def varints(data: Iterable[int]) -> Iterator[int]:
     value = shift = 0
     for byte in data:
         value, shift = value | (byte & 0x7F) << shift, shift + 7

@@ -92,20 +92,20 @@ class Gaps:
             for path in oldest_first(messages_folder(self._node.data_folder, holding.stream)):
                 with suppress(OSError):  # a running server removes files
                     key = path, (status := path.stat()).st_size, status.st_mtime_ns
-                    self._runs[key] = known[key] if key in known else _runs_in(path)
+                    self._runs[key] = known[key] if key in known else runs_in(path)
                     runs += self._runs[key]
-            gaps[holding.stream] = set(_between(runs, min(holding.last, holding.needed) + 1))
+            gaps[holding.stream] = set(between(runs, min(holding.last, holding.needed) + 1))
         return gaps
 
 
-def _runs_in(path: Path) -> list[range]:
+def runs_in(path: Path) -> list[range]:
     runs: list[range] = []
     for sequence in (record.sequence for record in records(path) if record.sequence < DELETED):
         runs.append(range(runs.pop().start if runs and runs[-1].stop == sequence else sequence, sequence + 1))
     return runs
 
 
-def _between(runs: list[range], end: int) -> Iterator[range]:
+def between(runs: list[range], end: int) -> Iterator[range]:
     start = 1
     for run in sorted([*runs, range(end, end)], key=lambda run: run.start):
         if gap := range(start, min(run.start, end)):

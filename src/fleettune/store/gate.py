@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from fleettune.errors import UserError
+from fleettune.store.absences import absent, first_lost, subjects_in
 from fleettune.store.blocks import drop_misleading_indexes
 from fleettune.store.damage import find_damage, unbroken_holdings
 from fleettune.store.disk_probe import DiskProbe
@@ -26,6 +27,7 @@ from fleettune.store.gate_rules import (
     SLOW_SYNC_S,
     Copy,
     Decision,
+    Doubt,
     Report,
     Step,
     decide,
@@ -57,10 +59,12 @@ _NO_LOG = "vouching cannot help, as this disk lacks a stream's log; start an emp
 _MARKED = "it has lost messages, or NATS has found a corrupt file"
 _SYNC_TIME = "sync time"
 _SPELL_OF = "spell of "
+_SUBJECTS_OF = "subjects of "
 _REPLACED = "its peers reach another node at its address; stop one of the two for good"
 _QUICKEST_POLL_S, _SLOWEST_POLL_S = 0.1, 1.0
 _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 2.0, 6.0
 _REQUEST_S = 10.0
+_LISTING_S = 300.0
 _MAX_STRANGERS = 32
 _LEADER_ANSWERS_S = 3.0
 _GAPS_POLL_S = 3.0
@@ -126,6 +130,8 @@ class Gate:
                 await self._copy(decision.copy)
             if decision.end is not None:
                 await self._mark_end(decision.end)
+            if decision.doubt is not None and await self._accounts_for(me, decision.doubt):
+                self._report = me = replace(me, doubts=tuple(set(me.doubts) - {decision.doubt.group}))
             if decision.copy or decision.end or (self._node.damage_mark.exists() and not me.damage):
                 self._report = me = await asyncio.to_thread(self._read_disk)
             await asyncio.sleep(pause)
@@ -157,7 +163,24 @@ class Gate:
             logger.error("%s: its disk is damaged: %s", self._node.name, damage)
             return replace(me, damage=damage)
         drop_misleading_indexes(data)
-        return replace(me, identity=identity_of(data), replaces=replaced_by(data))
+        doubts = tuple(group for group, holding in me.holdings.items() if absent(data, group, holding))
+        return replace(me, identity=identity_of(data), replaces=replaced_by(data), doubts=doubts)
+
+    async def _accounts_for(self, me: Report, doubt: Doubt) -> bool:
+        """Whether the log deletes each absent message that a peer has. It marks the disk if not."""
+        data, holding = self._node.data_folder, me.holdings[doubt.group]
+        gaps = await asyncio.to_thread(absent, data, doubt.group, holding)
+        try:
+            for peer in doubt.witnesses if gaps else ():
+                subjects = await self._ask_subjects(peer, holding.stream, range(gaps[0].start, gaps[-1].stop))
+                if lost := await asyncio.to_thread(first_lost, data, doubt.group, holding, gaps, subjects):
+                    logger.error("%s: it has lost message %d of %s", self._node.name, lost, holding.stream)
+                    self._node.damage_mark.touch()
+                    return False
+        except (OSError, ValueError, EOFError) as error:
+            logger.error("%s: the account failed, and will be tried again: %r", self._node.name, error)
+            return False
+        return True
 
     async def _has_lost_nothing(self) -> bool:
         """Call after the barrier, which shows who really leads. It marks the disk if it has."""
@@ -367,6 +390,14 @@ class Gate:
                 return (await reader.readline()).decode().strip()
         return ""
 
+    async def _ask_subjects(self, peer: Report, stream: str, span: range) -> dict[int, str]:
+        address = Address.parse(self._node.addresses[peer.index])
+        async with asyncio.timeout(_LISTING_S), self._call(address) as (report, reader, writer):
+            if report.spell != peer.spell:
+                raise ValueError(f"node {peer.index} has begun anew")
+            writer.write(f"{_SUBJECTS_OF}{stream} {span.start} {span.stop}\n".encode())
+            return msgspec.json.decode(await reader.readexactly(int(await reader.readline())), type=dict[int, str])
+
     def _be_more_patient(self) -> None:
         self._patience_s = min(1.5 * self._patience_s, _MOST_PATIENCE_S)
 
@@ -396,5 +427,11 @@ class Gate:
                 elif path.startswith(_SPELL_OF):
                     heard = await self._ask(Address.parse(self._node.addresses[int(path.removeprefix(_SPELL_OF))]))
                     writer.write(f"{heard.spell if heard else ''}\n".encode())
+                elif path.startswith(_SUBJECTS_OF):
+                    stream, start, stop = path.removeprefix(_SUBJECTS_OF).split()
+                    span = range(int(start), int(stop))
+                    subjects = await asyncio.to_thread(subjects_in, self._node.data_folder, stream, span)
+                    writer.write(b"%d\n%b" % (len(listing := msgspec.json.encode(subjects)), listing))
+                    await asyncio.wait_for(writer.drain(), _LISTING_S)
                 elif path in offered and not report.is_running:
                     await send_folder(writer, self._node.data_folder / path, lambda: self._report is report)

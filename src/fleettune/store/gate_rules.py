@@ -35,6 +35,7 @@ class Report:
     route_certificate: str = ""
     damage: str = ""  # what is wrong with its files
     shortened: tuple[str, ...] = ()  # while it waits: the groups of which it seems to lack only deleted messages
+    doubts: tuple[str, ...] = ()  # while it waits: those of which it lacks messages, and has yet to learn why
 
     @property
     def is_unfit(self) -> bool:
@@ -51,6 +52,7 @@ class Step(Enum):
     START_AFTER_BARRIER = "start once the other two have committed a write without this node"
     COPY = "copy a stream from a peer"
     MARK_END = "note where a stream ends"
+    ACCOUNT = "account for absent messages"
 
 
 @dataclass(frozen=True)
@@ -63,6 +65,12 @@ class Copy:
 
 
 @dataclass(frozen=True)
+class Doubt:
+    group: str
+    witnesses: tuple[Report, ...]  # the peers that may have the messages
+
+
+@dataclass(frozen=True)
 class Decision:
     step: Step
     reason: str
@@ -70,6 +78,7 @@ class Decision:
     copy: Copy | None = None
     identity: str = ""  # of the store in which the node starts
     end: Holding | None = None  # the one to mark
+    doubt: Doubt | None = None
 
 
 _TWO_STORES = (
@@ -103,7 +112,7 @@ def decide(me: Report, peers: Sequence[Report | None], stream_count: int) -> Dec
 
 
 def _as_empty(report: Report) -> Report:
-    return replace(report, positions={}, holdings={}, shortened=())
+    return replace(report, positions={}, holdings={}, shortened=(), doubts=())
 
 
 def _agreed_identity(reports: Sequence[Report]) -> str | None:
@@ -137,6 +146,8 @@ def _compare_disks(me: Report, reports: Sequence[Report], stream_count: int) -> 
     if len(_groups(reports)) < stream_count:
         everyone = tuple(report.spell for report in reports)
         return Decision(Step.START, "the first boot is not over, so nothing has been acknowledged", everyone)
+    if decision := _unaccounted_absence(me, reports):
+        return decision
     pair = _first_to_start(reports)
     if copy := _missing_messages(reports) or _missing_log(pair):
         return _part_in(copy, me)
@@ -149,6 +160,16 @@ def _compare_disks(me: Report, reports: Sequence[Report], stream_count: int) -> 
     if me.spell in chosen:
         return Decision(Step.START, f"all three are stopped, and this disk is among the newest{warning}", chosen)
     return Decision(Step.WAIT, f"all three are stopped, and the peers' disks are the newest{warning}")
+
+
+def _unaccounted_absence(me: Report, reports: Sequence[Report]) -> Decision | None:
+    """A node that may come to lead must not have lost a file, since a peer that caught up from it would lose it too."""
+    for group in _groups(reports):
+        if doubters := [each for each in _newest(reports, group) if group in each.doubts]:
+            reason = f"node {doubters[0].index} checks whether what it lacks was deleted"
+            doubt = Doubt(group, tuple(each for each in reports if each != me and group in each.holdings))
+            return Decision(Step.ACCOUNT, reason, doubt=doubt) if me in doubters else Decision(Step.WAIT, reason)
+    return None
 
 
 def _part_in(copy: Copy, me: Report) -> Decision:

@@ -5,9 +5,11 @@ A server without a quorum does not report this, so it is read from the files, in
 
 import json
 import os
+import re
 import struct
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,7 +20,10 @@ NOTHING: Position = (0, 0)
 
 _APPEND = struct.Struct("<8sQQQQ")  # leader, term, commit, previous term, previous index
 _SNAPSHOT = struct.Struct("<QQI")  # term, index, length of the list of peers
-_STREAM_STATE = b"\x2a\x01"  # then, as varints: messages, bytes, first sequence, last sequence
+_STREAM_STATE = b"\x2a\x01"  # then, as varints: messages, bytes, first sequence, last sequence, failures, deletions
+_RUN, _BITMAPS = 33, 22  # the two forms in which the deletions follow
+_BITMAPS_HEADER = struct.Struct("<xI4x")  # how many there are
+_BITMAP = struct.Struct("<Q256s2x")  # first sequence, a bit for each
 
 
 class Holding(NamedTuple):
@@ -48,6 +53,31 @@ def read_holdings(data_folder: Path) -> dict[str, Holding]:
             snapshot = _needed(group), max(snapshots_of(group), default=NOTHING)
             holdings[group.name] = Holding(stream, _last(messages_folder(data_folder, stream)), *snapshot)
     return holdings
+
+
+def entries_since(group: Path, holding: Holding) -> Iterator[bytes]:
+    """The Raft log's entries after the snapshot."""
+    _, snapshot = holding.snapshot
+    for path in oldest_first(group / "msgs"):
+        block = path.read_bytes()
+        yield from (block[each.body : each.end] for each in records(path) if snapshot < each.sequence < DELETED)
+
+
+def deleted_in_snapshot(group: Path) -> list[range]:
+    """Raises `ValueError` unless they agree with the snapshot's own count of its messages."""
+    count, _, first, last, _, _ = islice(varints(state := iter(_stream_state(group))), 6)
+    runs = []
+    for form in state:
+        if form == _RUN:
+            start, length = islice(varints(state), 2)
+            runs.append(range(start, start + length))
+        elif form == _BITMAPS:
+            with suppress(struct.error):  # the count says so
+                runs += _runs_in_bitmaps(state)
+    within = (range(max(run.start, first), min(run.stop, last + 1)) for run in runs)
+    if count and count + sum(map(len, within)) != last + 1 - first:
+        raise ValueError(f"{group} has a snapshot that does not add up")
+    return [range(1, first if count else last + 1), *runs]
 
 
 def cut_log(group: Path, last: Position) -> None:
@@ -106,13 +136,24 @@ def _last(folder: Path) -> int:
 
 
 def _needed(group: Path) -> int:
+    return list(varints(_stream_state(group)[:40]))[3]
+
+
+def _stream_state(group: Path) -> bytes:
     if not (snapshots := snapshots_of(group)):
-        return 0
+        return bytes(6)
     snapshot = snapshots[max(snapshots)].read_bytes()
     state = snapshot[_SNAPSHOT.size + _SNAPSHOT.unpack_from(snapshot)[2] :]
     if not state.startswith(_STREAM_STATE):
         raise ValueError(f"{group} has a snapshot of an unknown kind")
-    return list(varints(state[len(_STREAM_STATE) :][:40]))[3]
+    return state[len(_STREAM_STATE) :]
+
+
+def _runs_in_bitmaps(state: Iterator[int]) -> Iterator[range]:
+    [count] = _BITMAPS_HEADER.unpack(bytes(islice(state, _BITMAPS_HEADER.size)))
+    for first, bits in _BITMAP.iter_unpack(bytes(islice(state, count * _BITMAP.size))):
+        for ones in re.finditer("1+", f"{int.from_bytes(bits, 'little'):b}"[::-1]):
+            yield range(first + ones.start(), first + ones.end())
 
 
 def _appends(path: Path, among: Iterable[Record]) -> Iterator[tuple[Position, int]]:

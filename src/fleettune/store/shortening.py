@@ -13,7 +13,7 @@ from pathlib import Path
 
 from fleettune.store.blocks import DELETED, oldest_first, records, tombstone
 from fleettune.store.layout import BLOB_PREFIX
-from fleettune.store.positions import Holding, messages_folder, raft_path, read_holdings
+from fleettune.store.positions import Holding, entries_since, messages_folder, raft_path, read_holdings
 from fleettune.wire.files import erase_file
 
 _PURGE = re.compile(rf'"request":\{{(?:"seq":(\d+)\}}|"filter":"{BLOB_PREFIX}\.)'.encode())  # as a Raft log has it
@@ -55,10 +55,5 @@ def _end_of_tombstones(path: Path) -> int:
 
 def _has_deleted(group: Path, holding: Holding) -> bool:
     """Whether the Raft log, after the snapshot, deletes a blob or trims all that the snapshot has."""
-    _, snapshot = holding.snapshot
-    for path in oldest_first(group / "msgs"):
-        block = path.read_bytes()
-        for entry in (each for each in records(path) if snapshot < each.sequence < DELETED):
-            if any(not kept or int(kept) > holding.needed for kept in _PURGE.findall(block, entry.body, entry.end)):
-                return True
-    return False
+    purges = (kept for entry in entries_since(group, holding) for kept in _PURGE.findall(entry))
+    return any(not kept or int(kept) > holding.needed for kept in purges)
