@@ -1,6 +1,6 @@
 # 179. A power cut just after a deletion leaves a sound store unable to start
 
-**Open** in part: the store still waits if a node was also far behind, or has lost its disk. The runbook promises that after a power cut the nodes need only be started ([F9](../../docs/promises.md)).
+**Open** in part: the store still waits if only one disk shows what happened, or if the third is far behind or empty and the others' snapshots were seconds old. The runbook promises that after a power cut the nodes need only be started ([F9](../../docs/promises.md)).
 
 **Showed.** Each node had its own ext4 file system, which was shut down so that unsynced writes were really lost. After 24 blobs, a restart, the deletion of the last 6 and a cut of all three
 a second later, every gate said "more than one disk is damaged" and went on waiting. Under load, one cut ended with "the newest log lacks older messages, and no peer has them all", and no blob could be written.
@@ -18,6 +18,8 @@ that file, and writes a tombstone to a new one to remember where the stream ends
   the snapshot has. Its index is dropped, so the node is merely behind and no longer "damaged". If a peer can lead or supply the messages, that is all.
 - Otherwise `_missing_end` in `gate_rules.py` needs two shortened disks, and [a third whose log reaches their snapshots](247-two-fetching-disks-passed-for-shortened.md). What both lack was then deleted. The one with the earliest snapshot first copies
   whatever more the other has, and then appends the tombstone. Its own log has all that came later, and the others catch up from it.
+- Beside a third that is empty or far behind, the two must each have been whole. `store/wholeness.py` marks a disk once it has seen all of the snapshot's messages on it, and has synced them.
+  The mark names the snapshot, so one that a leader sends later has none until it is fetched, and it is dropped if the running node is seen to lack any.
 
 With real cuts the store now starts by itself, every kept blob is on all three nodes, no deleted one is back, and a scrub is clean: after a deletion, of the newest blobs or of all; after a trim;
 with three different snapshots; with one or two nodes cut; and with a second cut just after the start.
@@ -26,6 +28,7 @@ With the newest file removed from all three disks and no deletion, it still wait
 **Not done.**
 
 - One shortened disk looks like one that lost its newest file beside a deletion, or like a fetching node's after a cut. A tombstone there would erase messages that an absent disk still has.
+- A mark comes up to 3 s after its snapshot, since NATS does not tell the gate of one. Under heavy writing a snapshot is seldom that old, so there the store still waits beside an empty or old third.
 - NATS removes the empty file when it starts, so a disk shows nothing after that. So vouching for two shortened disks, when the third machine has not survived the cut, does not bring the store back. If the node that wrote the tombstone is lost before another has caught up, the store waits. That was seen once, with a forced fault.
 - A file that was emptied only because its last chunks were sent again leaves no deletion in the log, and the store waits. This was reasoned, not reproduced. Any write would have to count as evidence, and lost files would then pass.
 - The deletion need not be of the missing blobs, whose names were in the file. If the same newest file is really lost from two disks beside a deletion and a cut, and the third cannot supply it, the store goes on without it. A scrub then names what the ledger needs.
@@ -37,4 +40,4 @@ reaches furthest. Add an empty `.blk` with the next number if its newest holds m
 
 **Test.** `tests/store/test_power_cut.py`, which kills the nodes and empties the unsynced file, and `test_known_limits.py` for what is open.
 
-**Cost.** The gates' reports have one more field. A disk that ends before its snapshot has its Raft log read once more at a start. The gate now reads the form in which NATS logs a purge, and writes one of its records.
+**Cost.** The gates' reports have two more fields. A running gate reads its newest files' headers every 3 s, and after each snapshot syncs the files that have changed. A disk that ends before its snapshot has its Raft log read once more at a start. The gate now reads the form in which NATS logs a purge, and writes one of its records.

@@ -11,4 +11,4 @@ and when the leader's own disk was brought back, NATS erased that too. The same 
 
 **Test.** `test_nor_do_two_beside_an_empty_or_old_one_since_both_may_have_been_fetching_from_it`.
 
-**Cost.** Bug 179 is open again where the third node was far behind or has lost its disk: the store waits. A synced mark, left by a gate that has seen its disk whole, could tell the two cases apart. That was not tried.
+**Cost.** Bug 179 was open again where the third node was far behind or had lost its disk. A synced mark, left by a gate that has seen its disk whole, now tells the two cases apart. With it, this case still waits and loses nothing.

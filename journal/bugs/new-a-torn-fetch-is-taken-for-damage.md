@@ -3,7 +3,7 @@
 **Open.** Nothing is lost, but beside another bad disk the store waits.
 
 **Showed.** With real power cuts, a node that was catching up said that one of its last files "is corrupt or cut short". Alone, it was set aside and caught up again.
-Beside an empty disk, the gates said "the disks belong to different stores", and waited.
+Beside an empty disk, the gates said "the disks belong to different stores", and waited. Once the leader's own disk was back, no blob was missing. One of two later cuts in mid-fetch left the same: a file cut short, and two empty ones after it.
 
 **Found by.** A tester of the fix for [bug 179](179-a-power-cut-after-a-deletion-stops-the-store.md).
 

@@ -9,8 +9,9 @@ import pytest
 from fleettune.store.blocks import oldest_first
 from fleettune.store.damage import find_damage
 from fleettune.store.gate_rules import Report, Step, decide
-from fleettune.store.positions import Holding, messages_folder, stream_path
+from fleettune.store.positions import Holding, messages_folder, read_holdings, stream_path
 from fleettune.store.shortening import find_shortened
+from fleettune.store.wholeness import keep_marks, was_whole
 from tests.store.test_gate_rules import stopped
 from tests.store.test_gate_stall import BEHIND, FETCHING, LEADER, lose_messages
 from tests.store.test_holes import asides, blob_file, change, fill, lacking, stop, wait_until_up
@@ -73,6 +74,50 @@ async def test_the_store_starts_after_a_power_cut_just_after_its_newest_blobs_we
         await start_with_no_alarm(trio, capfd)
         assert await lacking(trio, blobs) == [0, 0, 0]
         assert await (await trio.connect()).blobs.keys() == sorted(blobs)
+
+
+async def wait_until_marked_whole(trio: Trio, *indices: int) -> None:
+    async with asyncio.timeout(120):
+        for data in (trio.nodes[index].data_folder for index in indices):
+            while not all(was_whole(data, *each) for each in read_holdings(data).items()):
+                await asyncio.sleep(0.1)
+
+
+@pytest.mark.parametrize("third", ["empty", "far behind"])
+async def test_so_it_does_if_the_third_disk_is(tmp_path, capfd, third):
+    async with running_trio(tmp_path) as trio:
+        blobs = await fill(trio, 2)
+        trio.pause(2)
+        old = trio.copy_disk(2, tmp_path / "old")
+        trio.resume(2)
+        blobs |= await fill(trio, 10)
+        await restart(trio, *NODES)
+        await wait_until_marked_whole(trio, 0, 1)
+        await delete(trio, blobs, slice(9, None))
+        blobs |= await fill(trio, 2)
+        await wait_until_marked_whole(trio, 0, 1)
+        await cut_the_power_once_the_newest_file_is_gone(trio)
+        trio.swap_disk(2, old if third == "far behind" else None)
+
+        await start_with_no_alarm(trio, capfd)
+        assert await lacking(trio, blobs) == [0, 0, 0]
+        assert await (await trio.connect()).blobs.keys() == sorted(blobs)
+
+
+async def test_a_disk_that_is_fetching_gets_no_mark_of_wholeness_and_keeps_none(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        await fill(trio, 2)
+        await (await trio.connect()).log.append(b"entry")
+        await restart(trio, *NODES)
+        await wait_until_marked_whole(trio, FETCHING)
+        trio.kill(*NODES)
+        lose_messages(node := trio.nodes[FETCHING])
+        holdings, keeping = read_holdings(node.data_folder), asyncio.create_task(keep_marks(node.data_folder))
+        async with asyncio.timeout(60):
+            while any(was_whole(node.data_folder, *each) for each in holdings.items() if not each[1].is_whole):
+                await asyncio.sleep(0.1)
+        keeping.cancel()
+        assert not all(each.is_whole for each in holdings.values())
 
 
 async def test_so_it_does_just_after_the_log_was_trimmed_past_its_snapshot(tmp_path, capfd):
@@ -186,3 +231,10 @@ EMPTY, OLD = stopped(2), stopped(2, blobs=(2, 3, 0), log=(1, 0, 0))
 @pytest.mark.parametrize("third", [EMPTY, OLD], ids=["empty", "old"])
 def test_nor_do_two_beside_an_empty_or_old_one_since_both_may_have_been_fetching_from_it(third):
     assert Step.MARK_END not in steps(shortened(0, 4, 8), shortened(1, 4, 7), third)
+
+
+@pytest.mark.parametrize("third", [EMPTY, OLD], ids=["empty", "old"])
+def test_unless_both_were_once_whole(third):
+    first, second = (replace(shortened(index, 4, 8 - index), once_whole=("blobs",)) for index in (0, 1))
+    assert Step.MARK_END in steps(first, second, third)
+    assert Step.MARK_END not in steps(first, shortened(1, 4, 7), third)

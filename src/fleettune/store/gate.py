@@ -49,6 +49,7 @@ from fleettune.store.shortening import find_shortened, mark_end
 from fleettune.store.stream import Stream
 from fleettune.store.tls import STORE_NAME, tls_context
 from fleettune.store.transfer import put_in_place, receive_folder, send_folder
+from fleettune.store.wholeness import keep_marks, was_whole
 from fleettune.wire.door import Door
 
 logger = logging.getLogger(__name__)
@@ -144,7 +145,7 @@ class Gate:
             reading = tasks.create_task(self._strike_off_once_served(not_served))
             duties = [self._watch(not_served), self._watch_disk(), self._watch_place()]
             if not self._report.damage:  # or the operator has chosen to go on with it
-                duties += [self._watch_mark(), self._watch_gaps()]
+                duties += [self._watch_mark(), self._watch_gaps(), keep_marks(self._node.data_folder)]
             watches = list(map(tasks.create_task, duties))
             reason = await next(asyncio.as_completed(watches))
             logger.warning("%s: stopping the server, because %s", self._node.name, reason)
@@ -164,7 +165,8 @@ class Gate:
             return replace(me, damage=damage)
         drop_misleading_indexes(data)
         doubts = tuple(group for group, holding in me.holdings.items() if absent(data, group, holding))
-        return replace(me, identity=identity_of(data), replaces=replaced_by(data), doubts=doubts)
+        whole = tuple(group for group, holding in me.holdings.items() if was_whole(data, group, holding))
+        return replace(me, identity=identity_of(data), replaces=replaced_by(data), once_whole=whole, doubts=doubts)
 
     async def _accounts_for(self, me: Report, doubt: Doubt) -> bool:
         """Whether the log deletes each absent message that a peer has. It marks the disk if not."""

@@ -35,6 +35,7 @@ class Report:
     route_certificate: str = ""
     damage: str = ""  # what is wrong with its files
     shortened: tuple[str, ...] = ()  # while it waits: the groups of which it seems to lack only deleted messages
+    once_whole: tuple[str, ...] = ()  # those of which it has had all that the snapshot has, synced
     doubts: tuple[str, ...] = ()  # while it waits: those of which it lacks messages, and has yet to learn why
 
     @property
@@ -265,7 +266,7 @@ def _missing_messages(reports: Sequence[Report]) -> Copy | None:
 
 def _missing_end(me: Report, reports: Sequence[Report]) -> Decision | None:
     """What two shortened disks both lack, up to the earlier snapshot, was deleted, if the third's log reaches theirs.
-    If it does not, it may be in the place of a leader's from which both were fetching.
+    If it does not, it may be in the place of a leader's from which both were fetching, unless both were once whole.
 
     The node with that snapshot notes so, once it has all that the others have. It is then whole, and its Raft log has
     whatever came later.
@@ -275,7 +276,9 @@ def _missing_end(me: Report, reports: Sequence[Report]) -> Decision | None:
         if len(shortened) < 2 or _able_to_lead(reports, group):
             continue
         if min(each.position(group) for each in reports) < max(each.holdings[group].snapshot for each in shortened):
-            continue
+            shortened = [each for each in shortened if group in each.once_whole]
+            if len(shortened) < 2:
+                continue
         source = max(shortened, key=lambda each: each.holdings[group].last)
         target = min(shortened, key=lambda each: (each.holdings[group].needed, -each.holdings[group].last))
         stream, last, needed, _ = holding = target.holdings[group]
