@@ -6,7 +6,7 @@ import pytest
 
 from fleettune.ledger import records as r
 from fleettune.wire import fleet_pb2 as pb
-from tests.coordinator.test_handover import downloads, two_tasks, visit
+from tests.coordinator.test_handover import downloads, is_offered, two_tasks, visit
 from tests.coordinator.test_releases import Fleet
 
 
@@ -91,18 +91,24 @@ def test_later_joins_change_no_number_under_a_device_that_is_fetching():
     assert offered(fleet) == [first, second] and first == second
 
 
-def test_a_device_of_one_task_changes_no_number():
-    fleet = with_d0_in_both()
-    had = offered(fleet, "d1")
-    join_again(fleet, "d1")
-    assert offered(fleet, "d1") == had
+def test_a_new_device_changes_no_number():
+    had = offered(fleet := with_d0_in_both())
+    join_again(fleet, "new")
+    assert offered(fleet) == had
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It counts as having had its own task's release.")
-def test_nor_does_it_lose_its_reach_to_another_tasks_release():
-    fleet = with_d0_in_both()
-    join_again(fleet, "d2")
-    assert all(offered(fleet, "d2"))
+def test_nor_does_a_loss_in_a_fleet_of_one_task():
+    (fleet := Fleet()).night("right")
+    had = fleet.cluster.released
+    join_again(fleet)
+    assert fleet.cluster.released == had
+
+
+@pytest.mark.parametrize("device", ["d1", "d2"])
+def test_a_device_of_one_task_keeps_its_reach_to_another_tasks_release(device):
+    had = offered(fleet := with_d0_in_both(), device)
+    join_again(fleet, device)
+    assert offered(fleet, device)[0] >= had[-1] > 0
 
 
 def renumbered_in_mid_round() -> Fleet:
@@ -126,13 +132,11 @@ def test_nor_does_a_one_task_devices_loss():
     assert fleet.assign("d1", "c1").version.number >= had[-1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the device's own program notes what it fetches.")
 def test_nor_has_a_bystander_one_after_its_application_has_fetched_that():
     had = offered(fleet := renumbered_in_mid_round(), "d1")
     assert fleet.assign("d1", "c1").version.number >= had[-1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An unmeasured verdict gives the release no new number.")
 def test_one_that_is_wiped_after_it_has_trained_gets_the_release_though_the_night_is_unmeasured():
     (fleet := Fleet()).night("right")
     fleet.open()
@@ -140,8 +144,38 @@ def test_one_that_is_wiped_after_it_has_trained_gets_the_release_though_the_nigh
     for _ in range(2):
         fleet.leg("d0", "c1", 8), fleet.publish("c1")
     join_again(fleet)
-    fleet.close(), fleet.review()
+    fleet.leg("d0", "c1", 8), fleet.publish("c1")  # before it has fetched
+    fleet.close()
+    assert fleet.review().outcome == "unmeasured"
     assert asyncio.run(downloads(fleet).fetch("d0", pb.AdapterRequest())).version
+
+
+def test_a_newcomer_is_not_given_it_then_since_nothing_shows_that_it_suits_its_work():
+    (fleet := Fleet()).night("right"), fleet.join("new"), fleet.work("right"), fleet.review()
+    join_again(fleet)
+    assert is_offered(fleet, "d0") and not is_offered(fleet, "new")
+
+
+def test_a_stand_in_that_is_renumbered_while_verdicts_are_awaited_does_not_outnumber_the_release(tmp_path):
+    (fleet := Fleet()).night("right")
+    first = fleet.cluster.released
+    fleet.night("right")
+    fleet.home = fleet.found("c1")
+    fleet.work("right"), fleet.review(), fleet.work("right")
+    fleet.propose(r.Rollback("c1", first.number))
+    assert (stand_in := fleet.cluster.released).weights == first.weights
+    assert fleet.review(held_back=0).outcome == "released"
+    assert fleet.cluster.released.number > stand_in.number
+    assert not fleet.breaches(tmp_path)
+
+
+@pytest.mark.parametrize("to_use", [False, True])
+def test_the_audit_sees_a_ticket_below_a_fetched_number_and_lets_tasks_be_fetched_in_any_order(to_use, tmp_path):
+    fleet = with_d0_in_both()
+    low, high = sorted(fleet.state.clusters, key=lambda name: fleet.state.clusters[name].released.number)
+    fleet.note("d3", "handed", cluster=high, version=fleet.state.clusters[high].released.number, to_use=True)
+    fleet.note("d3", "handed", cluster=low, version=fleet.state.clusters[low].released.number, to_use=to_use)
+    assert any(" after " in str(each) for each in fleet.breaches(tmp_path)) != to_use
 
 
 def test_a_version_that_waited_is_released_above_the_number_that_the_release_was_given():

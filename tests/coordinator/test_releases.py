@@ -283,7 +283,7 @@ def test_a_version_that_nobody_measured_is_built_on_but_not_released_even_if_it_
     assert fleet.night("right", idle=fleet.kinds) == "released"  # on the examples of the night that made it
     first = fleet.cluster.released
     fleet.work("right")
-    assert fleet.review().outcome == "unmeasured" and fleet.cluster.released == first
+    assert fleet.review().outcome == "unmeasured" and replace(fleet.cluster.released, number=first.number) == first
     unmeasured = fleet.cluster.head
     fleet.work("right")
     assert fleet.started_from == unmeasured.weights

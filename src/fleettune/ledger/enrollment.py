@@ -49,9 +49,10 @@ def join(state: State, record: Join) -> str | None:
     if why := why_not_join(state, record, state.time):
         return why
     state.invitations[record.token].used_by[record.key] = record.device
+    if record.device in state.devices:
+        serving.note_lost_adapters(state, record.device)
+        releases.offer_again(state, record.device)
     replace_key(state, state.devices.setdefault(record.device, Device(joined=state.number)), record.key)
-    serving.note_lost_adapters(state, record.device)
-    releases.offer_again(state, record.device)
     return None
 
 

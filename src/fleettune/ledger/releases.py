@@ -30,7 +30,7 @@ def begin_measuring(state: State) -> None:
     """Called as a round closes."""
     highest = max((device.highest_version for device in state.devices.values()), default=0)
     most_are_done = 2 * sum(device.done for device in state.devices.values()) > len(state.devices)
-    fetched = max((cluster.released.number for cluster in state.clusters.values()), default=0)
+    fetched = state.highest_release
     for name, cluster in state.clusters.items():
         witnesses.take_attendance(state, name)
         if cluster.unreviewed and not cluster.ended:
@@ -60,15 +60,12 @@ def offer_again(state: State, name: str) -> None:
 
     All get the same new number, so that none shuts out another, and the next device to join changes nothing.
     """
-    if not (state.round.open or state.reviewed):  # the close has put the night's versions above all that it has had
-        return
-    device, live, released_at = state.devices[name], state.centres, state.released_at
-    own = {*(live.keys() & {*device.has_trained_in, device.cluster}), *filter(None, [device.uses])}
-    numbers = [state.clusters[each].released.number for each in own]
-    if any(device.highest_version <= number < max(numbers) for number in numbers):
-        for each in own | live.keys():
-            _renumber_release(state, state.clusters[each])
-    device.highest_version = max([device.highest_version, *numbers])
+    device, released_at = state.devices[name], state.released_at
+    wanted = [cluster for each, cluster in state.clusters.items() if not cluster.ended or each == device.uses]
+    wanted = [each for each in wanted if not each.measuring]  # their verdicts bring new numbers
+    if any(0 < each.released.number < max(device.highest_version, state.highest_release) for each in wanted):
+        for cluster in wanted:
+            _renumber_release(state, cluster)
     state.released_at = released_at  # no weights are new, so no device's turn is put off
 
 
@@ -113,7 +110,7 @@ def review(state: State, record: Review) -> str | None:
         cluster.unreviewed = dict(carried)
         if record.is_release or cluster.has_own_release:
             _release_head(state, cluster)
-    elif cluster.is_chosen_by_hand:
+    else:
         _renumber_release(state, cluster)
     if not (record.outcome == "unmeasured" and record.is_unheard):
         cluster.tail = None
@@ -222,16 +219,19 @@ def _all(_: object) -> bool:
 
 def _release_head(state: State, cluster: Cluster) -> None:
     cluster.stands_in &= cluster.head.weights == cluster.released.weights
-    cluster.released, cluster.measuring, cluster.tail, state.released_at = cluster.head, None, None, state.time
+    is_overtaken = cluster.head.number < cluster.released.number  # as a stand-in's is by its lender's rollback
+    cluster.released = replace(cluster.head, number=state.number) if is_overtaken else cluster.head
+    cluster.measuring, cluster.tail, state.released_at = None, None, state.time
 
 
 def _is_out_of_reach(state: State, name: str, highest: int) -> bool:
     """Whether a device may have missed its release, and has since had a later version of another task."""
     cluster = state.clusters[name]
     if cluster.ended and not cluster.is_chosen_by_hand:
-        users = (state.devices[each] for each in cluster.served if state.devices[each].uses == name)
-        return any(cluster.released.number < each.highest_version for each in users)
-    return cluster.released.number < max(highest, *(each.released.number for each in state.clusters.values()))
+        return any(
+            each.uses == name and cluster.released.number < each.highest_version for each in state.devices.values()
+        )
+    return cluster.released.number < max(highest, state.highest_release)
 
 
 def _renumber_release(state: State, cluster: Cluster) -> None:

@@ -29,7 +29,7 @@ class Rejected(Struct, frozen=True):
     why: str
 
 
-BEHIND = Rejected("the cluster's head is older than a version that the device has trained on")
+BEHIND = Rejected("the cluster's head is older than a version that the device may have had")
 
 Verdict = Rejected | Leg | Answer | None
 """An assignment yields its leg, an update or a refusal the update's one answer, and any other accepted record None."""
@@ -202,14 +202,12 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
         return Rejected("those examples are already acknowledged")
     if device.leg is not None and state.legs[device.leg].assignment.seen > record.seen:
         return Rejected("the device has been given another slot since")
-    if cluster.head.number < max(device.highest_version, record.floor):
+    if cluster.head.number < max(device.highest_version, record.floor, state.highest_release):
         return BEHIND
     if why := allowance.why_not_assign(device, record):
         return Rejected(why)
 
     device.pulls.setdefault(record.cluster, 0.0)
-    if record.cluster not in device.has_trained_in:
-        device.has_trained_in += (record.cluster,)
     device.legs += UNUSED_LEG if device.leg and not state.legs[device.leg].stored_steps else 1
     leg = Leg(state.number, record, cluster.head, state.time, state.time)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.

@@ -16,7 +16,13 @@ def is_offered(state: State, device: str, cluster: Cluster) -> bool:
         own = state.clusters[uses]
         suitable = [own.withheld[device]] if device in own.withheld else own.versions
         return cluster.released.weights in {each.weights for each in suitable}
-    return device not in cluster.withheld
+    return device not in cluster.withheld and not _is_unheard_newcomer(state, device, cluster)
+
+
+def _is_unheard_newcomer(state: State, device: str, cluster: Cluster) -> bool:
+    """It keeps the base model until a verdict has shown that the release is no worse at its work."""
+    is_new = not state.devices[device].uses and device not in cluster.served
+    return is_new and cluster.has_own_release and device in cluster.unreviewed
 
 
 def served_by(state: State, device: str) -> str | None:
@@ -40,7 +46,7 @@ def hand_out(state: State, record: Review) -> None:
         trainers = (each for each in cluster.unreviewed if each not in cluster.withheld)
         _serve(state, cluster, [e for e in trainers if e in measured or state.devices[e].cluster == record.cluster])
     if record.is_release or cluster.has_own_release:
-        _move(state, record.cluster, has_new_number=record.outcome != "unmeasured")
+        _move(state, record.cluster, takes_newcomers=record.outcome != "unmeasured" or cluster.is_chosen_by_hand)
 
 
 def hand_to_all(state: State, name: str) -> None:
@@ -104,10 +110,9 @@ def _serve(state: State, cluster: Cluster, devices: Collection[str]) -> None:
     cluster.served.update({each: state.round.number for each in devices if not state.devices[each].revoked})
 
 
-def _move(state: State, name: str, has_new_number: bool = True) -> None:
-    """Without a new number the release is too old for a newcomer that has trained, which still has nothing."""
+def _move(state: State, name: str, takes_newcomers: bool = True) -> None:
     cluster = state.clusters[name]
     for each, device in state.devices.items():
-        is_accepted = (has_new_number and not device.uses) or (each in cluster.served and each not in cluster.waiting)
+        is_accepted = (takes_newcomers and not device.uses) or (each in cluster.served and each not in cluster.waiting)
         if device.cluster == name and is_accepted and each not in cluster.withheld:
             device.uses = name

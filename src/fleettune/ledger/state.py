@@ -290,8 +290,6 @@ class Device(Struct, gc=False):
     leg: int | None = None
     strikes: int = 0
     """Refused updates in a row."""
-    has_trained_in: tuple[str, ...] = ()
-    """The clusters whose releases it may have fetched."""
     pulls: dict[str, float] = {}
     """Its examples that have moved each cluster in this round, handed in or not, each times its leg's weight."""
     legs: int = 0
@@ -397,6 +395,11 @@ class State(Struct):
     def number(self) -> int:
         """The number of a leg or a version that the latest record makes."""
         return self.epoch * EPOCH + self.sequence
+
+    @property
+    def highest_release(self) -> int:
+        """Fetches leave no record, so any device may have had this number."""
+        return max((cluster.released.number for cluster in self.clusters.values()), default=0)
 
     @property
     def centres(self) -> dict[str, list[bytes]]:

@@ -37,15 +37,18 @@ def check_run(evidence: Evidence) -> Findings:
 
 def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> Findings:
     handed = [event for event in history if event.event == "handed"]
-    highest: Event | None = None
+    latest: dict[str | None, Event] = {}  # its highest ticket under None, and its highest fetch of each cluster
     for event in handed:
         named = event.cluster, event.version
         if named not in evidence.versions and not (event.to_use and named in evidence.renumbered):
             yield Breach(f"it was handed version {event.version} of {event.cluster}, which never existed", [event])
-        if highest and (event.version or 0) < (highest.version or 0):
+        # An application may fetch its tasks' releases in any order.
+        earlier = (each for key, each in latest.items() if not event.to_use or key in (None, event.cluster))
+        highest = max(earlier, key=lambda each: each.version or 0, default=event)
+        if (event.version or 0) < (highest.version or 0):
             yield Breach(f"it was handed version {event.version} after {highest.version}", [highest, event])
-        elif not event.to_use:
-            highest = event
+        else:
+            latest[event.cluster if event.to_use else None] = event
         if not event.to_use or named in evidence.releases:
             continue
         if evidence.may_be_released_unseen(event.cluster, event.version or 0):
