@@ -1,10 +1,13 @@
 """A device of two tasks that has lost its disk gets both releases again, and no number lower than it has had."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 
+from fleettune.errors import UserError
 from fleettune.ledger import records as r
+from fleettune.ops.operator import versions
 from fleettune.wire import fleet_pb2 as pb
 from tests.coordinator.test_handover import downloads, is_offered, two_tasks, visit
 from tests.coordinator.test_releases import Fleet
@@ -187,3 +190,24 @@ def test_a_version_that_waited_is_released_above_the_number_that_the_release_was
     assert (given := fleet.cluster.released.number) > before
     fleet.open(), fleet.close(), fleet.review(held_back=0)
     assert fleet.cluster.released.number > given
+
+
+def test_the_operator_can_still_name_a_release_by_the_number_that_a_rollback_printed():
+    fleet = with_d0_in_both()
+    first = fleet.state.clusters["c1"].kept[1]
+    fleet.propose(r.Rollback("c1", first.number))
+    printed = fleet.state.clusters["c1"].released.number
+    join_again(fleet)
+    found = versions.find(fleet.state, "c1", printed)
+    assert found.is_released and found.version.number > printed and found.version.weights == first.weights
+    with pytest.raises(UserError, match="not kept"):
+        versions.find(fleet.state, "c2", printed)
+
+
+def test_a_retirement_does_not_keep_it_from_hearing_of_its_other_tasks_release():
+    fleet = two_tasks("other")
+    assert visit(fleet, "other") == "c2"
+    fleet.propose(r.Retire("c2", "", "c1"))
+    join_again(fleet)
+    hello = downloads(fleet).announce(pb.HelloReply(), "d0", Mock(), 1.0)
+    assert {hello.cluster, *hello.serving} == {"c1", "c2"}

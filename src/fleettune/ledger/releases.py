@@ -14,6 +14,7 @@ from fleettune.ledger.review import Review
 from fleettune.ledger.state import Cluster, State, Version
 
 KEPT_REVIEWS = 30
+KEPT_NUMBERS = 100
 
 
 def begin_round(state: State, secret: int) -> None:
@@ -238,6 +239,8 @@ def _renumber_release(state: State, cluster: Cluster) -> None:
     """A device that has trained since may not fetch it under its old number, and would keep what it had."""
     if cluster.released.number:
         is_head = cluster.released == cluster.head
+        former = [*cluster.former_numbers.items(), (cluster.released.number, cluster.released.weights)]
+        cluster.former_numbers = dict(former[-KEPT_NUMBERS:])
         cluster.released, state.released_at = replace(cluster.released, number=state.number), state.time
         cluster.head = cluster.released if is_head else cluster.head
 

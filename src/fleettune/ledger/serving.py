@@ -94,8 +94,8 @@ def forget_former_clusters(state: State, device: str, retired: Cluster) -> None:
     pulls, night = state.devices[device].pulls, state.round
     for name, cluster in state.clusters.items():
         was_elsewhere = bool(pulls) and not night.open and name not in pulls and cluster is not retired
-        if was_elsewhere or cluster.served.get(device, night.number) < retired.served.get(device, 0):
-            cluster.served.pop(device, None)
+        if device in cluster.served and (was_elsewhere or cluster.served[device] < retired.served.get(device, 0)):
+            cluster.left[device] = cluster.served.pop(device)
 
 
 def kept_by(state: State, device: str, name: str) -> Version:

@@ -213,6 +213,10 @@ class Cluster(Struct):
     """Until it has been measured."""
     spare: Version | None = None
     """After a cut, the version with the tail, or without it if the operator took that. Until a later night closes."""
+    former_numbers: dict[int, str] = {}
+    """The weights behind the latest numbers that its release has shed, by which the operator may still ask for them."""
+    left: dict[str, int] = {}
+    """The part of `served` that a retirement has made guests again. They may still do its work."""
 
     @property
     def has_own_release(self) -> bool:

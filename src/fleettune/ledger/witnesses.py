@@ -57,6 +57,7 @@ def take_attendance(state: State, name: str) -> None:
             cluster.served[each] = night
         elif last <= night - REMEMBERED_ROUNDS and (device.backlog_report or has_heirs):
             del cluster.served[each]
+    cluster.left = {each: last for each, last in cluster.left.items() if last > night - REMEMBERED_ROUNDS}
 
 
 def summon(state: State, name: str, most_are_done: bool) -> Measuring:

@@ -38,7 +38,7 @@ class AdapterDownloads:
                 if cluster.released.number and is_wanted:
                     if is_offered(state, device, cluster):
                         hello.released[name], hello.labels[name] = cluster.released.number, cluster.label
-                        if device in cluster.served or name in state.devices[device].pulls:
+                        if device in cluster.served or device in cluster.left or name in state.devices[device].pulls:
                             hello.serving.append(name)
                     elif device in cluster.withheld:
                         hello.withheld.append(name)

@@ -56,11 +56,14 @@ def kept_versions(state: State, task: str) -> list[KeptVersion]:
 
 
 def find(state: State, task: str, number: int | None) -> KeptVersion:
-    """The kept version of this number, or without one the released one."""
+    """The kept version that has or had this number, or without one the released one."""
     listed = kept_versions(state, task)
     for kept in listed:
         if kept.is_released if number is None else kept.version.number == number:
             return kept
+    weights = state.clusters[resolve(state, task)].former_numbers.get(number or 0)
+    if renumbered := [kept for kept in listed if kept.version.weights == weights]:
+        return max(renumbered, key=lambda kept: kept.is_released)
     numbers = ", ".join(str(kept.version.number) for kept in listed)
     if number is None:
         raise UserError(f"No version of {task} has been released: see `fleettune status`, or give --version {numbers}.")

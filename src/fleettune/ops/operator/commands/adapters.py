@@ -157,7 +157,9 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
         name, target, *_ = versions.find(ledger.state, task, version)
         before = ledger.state.clusters[name].set_aside
         note = rollbacks.note(deployment, name, target.weights)
-        await session.enact(ledger, Rollback(name, version), "choose an older one from `fleettune versions`", note)
+        await session.enact(
+            ledger, Rollback(name, target.number), "choose an older one from `fleettune versions`", note
+        )
         clusters = ledger.state.clusters
         since = [ledger.state.title(other) for other in rollbacks.founded_since(ledger.state, name, target)]
         found = {"version": clusters[name].head.lineage, "set_aside": clusters[name].set_aside - before}
