@@ -1,23 +1,24 @@
 # 215. A device that joined again was refused a release
 
-**Open** in part: a device that is wiped after it has trained still has no adapter if its cluster's night is then unmeasured, and one that has joined again may be refused another task's.
+**Showed.** In five ways. A wiped device that joined in mid-round had no `adapter`. One that joined between two clusters' verdicts went without the second's release all day.
+Of six that joined together one lacked a task's adapter, since each join gave the earlier release a number above the other.
+One that was wiped after it had had a ticket had no adapter for as long as its cluster's nights were `unmeasured` (seed 81004).
+And until the next close, one that had joined again could not fetch the release of a task that it had never trained in.
 
-**Showed.** In three ways. A wiped device that joined in mid-round had no `adapter`, and after an unmeasured night still had none. One that joined between two clusters' verdicts went without the second's release all day.
-And of six that joined together one lacked a task's adapter, since each join gave the earlier release a number above the other.
+**Found by.** Testers of [the fix that caused it](235-a-wiped-device-was-handed-a-lower-number.md), and the promise check.
 
-**Found by.** A tester of [the fix that caused it](235-a-wiped-device-was-handed-a-lower-number.md).
+**Cause.** The ledger guessed which releases a device had had, and shut it out of all below the latest, even where those got no new number.
+And `unmeasured` was the one verdict that left a release below what the night's devices had trained on.
 
-**Cause.** The device was counted as having had its clusters' latest release, even where an earlier one could not be given a new number, since its cluster was training or being measured.
+**Fix.** The guess is gone. When a device joins again and any release is below one that it may have had, all get the same new number, but for those that await a verdict.
+Every verdict gives the release a new number. That a newcomer got nothing after an unmeasured night had followed from the old number alone, so `is_offered` now says it.
 
-**Fix.** All releases get the same new number, in mid-round too. While verdicts are awaited nothing is done, since no release is announced then.
+**Attempts that failed.** Leaving one-task devices out of the guess let their next ticket fall below a release that they had had.
+A new number at an `unmeasured` verdict, by itself, handed a newcomer a release that nobody had compared with the base model at its work.
 
-**What is left.** The promise check wiped devices after they had had a ticket (seed 81004). The release was then older than what they had trained on, and an `unmeasured` verdict gives it no new number.
-That is older than these fixes. Giving it one was not tried. `test_one_that_is_wiped_after_it_has_trained_gets_the_release_though_the_night_is_unmeasured` is expected to fail.
+**Test.** `tests/coordinator/test_rejoining.py`, and `test_numbers_at_random.py`, which takes the rules through joins, lost disks, tickets, fetches, verdicts, rollbacks and retirements in any order.
+It also found that a lender's rollback, while verdicts were awaited, gave a stand-in a higher number than the release that followed it, and that a retired cluster's release
+stayed out of reach of a device that used it without having trained in it. Both are mended.
 
-And until the next close, a device that has joined again cannot fetch an earlier-numbered release of a task that it never trained in (`test_nor_does_it_lose_its_reach_to_another_tasks_release`).
-Leaving one-task devices out of the rule mended that, but let their next ticket fall below a release that they had had, so it was undone. Renumbering whenever any live release would be shut out
-passed the ledger's tests in a trial, and was not run with real servers.
-
-**Test.** `test_so_it_is_once_others_have_trained_and_nor_does_its_next_ticket_go_back`, and the three after it.
-
-**Cost.** Other devices take the same weights under the new number, with no download.
+**Cost.** A release's number changes more often: after an unmeasured night, and when any device of a fleet with several tasks joins again.
+Other devices take the same weights under the new number, with one call and no download.

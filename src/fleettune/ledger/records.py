@@ -313,7 +313,7 @@ class Publish(Record, frozen=True):
 
 
 class Republish(Record, frozen=True):
-    """Gives a cluster's head a new number, for a device that has already trained on a higher one in another cluster."""
+    """Gives a cluster's head a new number, for a device that has trained on a higher one, or may have fetched one."""
 
     cluster: str
     version: int
