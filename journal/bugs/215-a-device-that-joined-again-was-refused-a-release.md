@@ -15,6 +15,7 @@ Every verdict gives the release a new number. That a newcomer got nothing after 
 
 **Attempts that failed.** Leaving one-task devices out of the guess let their next ticket fall below a release that they had had.
 A new number at an `unmeasured` verdict, by itself, handed a newcomer a release that nobody had compared with the base model at its work.
+It also made `evaluate` take the release for the newest version, by its number, so that now asks for the head.
 
 **Test.** `tests/coordinator/test_rejoining.py`, and `test_numbers_at_random.py`, which takes the rules through joins, lost disks, tickets, fetches, verdicts, rollbacks and retirements in any order.
 It also found that a lender's rollback, while verdicts were awaited, gave a stand-in a higher number than the release that followed it, and that a retired cluster's release

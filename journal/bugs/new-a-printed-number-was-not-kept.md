@@ -6,7 +6,7 @@
 
 **Cause.** A release that was given a new number lost its old one, unless that was also a round's last version.
 
-**Fix.** A cluster remembers the latest numbers that its release has shed. `export`, `ask`, `evaluate` and `rollback` take them for as long as those weights are kept.
+**Fix.** A cluster remembers the latest numbers that its release has shed. `export`, `ask` and `rollback` take them for as long as those weights are kept.
 
 **Test.** `test_the_operator_can_still_name_a_release_by_the_number_that_a_rollback_printed`.
 

@@ -33,12 +33,7 @@ def test_a_model_card_names_the_round_that_made_its_weights(outcomes):
     assert "| Last trained in round | none" in versions._model_card(DEPLOYMENT, state, base, imported)
 
 
-@pytest.mark.parametrize("first_loss", [2.0, 3.0])
-async def test_evaluate_advises_no_rollback_that_is_refused(tmp_path, monkeypatch, first_loss):
-    nights = after("released", "released", "held")
-    first, second, held = (review.weights for review in nights.task.reviews)
-    losses = {first: first_loss, second: 3.0, held: 1.0}
-
+async def warning_of(nights, losses, tmp_path, monkeypatch):
     async def read(deployment, store, base, version):
         return version.weights
 
@@ -46,8 +41,27 @@ async def test_evaluate_advises_no_rollback_that_is_refused(tmp_path, monkeypatc
     monkeypatch.setattr(versions, "read", read)
     monkeypatch.setattr(heldout, "_losses", lambda base, weights, *_: np.full(1, losses.get(weights, 9.0)))
     (path := tmp_path / "own.jsonl").write_text('{"text": "Wet?", "label": "no"}\n')
-    warning = (await heldout.evaluate(DEPLOYMENT, None, nights.state, path, TASK)).warning
+    return (await heldout.evaluate(DEPLOYMENT, None, nights.state, path, TASK)).warning
+
+
+@pytest.mark.parametrize("first_loss", [2.0, 3.0])
+async def test_evaluate_advises_no_rollback_that_is_refused(tmp_path, monkeypatch, first_loss):
+    nights = after("released", "released", "held")
+    first, second, held = (review.weights for review in nights.task.reviews)
+    losses = {first: first_loss, second: 3.0, held: 1.0}
+    warning = await warning_of(nights, losses, tmp_path, monkeypatch)
     if first_loss < 3:
         assert nights.write(r.Rollback(TASK, int(warning.rstrip("`.").split()[-1]))) is None
     else:
         assert "was held" in warning and "rollback" not in warning
+
+
+@pytest.mark.parametrize("loss", [1.0, 3.0])
+async def test_evaluate_judges_an_unmeasured_version_though_the_release_has_a_higher_number(
+    tmp_path, monkeypatch, loss
+):
+    nights = after("released", "unmeasured")
+    released, newest = nights.task.released, nights.task.head
+    assert released.number > newest.number
+    warning = await warning_of(nights, {released.weights: 2.0, newest.weights: loss}, tmp_path, monkeypatch)
+    assert warning.startswith(f"Version {newest.number} ") if loss > 2 else warning is None

@@ -57,6 +57,7 @@ async def evaluate(deployment: Deployment, store: Store, state: State, path: Pat
     kept = [each.version for each in listed]
     held = {each.version.number for each in listed if each.review and each.review.outcome == "held"}
     cut_off = next((each.version.number for each in listed if each.is_cut_off), None)
+    newest = next(each.version.number for each in listed if each.is_newest)  # the release may have a higher number
     losses = {}
     for version in (*reversed(kept), Version(0, 0)):  # the newest first, before a running round replaces it
         if version.weights not in losses:
@@ -71,15 +72,14 @@ async def evaluate(deployment: Deployment, store: Store, state: State, path: Pat
         len(examples),
         float(losses[""].mean()),
         means,
-        _warn(state.title(name), by_version, losses[""], held, cut_off),
+        _warn(state.title(name), newest, by_version, losses[""], held, cut_off),
     )
 
 
 def _warn(
-    name: str, by_version: dict[int, np.ndarray], base_E: np.ndarray, held: set[int], cut_off: int | None = None
+    name: str, newest: int, by_version: dict[int, np.ndarray], base_E: np.ndarray, held: set[int], cut_off: int | None
 ) -> str | None:
     """A rollback to a version that was held or cut off is refused, so it is never advised."""
-    newest = max(by_version)
     better = [number for number in by_version if is_worse(by_version[newest], by_version[number])]
     if better:
         best = min(better, key=lambda number: (number in held, by_version[number].mean()))
