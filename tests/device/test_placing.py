@@ -108,7 +108,18 @@ async def test_held_back_examples_stay_their_own_tasks_over_a_restart_in_mid_rou
     assert len(held) == 8 and set(held) <= {("c1", True), ("c2", False)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a device chooses what to hold back once a night")
+@pytest.mark.parametrize(
+    ("after", "more"),
+    [(chats(60) + sums(80), 3), (sums(80) + chats(320), 4), (sums(80), 0), (sums(120), 0)],
+    ids=["a second task", "a large one", "nothing", "more of the first"],
+)
+async def test_what_turns_up_after_a_restart_has_what_is_left_of_the_nights_eight(tmp_path, monkeypatch, after, more):
+    assert (
+        await held_over_a_restart(tmp_path, monkeypatch, sums(80), after) == [("c1", True)] * 4 + [("c2", False)] * more
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first task has taken all that a night may hold back")
 async def test_a_task_that_turns_up_after_a_restart_in_mid_round_has_examples_held_back(tmp_path, monkeypatch):
     assert ("c2", False) in await held_over_a_restart(tmp_path, monkeypatch, sums(160), chats(320) + sums(160))
 

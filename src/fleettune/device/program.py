@@ -15,7 +15,7 @@ from fleettune.device.disk import Disk
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.held_back import neighbours_in, places_in_runs
+from fleettune.device.examples.held_back import Night, neighbours_in, places_in_runs
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
@@ -255,26 +255,27 @@ class Device:
         held.drop_unconfirmed(self._inventory.position)
         most = 0 if held.has(self._night) else self._most_held_back
         backlog = self._queue(sources, most)
-        newest = backlog.held_back.some(0, most)
-        tasks = self._chooser.sure_runs(newest, backlog.held_back_tasks) if newest else {}
-        runs, places = [*tasks], None
-        for run in self._chooser.put_off_runs() if most else ():  # they alone can measure a cluster founded for them
-            if not held.waits_for(backlog.examples.digests[run.start : run.stop]):
-                runs.append(range(run.start + len(newest), run.stop + len(newest)))
-        if runs and runs != [range(backlog.in_turn + len(newest))]:
-            places = places_in_runs(runs, most, tasks)  # only a reading shows that the newest may be of another task
+        newest, chosen = backlog.held_back.some(0, most), held.chosen_in(self._night)
+        already = sum(len(each.examples) for each in chosen)
+        if chosen and backlog.total > max(each.queue_end for each in chosen):  # lines have turned up since
+            most = max(0, self._most_held_back - already)
+        places = self._places_to_hold(backlog, most, chosen) if most else None
+        if places is not None:  # only a reading shows that the newest may be of another task
             del backlog, self._chooser
             backlog = self._queue(sources, 0, {index for place in places.values() for index in place})
+            backlog.counts["held_back"] += already
         if tries > 1 and any(source.has_moved() for source in sources):
             log.info("Reading again, since files were moved meanwhile.")
             del backlog, self._chooser
             return self._read(tries - 1)
         if places is not None:
             self._disk.record(self._night, "held_back_from_runs", runs=len(places))
-            held.add_runs(self._night, backlog.first, backlog.held_back.some(0, most), places, backlog.examples.digests)
+            examples = backlog.held_back.some(0, most)
+            held.add_runs(self._night, backlog.first, examples, places, backlog.examples.digests, backlog.total)
         else:
             in_turn = range(backlog.in_turn)
-            held.add(self._night, backlog.first, newest, neighbours_in(backlog.examples.digests, in_turn, in_turn))
+            neighbours = neighbours_in(backlog.examples.digests, in_turn, in_turn)
+            held.add(self._night, backlog.first, newest, neighbours, backlog.total)
         held.drop_forsaken(self._inventory.queued_before(backlog.total))
         self._disk.sketches.add(backlog.examples, self._chooser.latest_sketches(KEPT))
         self._disk.keep_strays(backlog.still_put_off(self._disk.strays))
@@ -284,6 +285,21 @@ class Device:
         order = {"order": backlog.order} if backlog.order else {}
         self._disk.record(self._night, "read", position=backlog.first, **backlog.counts, **order)
         return backlog
+
+    def _places_to_hold(self, backlog: Backlog, most: int, chosen: Sequence[Night]) -> dict[range, range] | None:
+        """None if the reading's own choice will do. After those `chosen` tonight, only runs that lack any have some."""
+        newest, digests = backlog.held_back.some(0, most), backlog.examples.digests
+        has_runs = newest or (chosen and backlog.in_turn)
+        tasks = self._chooser.sure_runs(newest, backlog.held_back_tasks) if has_runs else {}
+        runs = [*tasks]
+        for run in self._chooser.put_off_runs():  # they alone can measure a cluster founded for them
+            if not self._disk.held_back.waits_for(digests[run.start : run.stop]):
+                runs.append(range(run.start + len(newest), run.stop + len(newest)))
+        if chosen:
+            runs = [run for run in runs if not any(each.is_among(digests[run.start : run.stop]) for each in chosen)]
+            return places_in_runs(runs, most, {run: tasks[run] for run in runs if run in tasks}) or None
+        is_one_run = runs in ([], [range(backlog.in_turn + len(newest))])
+        return None if is_one_run else places_in_runs(runs, most, tasks)
 
     def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
         encoding = encoder(self._base.folder, self._token_limit)

@@ -69,6 +69,11 @@ class Night:
     """Where that run was last trained. They say nothing of another cluster's task."""
     neighbours: list[int] = field(default_factory=list)
     """The digests of some lines of that run that are not trained yet. Each reading may queue them in another order."""
+    queue_end: int = 0
+    """The position at which the queue ended when they were chosen, or 0 if that was in an earlier round."""
+
+    def is_among(self, digests: ArrayLike) -> bool:
+        return bool(np.isin(np.asarray(digests, np.uint64), np.array(self.neighbours, np.uint64)).any())
 
 
 class HeldBack:
@@ -94,24 +99,33 @@ class HeldBack:
     def has(self, night: int) -> bool:
         return any(each.number == night for each in self.nights)
 
+    def chosen_in(self, night: int) -> list[Night]:
+        return [each for each in self.nights if each.number == night and each.queue_end]
+
     def waits_for(self, digests: Sequence[int]) -> bool:
         """Whether it has examples that will count for the cluster which comes to train these lines."""
-        return any(_is_among(each, digests) for each in self.nights if not each.cluster)
+        return any(each.is_among(digests) for each in self.nights if not each.cluster)
 
-    def add(self, night: int, position: int, examples: list[tuple[Any, ...]], neighbours: list[int]) -> None:
+    def add(self, night: int, position: int, examples: list[Any], neighbours: list[int], queue_end: int = 0) -> None:
         if examples:
             plain = [[np.asarray(part).tolist() for part in example] for example in examples]
-            self._change(lambda nights: [*nights, Night(night, position, plain, "", neighbours)])
+            self._change(lambda nights: [*nights, Night(night, position, plain, "", neighbours, queue_end)])
 
     def add_runs(
-        self, night: int, position: int, examples: list[Any], places: dict[range, range], queue: Sequence[int]
+        self,
+        night: int,
+        position: int,
+        examples: list[Any],
+        places: dict[range, range],
+        queue: Sequence[int],
+        queue_end: int = 0,
     ) -> None:
         """`examples` are those at the `places`, and `queue` has the digests of all the others."""
         held, all_held = 0, [index for place in places.values() for index in place]
         for run, place in places.items():
             rest = range(*(index - bisect_left(all_held, index) for index in (run.start, run.stop)))
             beside = range(rest.start + len(run) // 4, place.start + 1 - held) if place.start in run else rest
-            self.add(night, position, examples[held : held + len(place)], neighbours_in(queue, rest, beside))
+            self.add(night, position, examples[held : held + len(place)], neighbours_in(queue, rest, beside), queue_end)
             held += len(place)
 
     def drop_unconfirmed(self, position: int) -> None:
@@ -120,7 +134,7 @@ class HeldBack:
 
     def drop_forsaken(self, untrained: ArrayLike) -> None:
         """Drops those that are of no cluster, and whose neighbours are not among these lines any more."""
-        self._change(lambda nights: [each for each in nights if each.cluster or _is_among(each, untrained)])
+        self._change(lambda nights: [each for each in nights if each.cluster or each.is_among(untrained)])
 
     def note_leg(self, tonight: int, position: int, trained: Collection[int], cluster: str) -> None:
         """The lines with these digests were trained from that position on, and their neighbours go with them."""
@@ -129,8 +143,9 @@ class HeldBack:
             left = [digest for digest in night.neighbours if digest not in trained]
             if left == night.neighbours or (night.cluster and night.number != tonight):
                 return night
-            since = night.position if night.number == tonight else position
-            return replace(night, number=tonight, position=since, cluster=cluster, neighbours=left)
+            if night.number != tonight:
+                night = replace(night, number=tonight, position=position, queue_end=0)
+            return replace(night, cluster=cluster, neighbours=left)
 
         self._change(lambda nights: list(map(noted, nights)))
 
@@ -159,7 +174,3 @@ class HeldBack:
         with one_at_a_time(self._path.parent):
             if (nights := change(before := self.nights)) != before:
                 replace_file(self._path, json.dumps(list(map(asdict, nights))).encode(), mode=0o600)
-
-
-def _is_among(night: Night, digests: ArrayLike) -> bool:
-    return bool(np.isin(np.asarray(digests, np.uint64), np.array(night.neighbours, np.uint64)).any())

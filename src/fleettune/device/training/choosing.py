@@ -119,7 +119,9 @@ class Chooser:
 
         Those of one task have the same number.
         """
-        forms_EF = np.vstack([self._forms_EF[: self._in_turn], self._sketcher.forms(more)], dtype=np.float16)
+        forms_EF = self._forms_EF[: self._in_turn]
+        if more:
+            forms_EF = np.vstack([forms_EF, self._sketcher.forms(more)], dtype=np.float16)
         *runs, last = runs_of(forms_EF, [*self._tasks[: self._in_turn], *tasks])
         runs.append(last if last.task else last._replace(stop=last.stop - odd_ending(forms_EF[last.start :])))
         sure = [run for run in runs if run.task or run.stop - run.start >= wire.TELLING]
