@@ -5,7 +5,10 @@ import shutil
 from dataclasses import replace
 from threading import Event
 
+import pytest
+
 from fleettune.coordinator.admission import check_in
+from fleettune.device.training import fingerprint
 from fleettune.wire import calls
 from tests.device.test_limits import limited
 from tests.device.test_night import history, night
@@ -42,3 +45,20 @@ async def test_a_clone_whose_leg_was_ended_by_the_others_waits_until_that_is_sav
         await first
         assert answers[0].HasField("call_again_s") and not history(elsewhere, "a", "abandoned")
         assert servers.ledger.state.devices["a"].position == 60
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+async def test_a_disk_that_is_behind_puts_no_saved_example_in_a_second_fingerprint(tmp_path, monkeypatch, disk):
+    described, noised = [], fingerprint.fingerprint
+    monkeypatch.setattr(fingerprint, "fingerprint", lambda *both: described.append(len(both[1])) or noised(*both))
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a", "keeps-it-open"])
+        await night(limited(servers, "a", 20)[0])
+        if disk == "old":
+            shutil.copytree(tmp_path / "a", tmp_path / "other" / "a")
+        await night(limited(servers, "a", 50)[0])
+        await servers.until(lambda: servers.ledger.state.devices["a"].position == 50)
+        await night(limited(replace(servers, folder=tmp_path / "other"), "a", 90)[0])
+        await servers.until(lambda: servers.ledger.state.devices["a"].position == 90)
+    assert described == [20, 30, 40]

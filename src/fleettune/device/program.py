@@ -25,7 +25,7 @@ from fleettune.device.limits import Limits, Stopped
 from fleettune.device.releases import LONGEST_REST_S, Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.choosing import Chooser
-from fleettune.device.training.fingerprint import Fingerprints
+from fleettune.device.training.fingerprint import BLANK, Fingerprints
 from fleettune.device.training.gradient import Sketcher
 from fleettune.device.training.measuring import measure
 from fleettune.device.training.recent import KEPT
@@ -316,7 +316,7 @@ class Device:
         """Returns why there is no more to do."""
         self._disk.train_in(hello.era, hello.former_era, hello.era_position)
         self.progress, self._missing, self._centres = {}, 0, pb.Centres()
-        self._put_off = array("Q")
+        self._put_off, self._ledger_position = array("Q"), hello.position
         self._notes.began = self._night, self._inventory.position - self._saved
         backlog, fingerprints = self._read_as_heir(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
@@ -333,7 +333,7 @@ class Device:
                 return reply.finished
             if reply.HasField("position"):
                 self._disk.held_back.drop_unconfirmed(self._inventory.position)
-                bookmark = self._bookmarks.read(reply.bookmark)
+                self._ledger_position, bookmark = reply.position, self._bookmarks.read(reply.bookmark)
                 undone = max(0, self._inventory.position - reply.position)
                 self._notes.began = self._night, reply.position - max(0, self._saved - undone)
                 self._missing += self._inventory.catch_up(reply.position, bookmark)
@@ -403,7 +403,9 @@ class Device:
         )
         if len(examples):
             self._chooser.describe(request, self._centres, first)
-            if backlog.in_turn < len(examples) and not self._centres.grouping:
+            if self._inventory.position < self._ledger_position:  # another disk has described and trained some of them
+                request.fingerprint = fingerprints.last() or BLANK
+            elif backlog.in_turn < len(examples) and not self._centres.grouping:
                 request.fingerprint = fingerprints.last()  # its next examples may be due to join those that wait
             stop, waits = self._chooser.run_at(first).stop, request.is_surely_stray
             request.fingerprint = request.fingerprint or fingerprints.latest(examples, first, stop, waits)

@@ -799,6 +799,7 @@ class HelloReply(_message.Message):
     ERA_FIELD_NUMBER: _builtins.int
     FORMER_ERA_FIELD_NUMBER: _builtins.int
     ERA_POSITION_FIELD_NUMBER: _builtins.int
+    POSITION_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     REVIEWED_FIELD_NUMBER: _builtins.int
@@ -825,6 +826,8 @@ class HelloReply(_message.Message):
     """the one in which the latest restored backup was taken"""
     era_position: _builtins.int
     """this device's position when the era began"""
+    position: _builtins.int
+    """and now. A disk that is behind it is empty, old or cloned"""
     held_back: _builtins.int
     """the most of tonight's new examples to keep out of training"""
     cluster: _builtins.str
@@ -872,6 +875,7 @@ class HelloReply(_message.Message):
         era: _builtins.int = ...,
         former_era: _builtins.int = ...,
         era_position: _builtins.int = ...,
+        position: _builtins.int = ...,
         held_back: _builtins.int = ...,
         cluster: _builtins.str = ...,
         reviewed: _builtins.bool = ...,
@@ -885,7 +889,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_position", b"era_position", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "former_era", b"former_era", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "withheld", b"withheld"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_position", b"era_position", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "former_era", b"former_era", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "withheld", b"withheld"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

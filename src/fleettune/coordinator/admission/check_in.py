@@ -64,6 +64,7 @@ class CheckInService:
             era=state.era,
             former_era=state.former_era,
             era_position=device.era_position,
+            position=device.position,
             replace=self._replace,
             held_back=self._settings.held_back,
         )
