@@ -272,6 +272,45 @@ def test_a_rollback_that_needs_no_room_does_not_wait_behind_a_release_that_lacks
     assert in_use(coordinator) == 7
 
 
+def rolled_back_past_what_it_has(coordinator: Coordinator):
+    """c1's release 6 waits for room, and c2 is rolled back as 7 to weights that the device no longer has."""
+    wake, cluster, had = subscribed(coordinator, Limits(), "c1", "c2"), coordinator.state.clusters["c2"], []
+    coordinator.release("c1", 2)
+    for number in (3, 4, 5):
+        coordinator.release("c2", number), wake(), had.append(cluster.released)
+    coordinator.meddle = Mock(side_effect=OSError("No space left on device"))
+    coordinator.release("c1", 6), wake()
+    cluster.released = replace(had[0], number=7)
+    cluster.reviews = [Mock(outcome="withdrawn", weights=each.weights) for each in had[1:]]
+    return wake
+
+
+def test_nor_does_one_whose_download_has_room(coordinator):
+    wake = rolled_back_past_what_it_has(coordinator)
+    coordinator.meddle = Mock()
+    wake()
+    assert (in_use(coordinator), in_use(coordinator, "adapters/c2")) == (2, 7)
+
+
+def test_a_rollback_that_finds_no_room_either_shuts_out_no_release(coordinator, monkeypatch):
+    wake = rolled_back_past_what_it_has(coordinator)
+    with monkeypatch.context() as disk:
+        disk.setattr(shutil, "disk_usage", lambda _: (1 << 30, 1 << 30, 0))
+        wake()
+    coordinator.meddle = Mock()
+    wake(round=2)
+    assert (in_use(coordinator), in_use(coordinator, "adapters/c2")) == (6, 7)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the weights that it is to have do not fit")
+def test_a_rollback_reaches_a_device_whose_disk_stays_full(coordinator, monkeypatch):
+    wake = rolled_back_past_what_it_has(coordinator)
+    coordinator.meddle = Mock()
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: (1 << 30, 1 << 30, 0))
+    wake(), wake(round=2)
+    assert in_use(coordinator, "adapters/c2") == 7
+
+
 def test_a_fetched_version_counts_as_one_that_the_device_has_had(coordinator):
     coordinator.release("c1", 5), subscribed(coordinator, Limits(), "c1")()
     assert Disk(coordinator.folder).notes.highest_version == 5

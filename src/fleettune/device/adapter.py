@@ -107,12 +107,14 @@ class Adapters:
         has_weights = offer.cluster == cluster and offer.version and not offer.is_base
         return self._size(offer) if has_weights and not Facts.read(self._folder.place_for(offer)) else 0
 
-    def can_go_back(self, cluster: str) -> bool:
-        """Whether its release has other weights than those in use, and needs no download."""
-        offer = self._servers.adapter(pb.AdapterRequest(cluster=cluster))
-        if offer.cluster != cluster or not offer.version or not (have := Facts.read(self._folder.link_of(cluster))):
+    def is_rolled_back(self, cluster: str) -> bool:
+        """Whether its release has other weights than those in use, and those are withdrawn or it needs no download."""
+        if not (have := Facts.read(self._folder.link_of(cluster))):
             return False
-        return have.sha256 != offer.sha256.hex() and (offer.is_base or bool(Facts.read(self._folder.place_for(offer))))
+        offer = self._servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=bytes.fromhex(have.sha256)))
+        if offer.cluster != cluster or not offer.version or have.sha256 == offer.sha256.hex():
+            return False
+        return offer.is_kept_withdrawn or offer.is_base or bool(Facts.read(self._folder.place_for(offer)))
 
     def _offer(self, task: str) -> pb.AdapterReply:
         offer = self._servers.adapter(pb.AdapterRequest(cluster=task))

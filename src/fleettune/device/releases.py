@@ -125,10 +125,10 @@ class Subscription:
         return any((night, cluster, version) in self._lacked_room for version, cluster in due)
 
     def _may_pass(self, attempt: tuple[int, str, int], adapters: Adapters) -> bool:
-        """Only a rollback that needs no room is worth shutting out a release that waits for some. It asks once."""
+        """Only a rollback is worth shutting out a release that waits for room. It asks once."""
         if attempt in self._lacked_room or attempt in self._no_rollbacks:
             return False
-        if not (is_rollback := adapters.can_go_back(attempt[1])):
+        if not (is_rollback := adapters.is_rolled_back(attempt[1])):
             self._no_rollbacks.add(attempt)
         return is_rollback
 

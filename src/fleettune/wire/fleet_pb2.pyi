@@ -618,6 +618,7 @@ class AdapterReply(_message.Message):
     SIZE_FIELD_NUMBER: _builtins.int
     DATA_FIELD_NUMBER: _builtins.int
     IS_BASE_FIELD_NUMBER: _builtins.int
+    IS_KEPT_WITHDRAWN_FIELD_NUMBER: _builtins.int
     MODEL_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
     cluster: _builtins.str
@@ -633,6 +634,8 @@ class AdapterReply(_message.Message):
     data: _builtins.bytes
     is_base: _builtins.bool
     """the base model stands in, for a new cluster with no version for this device or by a rollback"""
+    is_kept_withdrawn: _builtins.bool
+    """a rollback has withdrawn the weights `kept_sha256`"""
     model: _builtins.str
     """with the next, as in a HelloReply"""
     era: _builtins.int
@@ -647,12 +650,13 @@ class AdapterReply(_message.Message):
         size: _builtins.int = ...,
         data: _builtins.bytes = ...,
         is_base: _builtins.bool = ...,
+        is_kept_withdrawn: _builtins.bool = ...,
         model: _builtins.str = ...,
         era: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "data", b"data", "era", b"era", "is_base", b"is_base", "label", b"label", "model", b"model", "rank", b"rank", "sha256", b"sha256", "size", b"size", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "data", b"data", "era", b"era", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "label", b"label", "model", b"model", "rank", b"rank", "sha256", b"sha256", "size", b"size", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -52,6 +52,11 @@ class AdapterDownloads:
     async def fetch(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
         reply, state = await self._offer(device, request), self._state
         reply.model, reply.era = state.terms.model if state.terms else "", state.era
+        if kept := request.kept_sha256.hex():
+            reviews = (each for cluster in state.clusters.values() for each in cluster.reviews)
+            reply.is_kept_withdrawn = any(
+                each.outcome == "withdrawn" and each.weights[-64:] == kept for each in reviews
+            )
         return reply
 
     async def _offer(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
