@@ -1,6 +1,6 @@
 # 212. A clone and its original put the same examples in two fingerprints
 
-**Open.**
+**Open** in part: examples that are not saved yet when the second disk calls.
 
 **Showed.** A device was cloned while it had untrained examples, and each copy sent a fingerprint of them, with noise of its own ([finding 18](../../docs/promise-runs.md)). An example is promised to enter only one.
 With two, it is told from another 64% of the time, and not 59.9%.
@@ -9,12 +9,16 @@ With two, it is told from another 64% of the time, and not 59.9%.
 
 **Cause.** Only a device's disk remembers which examples were in a fingerprint, and a clone has that memory as it was. Nothing tells it from its original after a restart.
 
-**Fix.** None. These were considered, and none was built:
+**It was wider than that.** A disk made its fingerprint before a coordinator had told it that it was behind. So a wiped or old one described again up to 512 examples that were long saved, if their files were still there.
 
-- Noise from a secret on the disk and the examples themselves. Copies with just the same examples would send the same bytes. But those that were seen had lines of their own too, and must then have other noise,
-  or the difference of the two would give those lines' sum exactly. And whoever stole the disk could take the noise off.
-- The coordinator could grant each name one new fingerprint at a time. But it holds them only in memory, and the copy that was refused would not know which examples the other had used.
+**Fix.** `Hello` gives the ledger's position. A disk that is behind it sends its last fingerprint again, or a blank one, until the bookmark has shown what is saved.
 
-**Test.** `test_an_example_enters_one_fingerprint_though_its_disk_is_cloned`, expected to fail.
+**Failed attempt** at the rest. The noise was drawn from a secret and the examples themselves, so that two copies with the same examples sent the same bytes. With one line more on either, as the clones that were seen had, the shared examples
+were in two fingerprints as before: the noise must then differ, or the difference would give that line exactly. And it made a worse leak. Someone who knew one copy's examples told from equal bytes which example the other had, 50 times of 50. It was not kept.
 
-**Cost.** None.
+The coordinator could grant each name one new fingerprint at a time. But the copy that was refused would not know which examples the other had used, and could describe none of those that it has.
+A new task on it would then never be found, and the ledger would need a record for each fingerprint. That was not built.
+
+**Test.** `test_a_disk_that_is_behind_puts_no_saved_example_in_a_second_fingerprint`. `test_an_example_enters_one_fingerprint_though_its_disk_is_cloned` is expected to fail.
+
+**Cost.** One more field in `HelloReply`.

@@ -589,7 +589,7 @@ class AdapterRequest(_message.Message):
     cluster: _builtins.str
     """for a device of several tasks; empty for the one that it was last in"""
     kept_sha256: _builtins.bytes
-    """of what it has from before a restore"""
+    """of what it has, which a restore or a rollback may have withdrawn"""
     def __init__(
         self,
         *,
