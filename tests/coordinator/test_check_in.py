@@ -1,6 +1,7 @@
 """Who waits for a slot in which order, and who is sent away for the night."""
 
 import asyncio
+from collections.abc import Collection
 from unittest.mock import Mock
 
 import pytest
@@ -21,26 +22,59 @@ from tests.support.states import Script
 
 
 class Coordinator(Script):
-    def __init__(self, **totals: int) -> None:
+    def __init__(self, silent: Collection[str] = (), **totals: int) -> None:
         super().__init__(*totals)
-        self.totals, self.queue = totals, WaitQueue()
+        self.totals, self.queue, self.now = totals, WaitQueue(), 0.0
         for name, total in totals.items():
-            self.report_backlog(name, total)
+            if name not in silent:
+                self.report_backlog(name, total)
 
         async def propose(record):
             return self.write(record)
 
         ledger, planner = (
-            Mock(state=self.state, now=lambda: 0.0, propose=propose),
+            Mock(state=self.state, now=lambda: self.now, propose=propose),
             Planner(CONFIG, Recipe(), 192, Codec.INT8),
         )
-        view = FleetView(ledger, Mock(), Mock(), Mock(), fingerprints=Mock())
+        self._view = view = FleetView(ledger, Mock(), Mock(), Mock(), fingerprints=Mock())
         self._service = CheckInService(view, planner, Settings(), self.queue, Mock(), LedgerCatchUp(ledger), ())
 
     async def call(self, name: str, **more):
         position, grouping = self.state.devices[name].position, self.state.grouping
         request = check_in(total=self.totals[name], position=position, cluster="c1", grouping=grouping, **more)
         return await self._service.check_in(name, request)
+
+    async def planned_batch(self, name: str) -> int | None:
+        """None if it is told to call again."""
+        await self._view.next_census()
+        call = asyncio.ensure_future(self.call(name))
+        while not (call.done() or self.queue.devices):
+            await asyncio.sleep(0)
+        if call.done():
+            assert call.result().call_again_s
+            return None
+        [waiting] = self.queue.in_order
+        call.cancel(), await asyncio.wait([call])
+        return waiting.plan.batch
+
+
+async def test_a_small_clusters_first_caller_is_not_planned_for_as_if_it_were_alone():
+    coordinator = Coordinator(silent=["small", "large"], small=300, large=1200)
+    assert [await coordinator.planned_batch("small") for _ in range(2)] == [None, None]
+    await coordinator.planned_batch("large")
+    assert await coordinator.planned_batch("small") == 8
+
+
+async def test_but_it_does_not_wait_long_for_a_device_that_is_switched_off():
+    coordinator = Coordinator(silent=["off"], small=300, off=1200)
+    assert not await coordinator.planned_batch("small")
+    coordinator.now = 2 * Settings.idle_call_s
+    assert await coordinator.planned_batch("small")
+
+
+async def test_nor_does_a_large_cluster_wait_at_all():
+    totals = {f"d{number}": 300 for number in range(20)}
+    assert await Coordinator(silent=[*totals][1:], **totals).planned_batch("d0")
 
 
 async def test_a_device_with_little_gets_its_first_leg_before_a_large_one_gets_its_second():

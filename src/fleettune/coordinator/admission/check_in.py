@@ -22,6 +22,7 @@ from fleettune.wire.calls import CHECK_IN_HOLD_S
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
 
 RATE_LIMITED_S = 2 * REPORT_EVERY_S
+FEW_DEVICES = 16
 CLONE_SILENT_S = 20.0
 """A clone's leg that has stored no step for so long may be replaced."""
 
@@ -126,7 +127,7 @@ class CheckInService:
         has_changed = is_news(device, request, cluster)
         if has_changed and not await self._reporter.record(name, request, cluster):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
-        if is_early:
+        if is_early or self._is_too_early_to_size(cluster):
             return pb.CheckInReply(call_again_s=clustering.STRAY_WAIT_S)
         if 0 < request.layers < waiting.plan.cut:
             return pb.CheckInReply(fetch_layers=waiting.plan.cut)
@@ -160,6 +161,13 @@ class CheckInService:
             return False
         is_unsettled = is_waking or timing.may_find_more_tasks(state, self._view.census, self._ledger.now())
         return is_unsettled and clustering.has_too_few_to_tell(request)
+
+    def _is_too_early_to_size(self, cluster: str | None) -> bool:
+        """Passes are sized so that a cluster's devices finish together. The first of a few would be planned for as if
+        it were alone and finish early, and the others would then unteach what only it knows."""
+        state, census = self._ledger.state, self._view.census
+        is_small = census.round != state.round.number or census.expected(cluster)[1] <= FEW_DEVICES
+        return bool(cluster) and is_small and timing.awaits_callers(state, census, self._settings, self._ledger.now())
 
     async def _check_allowance(self, device: Device, cluster: str | None, left: int) -> None:
         """A refusal ends the device's night, so it waits for a census that is no older than the device's last leg."""

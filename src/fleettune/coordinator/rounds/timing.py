@@ -13,6 +13,8 @@ SPREAD_S = 30.0
 """Devices that wait for a round spread their next calls over this long."""
 LONGEST_IDLE_S = 3600
 LARGE_FLEET = 40_000
+LONGEST_WAIT_SHARE = 0.02
+"""Of a round's window, for the devices that have yet to call."""
 
 
 def crowding(devices: int) -> float:
@@ -87,6 +89,15 @@ def may_regroup(state: State, census: FleetCensus, now: float) -> bool:
 def is_fleet_waking(state: State, settings: Settings, now: float) -> bool:
     """Whether devices that were waiting for the round may still not have heard that it is open."""
     return now < state.round.opened_at + 2 * settings.idle_call_s
+
+
+def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: float) -> bool:
+    """Whether the census may lack a device that is switched on, and has not yet heard that the round is open."""
+    this, call_s = state.round, settings.idle_call_s
+    if census.round == this.number and census.reported == census.enrolled:
+        return False
+    spread_s = SPREAD_S if settings.opens_at else min(call_s, SPREAD_S)
+    return now < this.opened_at + min(call_s + spread_s, LONGEST_WAIT_SHARE * this.window_s)
 
 
 def may_find_more_tasks(state: State, census: FleetCensus, now: float) -> bool:
