@@ -38,6 +38,13 @@ Bug 2's fix stays, because the old bugs were worse. They lost honest work in sil
 
 **Still open.** Where devices train one at a time, a thief's steps are usual ones: in simulation it left 0 of 16 right. Two at a time are enough for a tail, [since a later fix](176-a-pair-of-devices-had-no-tail.md), but not against two thieves together. Keeping the version from before the last device would only have the thief come second last.
 And a tail is compared only with the version from before it, so a thief may undo what the honest part of a long one had gained: in simulation a latecomer's 16 of 16 became none, and nothing was cut.
+No fix is possible for that. Take a night in which a thief teaches labels for prompts that the fleet never has, and an honest latecomer then puts them right. The passes and the reports are the same as when the first is honest and the second a thief:
+each finds its own labels best, and no other witness has such a prompt. Whatever kept the first one's labels in one night would release the thief's in the other.
+
+**A failed attempt** for fleets that train one at a time. Any step with 20 times the usual error began a tail, whoever was at work. In simulation a thief that sent its true gradients was then cut off, and devices got 16 of 16.
+But a step's length does not depend on its gradient's. The same thief, with gradients scaled down to five times the usual error, made no tail and left 0 of 16.
+And an honest device's new label would begin a tail that lasts for the rest of such a night, so that a later cut would set aside every honest device since.
+
 A restore in the middle of a tail used to forget that version. It is now kept, unless the backup lacks it or the head.
 
 **Test.** `tests/ops/operator/test_spoilt_tail.py` with real servers, `tests/coordinator/test_tails.py` on the rules, and `tests/model/test_latecomer.py`, where what is open is expected to fail.

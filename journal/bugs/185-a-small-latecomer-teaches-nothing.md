@@ -48,6 +48,15 @@ The last came nearest. The fleet's error was a running geometric mean over its m
 But the second of two latecomers with passes of eight then left the first 9 of its 16, which fails `test_the_next_latecomer_teaches_its_own_and_leaves_them`. And after the fleet of the test below, one latecomer of three still got 7.
 The fix is this attempt, with a limit on the length that it adds.
 
+Three more were tried on what is left, after two simulated fleets, with passes of one example. None teaches most of the smallest, and those that help the others help a thief too:
+
+| Cautious steps | Latecomers with all their labels: of six with 24 examples | Of three with 48 | The fleet's labels after 24 swapped ones, of 16 |
+| --- | --- | --- | --- |
+| As they are | 0 | 1 | 16 |
+| With momentum | 1 | 1 | 16 |
+| Whitened only as a usual step is | 1 | 2 | 12 |
+| Two and a half times as long | 0 | 2 | 12 |
+
 **Test.** `tests/model/test_latecomer.py`: `test_so_are_those_of_a_small_latecomer_whose_passes_are_of_one_example`, and in `test_replica.py`, `test_after_a_fleet_that_answers_well_a_lone_mistake_goes_further_unless_it_is_in_what_the_fleet_knows`. A simulated fleet leaves a lesson newer than a real one does, so there it takes passes of one example to show. Nine such latecomers, after three fleets, got 0 to 9 of 16 before the fix. On time, one got 16.
 `test_so_are_those_of_a_latecomer_with_a_few_dozen_examples` is expected to fail.
 

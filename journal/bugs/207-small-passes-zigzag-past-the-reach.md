@@ -8,8 +8,19 @@
 
 **Cause.** The way gone so far is measured along each new step, and a noisy step points mostly elsewhere.
 
-**Fix.** None. A second reach, along the mean of the latest steps, was written and not measured. An honest latecomer's small passes are noisy too, and [only just teach enough](185-a-small-latecomer-teaches-nothing.md).
-In simulation, the steps of one that got all its labels right added up to 9 usual ones. So it would probably lose honest work, and was left out.
+**Failed attempts.** A second reach was measured along a running mean of the latest cautious steps, and then along the sum of all. The honest latecomers have 120 examples in passes of eight, after a simulated fleet of 40 devices.
+
+| The mean keeps, each step | The second reach | The thief's way in 200 passes | Three latecomers' own labels right, of 16 |
+| --- | --- | --- | --- |
+| No second reach | | 24.5 | 16, 16, 16 |
+| 0.7 | 4 | 11.1 | 16, 16, 16 |
+| 0.8 | 4 | 8.6 | 9, 13, 16 |
+| 0.9 | 4 | 6.5 | 9, 0, 9 |
+| 0.9 | 6 | 9.8 | 16, 16, 16 |
+| All | 6 | 7.5 | 0, 0, 0 |
+
+An honest lesson's way bends, and ends 8.4 to 8.7 usual steps from where it began. So every limit that held the thief to under 9 lost honest work. Those that lost none here leave the thief over twice the reach, which is as far as a lesson needs,
+and took up to a fifth of their way from latecomers that [only just teach enough](185-a-small-latecomer-teaches-nothing.md). Latecomers with passes of one or two were hardly touched, but to limit only small passes would have the thief take larger ones.
 
 At a night's end the harm does not reach devices, since [such a tail is cut off](145-made-up-labels-spoil-a-tail.md) however far it went. What such passes do from a slow lane, while the fleet trains, was not measured.
 

@@ -42,3 +42,8 @@ before this. `test_a_device_that_dawdles_is_called_slow_and_those_whose_times_on
 
 **Open** for a device that hides late answers among instant ones, and where under eight devices share a lane or, for the window, a server. Judging by the second worst of
 eight would catch the first, but would call any link slow that has two hiccups. `test_a_device_that_dawdles_does_not_set_the_quick_lanes_pace`.
+
+**Failed attempts.** Both were then tried in a simulation of the lanes' rules, over 100 passes whose turnarounds have a logarithm with a spread of 0.25 or 0.4.
+Judging by the second worst cut the hidden dawdler's steps from 1.7 times the usual to 1.2, and called 2% and 9% of 60 alike devices slow, where the rule calls none and 1%.
+Judging the last of as few as three cut a small cluster's from 2.9 to 1.3, and called an honest device slow in half of the clusters of four whose speeds differ by up to 2.5 times, against one in thirteen.
+A slow device's steps count for half, and are cautious in so small a cluster. So each would trade a slower night for less of honest devices' lessons.

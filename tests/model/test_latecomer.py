@@ -174,7 +174,7 @@ def test_a_tail_outlasts_a_restart_and_a_few_steps_of_the_fleet_but_not_many_or_
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only correlations speak for a device that has finished.")
 def test_the_labels_of_a_small_device_that_finishes_early_outlast_a_larger_ones_night():
-    """A first leg is planned as if its device were alone, so it can be over before the other has called."""
+    """The larger is switched on too late to be waited for."""
     (night := Night()).train(notes(OWN, 288, 1), 16, 1)
     night.receive(notes(COMMON, 1200, 2), 16)
     assert night.share_right(OWN) == night.share_right(COMMON) == 1
