@@ -17,12 +17,9 @@ def call(fleet: Fleet, *tasks: str, examples: int = 200) -> None:
     fleet.regroup()
 
 
-LABELLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they could be depots with favourite labels")
-
-
 @pytest.mark.parametrize(
     "first_callers",
-    [("route", "chat"), ("damage", "chat", "route"), pytest.param(("damage", "repair"), marks=LABELLED)],
+    [("route", "chat"), ("damage", "chat", "route"), ("damage", "repair"), ("booking", "damage", "repair")],
     ids=" and ".join,
 )
 def test_first_callers_of_different_tasks_leave_each_task_one_cluster(first_callers):

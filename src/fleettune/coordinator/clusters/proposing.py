@@ -101,7 +101,8 @@ def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int, is_smal
     if len(centres) >= MOST_CENTRES:
         centres = _without_spares(centres, fleet, fewest)
     if len(centres) == 1 and not centres[0].cluster and len(fleet) >= fewest:  # the whole fleet's mean is no group's
-        centres = [_Centre.of(_one_task_of(divide(fleet, fewest, MOST_CENTRES)[0]))]
+        first, *_ = divide(fleet, fewest, MOST_CENTRES)
+        centres = [_Centre.of(_largest(divide(first, 1, MOST_PARTS)))]
     room = max(MOST_CENTRES, len(centres))
     for _ in range(2):  # the second mends the first, whose cuts may go through a task
         for centre, members in _members(centres, fleet):
@@ -159,7 +160,11 @@ def _one_task_of(group: Points) -> Points:
     """
     parts = divide(group, 1, MOST_PARTS)
     are_depots = all(mean_of(part, wire.REPEATS)[0] > wire.LABELLED for part in parts)
-    return group if are_depots else max(parts, key=lambda part: (len(part), -blur_of(part)))
+    return group if are_depots else _largest(parts)
+
+
+def _largest(parts: list[Points]) -> Points:
+    return max(parts, key=lambda part: (len(part), -blur_of(part)))
 
 
 def _may_be_one_task(group: Points) -> bool:
