@@ -15,6 +15,10 @@ devices the labels are 0.15 long at most, and their noise 0.25. So no device fou
 device trains in the nearest cluster meanwhile. Of 24 simulated fleets of `subject` or `category` that nothing was chosen on, five were cut before, and none is now. A narrower rule, for
 two blurred centres only, left three cut. Made-up depots with one label for 60% of their answers are further apart than the blur explains, and can still be cut.
 
+**An attempt that failed.** A device with labels spoke for no proposed centre while any labelling cluster was so blurred, however far that was. The test of what is left then passed.
+But of 120 simulated devices that brought a second labelling task to a fleet of two, 40 were refused, against one. To them the first cluster looks as it does to a depot with another favourite:
+far away, and with no label that the noise lets them see. It was not kept.
+
 **Test.** `test_depots_found_no_cluster_beside_one_whose_favourite_labels_are_hidden_by_noise`. What is left is shown by
 `test_a_small_fleet_that_grows_by_depots_with_favourite_labels_stays_in_one_cluster`, an expected failure.
 

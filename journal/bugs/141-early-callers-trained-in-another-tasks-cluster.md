@@ -15,6 +15,22 @@ the next caller is not *surely* a stray, and trains there after some seconds.
 **Fix.** None. Letting every such device wait for the rest of the fleet [was tried](82-a-device-tired-of-waiting-for-its-cluster.md): the first caller then waits beside its own centre, all night if
 one device is switched off.
 
+**Attempts that failed.** Both were simulated.
+
+- A device allowed for less of a centre's blur before it was sure. Of 100 second callers, after a first with 30 to 60 examples:
+
+  | Share of the allowance | Of another task, and trained in the first's | Of the same task, and did not |
+  | --- | --- | --- |
+  | All, as shipped | 51 | 0 |
+  | 80% | 33 | 0 |
+  | 57% | 22 | 3 |
+  | 30% | 20 | 7 |
+
+  No share ends it. The centre's noise is as large as the distance between two tasks, and the first caller, who alone knows better, has gone. What is gained comes out of the margin
+  that keeps [one task in one cluster](35-one-task-became-two-clusters.md): in 30 fleets of ten with two tasks on each device, 57% made a cluster too many in 2, and 30% in 13, against none.
+- A run was surely a stray if another of the device's runs, surely of another task, was nearer to its cluster. In those 30 fleets, 4.3% of the examples were misplaced, against 8.1%, and 9.0% missed their night,
+  against 6.4%. It did nothing for devices of one task. A run of twenty examples can found no cluster, so this mostly trades one fault for another.
+
 **Test.** `test_the_second_caller_of_a_first_night_does_not_train_in_the_first_callers_task` and `test_an_early_caller_with_a_few_examples_of_two_tasks_does_not_train_both_in_one_cluster`, expected failures.
 
 **Cost.** None.

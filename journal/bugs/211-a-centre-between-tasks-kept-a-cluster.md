@@ -1,6 +1,6 @@
 # 211. A centre between tasks kept a cluster, and each task then founded another
 
-**Open** in part: for first callers that all give labels.
+**Open** in part: for first callers of three or more labelling tasks.
 
 **Showed.** A task trained in one cluster on its first night, and founded a second on the next ([finding 19](../../docs/promise-runs.md)). That run's centres were not kept, so its cause is inferred.
 Of 100 simulated fleets like it, with 14 devices of three tasks that called over some seconds, 21 ended with four clusters.
@@ -18,6 +18,12 @@ Of 160 fleets of 6 or 14 devices with real text, the 80 of one task were as befo
 
 **What is left.** Parts that all give labels stay together, since [depots with favourite labels](121-a-growing-fleet-with-favourite-labels-was-cut-in-two.md) lie as far apart as tasks, and no one of them is a quorum.
 Of 40 fleets of three labelling tasks, one got a fourth cluster.
+
+**Second fix.** A fleet's first centre needs no quorum, so it is now the largest part's even if all give labels. Of 80 simulated fleets of 2 to 15 devices whose first callers were one each of two or three
+labelling tasks, 8 got a cluster too many, against 15. None of 200 fleets of 2 to 12 depots with favourite labels was cut in two, before or after. The other callers can still be taken for one group.
+
+**An attempt that failed.** Keeping only the largest part of every group left none of those 80 with a cluster too many. But three depots that brought a new labelling task to a fleet of twelve,
+each with one label for most of its answers, were then refused in 8 fleets of 20, against none. A spare cluster loses nothing and retires itself, so it was not kept.
 
 **Test.** `tests/coordinator/test_blended_centres.py`, where what is left is expected to fail.
 

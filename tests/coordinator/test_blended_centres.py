@@ -17,9 +17,17 @@ def call(fleet: Fleet, *tasks: str, examples: int = 200) -> None:
     fleet.regroup()
 
 
+LABELLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they could be depots with favourite labels")
+
+
 @pytest.mark.parametrize(
     "first_callers",
-    [("route", "chat"), ("damage", "chat", "route"), ("damage", "repair"), ("booking", "damage", "repair")],
+    [
+        ("route", "chat"),
+        ("damage", "chat", "route"),
+        ("damage", "repair"),
+        pytest.param(("damage", "booking", "repair"), marks=LABELLED),
+    ],
     ids=" and ".join,
 )
 def test_first_callers_of_different_tasks_leave_each_task_one_cluster(first_callers):
