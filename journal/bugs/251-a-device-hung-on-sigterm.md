@@ -4,10 +4,10 @@
 
 **Found by.** The test suite: `test_a_device_that_is_waiting_stops_from_another_thread_and_on_sigterm`.
 
-**Cause.** The handler set an event, and ran in the thread that waits on it, which holds the event's lock as each wait begins and ends. That deadlock can be forced. The hung process was not examined, so it is only inferred that this was its cause.
+**Cause.** The handler set an event, and ran in the thread that waits on it, which holds the event's lock as each wait begins and ends. That process was not examined, but a tester of devices then caught the same deadlock 4 times in 1,821 signals, in an application whose own handler called `Trainer.stop()`.
 
-**Fix.** The handler sets the event from another thread.
+**Fix.** `Trainer.stop()` sets a flag, and waits for no lock. A first fix had mended only `fleettune device`.
 
-**Test.** `tests/device/test_sigterm.py`.
+**Test.** `tests/device/test_stopping.py`.
 
 **Cost.** None.

@@ -5,7 +5,6 @@ import logging
 import os
 import pkgutil
 import signal
-import threading
 from pathlib import Path
 from typing import Any
 
@@ -122,7 +121,7 @@ def device(
 ) -> None:
     """Be a device: train each night on what is new in a folder, and fetch each release.
 
-    On SIGTERM it hands in the steps that it has done, and ends. A second one ends it at once.
+    On SIGTERM it hands in the steps that it has done, and ends. Another, a second or more later, ends it at once.
     """
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from fleettune.device.trainer import Trainer
@@ -140,8 +139,10 @@ def device(
     ) as trainer:
 
         def stop(*_: object) -> None:
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)
-            threading.Thread(target=trainer.stop).start()  # this thread may hold the lock that it needs
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)  # `timeout` sends its one signal twice
+            signal.signal(signal.SIGALRM, lambda *_: signal.signal(signal.SIGTERM, signal.SIG_DFL))
+            signal.alarm(1)
+            trainer.stop()
 
         signal.signal(signal.SIGTERM, stop)
         if retrain_unsure:

@@ -3,9 +3,9 @@
 import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from threading import Event
 
 from fleettune.device.memory import resident_bytes
+from fleettune.device.stop_flag import StopFlag
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.batch import Batch, Layout, Tokens
 from fleettune.model.codec import Codec, encoded_size
@@ -47,7 +47,7 @@ class Limits:
     """Both ways together, from one round's opening to the next's."""
     not_now: NotNow = lambda: None
     """The application's reason why the device should not work just now, if it has one."""
-    stopping: Event = field(default_factory=Event)
+    stopping: StopFlag = field(default_factory=StopFlag)
     """Once it is set, the device hands in what it has, and its next wait raises `Stopped`."""
     save_count: Callable[[], None] = lambda: None
     """Called when `booked` has risen, before those bytes are spent."""

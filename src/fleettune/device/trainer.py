@@ -5,9 +5,10 @@ with Trainer("/var/lib/fleettune", token) as trainer:
 """
 
 import logging
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from threading import Lock
 from typing import Any, Self
 
 from fleettune.device.disk import Disk, forget_examples
@@ -58,7 +59,7 @@ class Trainer:
         """
         self._replace = [replace] if isinstance(replace, str) else list(replace)
         Replacer(self._replace)  # a mistake is reported now, and not in the night
-        self._on_progress = on_progress
+        self._on_progress, self._in_use = on_progress, Lock()
         self.progress = Progress(0, 0)
         """The latest, over all the sources that the device last read."""
         self._folder, self._kind = Path(folder), kind
@@ -98,18 +99,20 @@ class Trainer:
         """
         records = examples if isinstance(examples, Sequence) else list(examples)
         source, after = Source(name, lambda: records, task), 0
-        self.progress = Progress(0, len(records))
-        with suppress(Stopped):
-            while True:
-                after, device = self._take_part(lambda _: [source], after, measure)
-                if device.progress:
-                    break
-        return self.progress
+        with self._alone():
+            self.progress = Progress(0, len(records))
+            with suppress(Stopped):
+                while True:
+                    after, device = self._take_part(lambda _: [source], after, measure)
+                    if device.progress:
+                        break
+            return self.progress
 
     def stop(self) -> None:
-        """Makes `train` or `train_nightly` hand in the steps that are done, and return. Any thread may call it.
+        """Makes `train` or `train_nightly` hand in the steps that are done, and return.
 
-        This trainer then trains no more. A new one on the same folder goes on from there.
+        Any thread or signal handler may call it. This trainer then trains no more. A new one on the same folder goes on
+        from there.
         """
         self._limits.stopping.set()
 
@@ -123,9 +126,10 @@ class Trainer:
     def retrain_unsure(self) -> None:
         """Takes the examples that may have been trained already for new. Some may then be trained twice."""
         try:
-            disk = Disk(self._folder)
-            disk.inventory.retrain_unsure()
-            disk.save_inventory()
+            with self._alone():
+                disk = Disk(self._folder)
+                disk.inventory.retrain_unsure()
+                disk.save_inventory()
         except OSError as error:
             raise UserError(self._disk_trouble(error)) from None
 
@@ -139,12 +143,24 @@ class Trainer:
         if Path(data).resolve() == self._folder.resolve():
             raise UserError(f"{data} cannot hold both the examples and the device's state: give each its own folder.")
         log.info("This is device %s, with %d MB of memory. Waiting for a round.", self.name, self._memory_bytes >> 20)
+        with self._alone():
+            self._train_nights(lambda _: with_tasks(folder_sources(Path(data)), tasks or {}), nights)
+
+    @contextmanager
+    def _alone(self) -> Iterator[None]:
+        """Two calls at once would each keep their own account of what is saved, in the same files."""
+        if not self._in_use.acquire(blocking=False):
+            raise UserError("This trainer is training already: wait until that call has returned.")
+        try:
+            yield
+        finally:
+            self._in_use.release()
+
+    def _train_nights(self, sources: Callable[[int], Sequence[Source]], nights: int | None) -> None:
         night, said, retry_s = 0, "", FIRST_RETRY_S
         while nights != 0 and not (said and self._limits.stopping.is_set()):
             try:
-                night, device = self._take_part(
-                    lambda _: with_tasks(folder_sources(Path(data)), tasks or {}), night, measures=True
-                )
+                night, device = self._take_part(sources, night, measures=True)
             except Stopped:
                 return log.info("Stopped. What is not saved yet is trained after the next start.")
             except _Setback as setback:

@@ -12,6 +12,7 @@ from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.keys import issue_keys
 from fleettune.ops.launch.supervisor import Supervised, check_ports, supervising
 from fleettune.ops.launch.writing import as_toml
+from fleettune.ops.operator import machine
 from fleettune.wire.identity import Authority
 
 
@@ -48,3 +49,15 @@ def test_a_port_in_use_is_named(store_node):
     port = store_node.server.port + 1
     with socket.create_server(("127.0.0.1", port)), pytest.raises(UserError, match=f"store-1 .* port {port}"):
         check_ports([store_node.server])
+
+
+async def test_neither_a_reload_nor_a_signal_that_comes_twice_at_once_cuts_a_drain_short():
+    (signals := asyncio.Queue()).put_nowait(signal.SIGTERM)
+    hurry = asyncio.create_task(machine._hurry(signals))
+    for _ in range(2):
+        while not signals.empty():
+            await asyncio.sleep(0.01)
+        assert not hurry.done()
+        signals.put_nowait(signal.SIGHUP)
+    signals.put_nowait(signal.SIGINT)
+    await hurry

@@ -31,7 +31,17 @@ log = logging.getLogger(__name__)
 STOPPING_S = DRAIN_S + 10
 STARTING_S = 120
 RETRY_S = 10
+ECHO_S = 0.2
 _LOOK_S = 0.25
+
+
+async def _hurry(signals: asyncio.Queue[int]) -> None:
+    """Returns at a second request to stop. `timeout` sends its one signal twice, and a closing terminal a SIGHUP."""
+    await asyncio.sleep(ECHO_S)
+    while not signals.empty():
+        signals.get_nowait()
+    while await signals.get() == signal.SIGHUP:
+        log.info("Not reloading, since the servers are stopping.")
 
 
 class Machine:
@@ -57,7 +67,7 @@ class Machine:
                     for chore in chores:
                         chore.cancel()
                     log.info("Stopping, once the legs under way have ended. Ctrl-C again stops at once.")
-                    endings = [self._tasks.create_task(each) for each in (self._stop(self._running), signals.get())]
+                    endings = [self._tasks.create_task(each) for each in (self._stop(self._running), _hurry(signals))]
                     await asyncio.wait(endings, return_when=asyncio.FIRST_COMPLETED)
                     for task in (*endings, *(keeper for _, keeper in self._running.values())):
                         task.cancel()

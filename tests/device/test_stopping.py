@@ -1,0 +1,83 @@
+"""A signal's handler runs in the main thread, between any two of its instructions."""
+
+import itertools
+import subprocess
+import sys
+import threading
+from contextlib import suppress
+from unittest.mock import Mock
+
+import pytest
+
+from fleettune.device.limits import Stopped
+from fleettune.device.trainer import Trainer
+from fleettune.errors import UserError
+
+DEVICE = """
+import signal, sys, time
+from unittest.mock import MagicMock
+from fleettune.device import commands, trainer
+from fleettune.device.limits import Limits
+
+stopping = Limits().stopping
+
+def train_nightly(*_):
+    signal.raise_signal(signal.SIGTERM)
+    signal.raise_signal(signal.SIGTERM)
+    print("handed in" if stopping.is_set() else "went on", flush=True)
+    while True:
+        time.sleep(0.1)
+        signal.raise_signal(signal.SIGTERM)
+
+trainer.Trainer = MagicMock()
+trainer.Trainer().__enter__().configure_mock(stop=stopping.set, train_nightly=train_nightly)
+commands.device(["--data", sys.argv[1]])
+"""
+
+
+@pytest.fixture
+def new_trainer(tmp_path, monkeypatch):
+    (tmp_path / "coordinators").touch(), (tmp_path / "fleettune.lock").touch()
+    monkeypatch.setattr(Trainer, "_identify", Mock())
+    return lambda: Trainer(tmp_path)
+
+
+def wait_and_be_stopped(trainer: Trainer, at_line: int) -> None:
+    lines = itertools.count()
+
+    def interrupt(*_):
+        if next(lines) == at_line:
+            trainer.stop()
+        return interrupt
+
+    sys.settrace(interrupt)
+    with suppress(Stopped):
+        while True:
+            trainer._limits.sleep(0.001)
+
+
+def test_a_trainer_is_stopped_by_its_own_thread_at_any_point_of_a_wait(new_trainer):
+    for line in range(100):
+        with new_trainer() as trainer:
+            (waiting := threading.Thread(target=wait_and_be_stopped, args=(trainer, line), daemon=True)).start()
+            waiting.join(60)
+            assert not waiting.is_alive()
+
+
+def test_a_sigterm_that_comes_twice_at_once_lets_a_device_hand_in_and_a_later_one_ends_it(tmp_path):
+    done = subprocess.run([sys.executable, "-c", DEVICE, tmp_path], capture_output=True, text=True, timeout=120)
+    assert (done.stdout, done.returncode) == ("handed in\n", -15)
+
+
+def test_a_trainer_refuses_a_second_call_while_it_trains(new_trainer, monkeypatch):
+    def call_again(*_, **__):
+        monkeypatch.setattr(trainer, "_take_part", Mock(side_effect=Stopped))
+        for call in (lambda: trainer.train("b", []), lambda: trainer.train_nightly("data"), trainer.retrain_unsure):
+            with pytest.raises(UserError, match="training already"):
+                call()
+        raise Stopped
+
+    with new_trainer() as trainer:
+        monkeypatch.setattr(trainer, "_take_part", call_again)
+        assert trainer.train("a", [("a", "b")]) == (0, 1)
+        trainer.retrain_unsure()
