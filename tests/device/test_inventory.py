@@ -560,3 +560,24 @@ class DiskHistories(FileHistories):
 
 TestFileHistories, TestDiskHistories = FileHistories.TestCase, DiskHistories.TestCase
 TestFileHistories.settings = TestDiskHistories.settings = settings(max_examples=300, deadline=None, derandomize=True)
+
+
+def test_a_long_queue_of_short_examples_is_held_in_memory_a_part_at_a_time():
+    source = Source("log", lambda: [(str(number), "x") for number in range(25_000)])
+    backlog = Backlog(Inventory(), [source], Numbers())
+    assert (len(backlog.examples), backlog.total) == (20_000, 25_000)
+
+
+BY_CONTENT_ALONE = pytest.mark.xfail(strict=True, reason="the longer file could as well be the same work done again")
+
+
+@pytest.mark.parametrize("kind", [WithIds, pytest.param(Machine, marks=BY_CONTENT_ALONE)])
+def test_a_growing_files_saved_lines_are_sure_again_once_its_copy_is_deleted(kind):
+    machine = kind(log=range(200))
+    machine.night()
+    machine.files = {"backup": run(0, 200), "log": run(0, 240)}
+    assert machine.night() == run(200, 240)
+    backup = machine.files.pop("backup")
+    assert (machine.night(), machine.counts["unsure"], machine.called_saved()) == ([], 0, run(0, 240))
+    machine.files["backup"] = backup
+    assert machine.night() == []

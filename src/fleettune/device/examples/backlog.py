@@ -24,7 +24,7 @@ from fleettune.wire import fleet_pb2 as pb
 
 log = logging.getLogger(__name__)
 
-HELD_TOKENS = 4 << 20
+HELD_TOKENS, HELD_EXAMPLES = 4 << 20, 20_000
 """A longer queue is held in memory a part at a time."""
 
 
@@ -161,7 +161,7 @@ class Backlog:
                 continue
             rows.append(row)
             self.counts["trimmed"] += encoded.trimmed
-            if self.examples.tokens < HELD_TOKENS:
+            if self.examples.tokens < HELD_TOKENS and len(self.examples) < HELD_EXAMPLES:
                 self.examples.add(encoded, int(lines["digest"][row]))
                 self.tasks.append(scan.source.task)
         self._inventory.queue(file, rows, self.total)

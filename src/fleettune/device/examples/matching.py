@@ -59,6 +59,9 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines], with_ids: 
         is_new = known.except_waiting(joined(files)["digest"], np.concatenate(free))
         _doubt_twins(files, is_new)
         _doubt_near_copies(files, is_new)
+    for index, file in enumerate(files):
+        if index in with_ids:
+            known.settle_doubts(file)
     return Match(files, known.unclaimed(), repeated)
 
 
@@ -254,6 +257,13 @@ class _Known:
         breaks = self._breaks(file["digest"], rows, origin[rows])
         if FEW * breaks > len(rows) and self._is_from_whole_file(origin[rows]).mean() < NEARLY_ALL:
             file["status"][rows] = Status.UNSURE
+
+    def settle_doubts(self, file: Lines) -> None:
+        """An unsure line with an id is the saved one, once its twin has left the folder. That may have been a copy."""
+        if (is_unsure := file["status"] == Status.UNSURE).any():
+            has_left = self.free & is_settled(self._lines) & (self._lines["status"] != Status.UNSURE)
+            rows, known_rows = _pairs(file["digest"], is_unsure, self._digests, has_left)
+            file[rows], self._lines[known_rows] = self._lines[known_rows], file[rows]
 
     def except_waiting(self, digests: np.ndarray, is_free: np.ndarray) -> np.ndarray:
         """The free lines, less untrained ones that have only moved: those are no copies of their own copies."""
