@@ -105,7 +105,7 @@ async def _sweep_if_first(context: Context, ledger: Ledger, peers: Roster) -> No
         await asyncio.sleep(SWEEP_EVERY_S)
         if _is_first(context, peers):
             with suppress(StoreUnavailable):
-                await sweep(context.store, ledger.state, pins)
+                await sweep(context.store, ledger.latest, pins)
 
 
 async def _compact_if_first(context: Context, ledger: Ledger, peers: Roster, settings: Settings) -> NoReturn:

@@ -1,7 +1,7 @@
 """Deletes the blobs that the ledger will never need again."""
 
 import asyncio
-from collections.abc import Container, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable
 
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
@@ -13,7 +13,10 @@ AT_ONCE = 16
 
 
 def garbage(state: State, keys: Iterable[str]) -> list[str]:
-    """The blobs to delete. Safe on a state that lags: newer blobs are spared, and garbage never becomes live again."""
+    """The blobs to delete. Newer blobs are spared, and garbage never becomes live again, so the state may lag.
+
+    But not behind a rebase, after which names and generations begin again.
+    """
     live_legs = {*state.legs, *(leg for cluster in state.clusters.values() for leg in cluster.pending)}
     live_keys = needed_blobs(state) | {leg.version.weights for leg in state.legs.values()}
     live_keys |= set(map(lower_key, live_keys))
@@ -31,9 +34,9 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
     return [key for key, label in labels.items() if is_dead(key, label)]
 
 
-async def sweep(store: Store, state: State, pins: Container[str] = ()) -> None:
+async def sweep(store: Store, latest: Callable[[], Awaitable[State]], pins: Container[str] = ()) -> None:
     """`pins` are the blobs that a backup is copying."""
     keys = await store.blobs.keys()
-    dead = garbage(state, keys)
+    dead = garbage(await latest(), keys)
     for first in range(0, len(dead), AT_ONCE):
         await asyncio.gather(*(store.blobs.delete(key) for key in dead[first : first + AT_ONCE] if key not in pins))

@@ -1,5 +1,6 @@
 """The coordinator. It keeps nothing of its own that matters, so any coordinator can answer any device."""
 
+import asyncio
 from contextlib import nullcontext
 
 from fleettune.coordinator.admission.check_in import CheckInService
@@ -33,8 +34,9 @@ MOST_NAMED = 16
 
 async def run(context: Context, settings: Settings) -> None:
     store = context.store
+    terms = await asyncio.to_thread(lambda: context.terms)
     coordinators, split_servers, aggregators = [
-        await Roster.of(store, role) for role in ("coordinator", "split", "aggregator")
+        await Roster.of(store, role, terms) for role in ("coordinator", "split", "aggregator")
     ]
     async with context.following_ledger() as ledger:
         view, queue = FleetView(ledger, coordinators, split_servers, aggregators), WaitQueue()

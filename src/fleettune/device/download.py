@@ -9,7 +9,7 @@ from pathlib import Path
 from fleettune.device.servers import Servers
 from fleettune.device.state_folder import require_room
 from fleettune.model.base import BaseModel
-from fleettune.model.parts import COMMON_PARTS, part_name
+from fleettune.model.parts import COMMON_PARTS, identity, part_name
 from fleettune.model.tokenizer_settings import SETTINGS_FILE
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
@@ -25,9 +25,11 @@ class Download:
         self.layers = 0
         """How many it holds, from the first up."""
 
-    def complete(self, layers: int) -> BaseModel:
+    def complete(self, layers: int, model: str = "") -> BaseModel:
         """Checks every part that is here, and fetches whatever is missing or damaged, up to that many layers."""
         catalogue = self._servers.catalogue()
+        if model and identity(catalogue.hashes) != model:
+            raise TryAgain("two coordinators have different base models")
         self._folder.mkdir(parents=True, exist_ok=True)
         replace_file(self._folder / SETTINGS_FILE, json.dumps(dict(catalogue.chat)).encode())
         sound = []

@@ -10,6 +10,8 @@ from collections.abc import AsyncIterator, Awaitable, Coroutine
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import Any, NoReturn, TypeVar
 
+from msgspec.structs import replace
+
 from fleettune.ledger import records
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.codec import Codec, decode, encoded_size
@@ -26,7 +28,7 @@ from fleettune.split.versions import VersionCache
 from fleettune.split.worker import Worker
 from fleettune.store.context import Context, check_terms, running
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.presence import LOST_AFTER_S, Member, Roster, announce, beat
+from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
@@ -50,12 +52,11 @@ async def run(context: Context, settings: Settings) -> None:
     server = SplitServer(context, settings, coordinators, hardware)
     terms = await asyncio.to_thread(lambda: context.terms)
     # Until it has heard a coordinator it can judge neither its own terms nor a ticket's expiry, so it takes no leg.
-    while not (agreed := [member.terms for member in coordinators.alive() if member.terms]):
+    while not _is_agreed(coordinators, terms):
         coordinators.check_rules()
         if context.stopping.is_set():
             return
         await asyncio.sleep(0.05)
-    check_terms(terms, agreed[0])
     largest = encoded_size((server.max_positions, context.base.config.width), Codec.EXACT) + 1024
     limits = Limits(largest, read_s=600, connections=server.pool.capacity + SPARE_CONNECTIONS, idle_s=IDLE_S)
     handlers: Handlers = {
@@ -76,10 +77,25 @@ async def run(context: Context, settings: Settings) -> None:
         running(reach.watch(), server.watch_thread(settings.gpu)),
         serving_steps(context.peer_listen, context.credentials, server.worker.step),
         serving(context.listen, context.credentials, handlers, limits, admit, server.has_business, context.is_proxied),
-        running(server.tidy(), announce(context.store, server.describe), coordinators.keep_checking_rules()),
+        running(server.tidy(), coordinators.keep_checking_rules(), _keep_agreeing(coordinators, terms)),
+        running(announce(context.store, lambda: replace(server.describe(), terms=terms))),
     ):
         await context.stopping.wait()
         await server.drain()
+
+
+def _is_agreed(coordinators: Roster, terms: records.Terms) -> bool:
+    """False while no coordinator is heard. Raises if none of them has these terms, as after a rebase."""
+    theirs = [member.terms for member in coordinators.alive() if member.terms]
+    if theirs and terms not in theirs:
+        check_terms(terms, theirs[0])
+    return bool(theirs)
+
+
+async def _keep_agreeing(coordinators: Roster, terms: records.Terms) -> NoReturn:
+    while True:
+        _is_agreed(coordinators, terms)
+        await asyncio.sleep(BEAT_S)
 
 
 def pool_for(context: Context, settings: Settings) -> SlotPool:

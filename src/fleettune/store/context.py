@@ -99,8 +99,8 @@ class Context:
 
     @asynccontextmanager
     async def following_ledger(self) -> AsyncIterator[Ledger]:
-        """Follows the ledger, once this server's model and settings match the deployment's terms. The first server sets
-        them."""
+        """Follows the ledger for as long as this server's model and settings match the deployment's terms. The first
+        server sets them."""
         terms = await asyncio.to_thread(lambda: self.terms)
         async with Ledger.following(self.store) as ledger:
             while ledger.state.terms is None:
@@ -111,7 +111,8 @@ class Context:
                     "A rebase of this store has not finished: run `fleettune up --only store`, "
                     "and `fleettune rebase` again."
                 )
-            check_terms(terms, ledger.state.terms)
+            ledger.check = lambda: check_terms(terms, ledger.state.terms or terms)
+            ledger.check()
             self.vitals.ledger = ledger
             yield ledger
 

@@ -30,6 +30,8 @@ class Ledger:
         self.state = state
         self.apply: Callable[[State, int, float, records.Envelope], rules.Verdict] = rules.apply
         """May be replaced by a function that does the same, and also takes note of what each record did."""
+        self.check: Callable[[], None] = lambda: None
+        """Called after each record. If it raises, nobody is told of that record, and `following` ends."""
         self._store = store
         self._verdicts: dict[int, asyncio.Future[rules.Verdict]] = {}
         self._changed = asyncio.Event()
@@ -76,6 +78,13 @@ class Ledger:
                 async with asyncio.timeout(timeout_s):
                     await self._changed.wait()
 
+    async def latest(self) -> State:
+        """`state`, once it includes all that was written before this call. It needs no room in the log."""
+        last = await self._store.log.last_sequence()
+        while self.state.sequence < last:
+            await self.changed(self.state.sequence, RETRY_S)
+        return self.state
+
     async def save_snapshot(self) -> None:
         """Saves a snapshot, so that servers which start later need not read the log up to here."""
         await snapshots.save(self._store, self.state)
@@ -85,10 +94,7 @@ class Ledger:
             await self.propose(records.Tick())
         except StoreFull as error:
             log.warning("%s Trimming it behind a new snapshot.", error)
-            last = await self._store.log.last_sequence()
-            while self.state.sequence < last:
-                await self.changed(self.state.sequence, RETRY_S)
-            await compaction.compact(self._store, self.state, rounds=None)
+            await compaction.compact(self._store, await self.latest(), rounds=None)
             await self.propose(records.Tick())
         self._caught_up = True
 
@@ -96,6 +102,7 @@ class Ledger:
         async for entry in self._store.log.follow(self.state.sequence):
             envelope = records.decode(entry.data)
             verdict = self.apply(self.state, entry.sequence, entry.time, envelope)
+            self.check()
             self._clock_offset = max(self._clock_offset, self.state.time - time.monotonic())
             if (waiting := self._verdicts.get(envelope.nonce)) and not waiting.done():
                 waiting.set_result(verdict)

@@ -30,7 +30,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     ledger_time: float = 0.0
     """From a coordinator, for split servers, which do not read the ledger."""
     terms: Terms | None = None
-    """The ledger's, likewise."""
+    """The ledger's, likewise. From a split server, its own."""
     revocations: int = 0
     """Likewise. A ticket that knows of fewer may be a revoked device's."""
     waiting: int = 0
@@ -72,13 +72,15 @@ async def beat(store: Store, member: Member) -> None:
 class Roster:
     """The members of one role that have been heard lately, and that follow the same rules."""
 
-    def __init__(self) -> None:
+    def __init__(self, terms: Terms | None = None) -> None:
+        """With `terms`, a member that has others is not heard: it has missed a rebase."""
+        self._terms = terms
         self._heard: dict[str, tuple[float, Member]] = {}
         self._latest_rules = 0
 
     @classmethod
-    async def of(cls, store: Store, role: str) -> "Roster":
-        roster = cls()
+    async def of(cls, store: Store, role: str, terms: Terms | None = None) -> "Roster":
+        roster = cls(terms)
         await store.bus.subscribe(f"members.{role}", roster._hear)
         return roster
 
@@ -115,4 +117,5 @@ class Roster:
         self._latest_rules = max(self._latest_rules, rules := version_of(data))
         if rules == RULES:
             member = _decode(data[1:])
-            self._heard[member.name] = time.monotonic(), member
+            if self._terms is None or member.terms in (None, self._terms):
+                self._heard[member.name] = time.monotonic(), member

@@ -52,6 +52,9 @@ class Night(Script):
             await self.store.log.append(r.encode(r.Envelope(self.unsent.pop(0), 0, 0.0)))
         return self.weights
 
+    async def latest(self):
+        return self.state
+
 
 @pytest.fixture
 def deployment(tmp_path, monkeypatch):

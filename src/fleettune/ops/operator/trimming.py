@@ -8,8 +8,8 @@ from fleettune.store.client import Store
 
 async def free_store(_: Deployment, store: Store) -> int:
     """Returns the last record that was dropped. It keeps two snapshots, so that one may be damaged."""
+    await sweep(store, lambda: snapshots.latest_state(store))
     state = await snapshots.latest_state(store)
-    await sweep(store, state)
     for _copy in range(2):
         await compaction.trim(store, rounds=0)
         await snapshots.save(store, state)
