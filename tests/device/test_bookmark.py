@@ -48,7 +48,7 @@ def test_a_clone_that_comes_second_to_a_restored_ledger_trains_just_what_was_und
     first.files["both"] = second.files["both"] = list(range(200, 200 + since))
     first.night()
     (disk := Disk(tmp_path)).inventory = second.inventory
-    disk.train_in(era=1, former_era=0, era_position=len(saved))
+    disk.train_in(era=1, era_positions={0: len(saved)})
     assert (second.night(), second.missing, second.counts["unsure"]) == (undone, 0, 0)
 
 

@@ -94,9 +94,9 @@ def test_what_was_only_inherited_is_asked_for_again_after_a_restore(tmp_path):
     depot, disk = Depot(), Disk(tmp_path)
     depot.newcomer(run(0, 50)), depot.newcomer(run(0, 50))
     disk.inventory = Inventory.from_bytes(depot.inventory.to_bytes())
-    disk.train_in(era=0, former_era=0, era_position=0)
+    disk.train_in(era=0, era_positions={})
     assert disk.inventory.has_inherited
-    disk.train_in(era=1, former_era=0, era_position=0)
+    disk.train_in(era=1, era_positions={0: 0})
     assert not disk.inventory.has_inherited and not disk.inventory.files
 
 

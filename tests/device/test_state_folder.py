@@ -201,7 +201,7 @@ def test_a_device_without_an_adapter_waits_for_it_in_the_first_round_that_follow
     disk.notes.epoch = 1  # the restored round had closed
     subscription = Subscription(coordinator, disk, coordinator.folder, Limits())
     assert subscription.is_left_without(hello)
-    disk.train_in(7, 0, 0)
+    disk.train_in(7, {})
     assert not subscription.is_left_without(hello)
 
 

@@ -6,7 +6,7 @@ import os
 import re
 import time
 from array import array
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -127,11 +127,10 @@ class Disk:
             self.notes.model = identity
             self.save_notes()
 
-    def train_in(self, era: int, former_era: int, era_position: int) -> None:
+    def train_in(self, era: int, era_positions: Mapping[int, int]) -> None:
         """Goes back to where this disk's history and the ledger's part. Only the bookmark can tell what came after."""
         if self.notes.era != era:
-            in_common = min(self.inventory.position, era_position) if self.notes.era == former_era else 0
-            self.inventory.catch_up(in_common, None)
+            self.inventory.catch_up(min(self.inventory.position, era_positions.get(self.notes.era, 0)), None)
             self.save_inventory()
             self.notes.era = era
             self.save_notes()

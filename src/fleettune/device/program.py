@@ -234,7 +234,7 @@ class Device:
         if hello.model != self._notes.model and hasattr(self, "_base"):
             del self._base
         self._disk.use_model(hello.model)
-        self._base = self._given_base or self._download.complete(layers=1)
+        self._base = self._given_base or self._download.complete(layers=1, model=hello.model)
         if not self._base.config.is_small:
             map_large_blocks()
 
@@ -314,7 +314,7 @@ class Device:
 
     def _train(self, hello: pb.HelloReply) -> str:
         """Returns why there is no more to do."""
-        self._disk.train_in(hello.era, hello.former_era, hello.era_position)
+        self._disk.train_in(hello.era, hello.era_positions)
         self.progress, self._missing, self._centres = {}, 0, pb.Centres()
         self._put_off, self._ledger_position = array("Q"), hello.position
         self._notes.began = self._night, self._inventory.position - self._saved

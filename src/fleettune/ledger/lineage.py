@@ -33,9 +33,9 @@ def resume_from_backup(state: State) -> None:
     def is_revoked(saved: Saved) -> bool:
         return state.devices[saved.device].revoked
 
-    state.former_era, state.era, state.released_at = state.era, state.number, state.time
     for device in state.devices.values():
-        device.era_position = device.position
+        device.era_positions[state.era] = device.position
+    state.era, state.released_at = state.number, state.time
     for name, cluster in state.clusters.items():
         begin(state, name, cluster.head, "a backup was restored", is_revoked)
         # Devices have seen higher numbers than the release's. No record had the one before this in the new epoch.

@@ -317,8 +317,9 @@ class Device(Struct, gc=False):
     """The cluster whose release it was last given as its own: see `serving.py`."""
     joined: int = 0
     """The number of the record by which its name first joined."""
-    era_position: int = 0
-    """Its position when the era began. Up to there, a disk from the former era counts the same examples."""
+    era_positions: dict[int, int] = {}
+    """Its position at the end of each era that led to this one. Up to there, a disk of that era counts the same
+    examples."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]
@@ -390,8 +391,6 @@ class State(Struct):
     """The identity of the store in which this ledger began, once a restore has moved it to another."""
     era: int = 0
     """The number of the latest restore or rebase. What devices were told before it may no longer hold."""
-    former_era: int = 0
-    """That in which the latest restored backup was taken. A position from any other may count other examples."""
     commands: dict[int, float] = {}
     """The nonce of each recent command of the operator's, and when it landed."""
 

@@ -754,6 +754,26 @@ class HelloReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     @_typing.final
+    class EraPositionsEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.int
+        value: _builtins.int
+        def __init__(
+            self,
+            *,
+            key: _builtins.int = ...,
+            value: _builtins.int = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    @_typing.final
     class ReleasedEntry(_message.Message):
         DESCRIPTOR: _descriptor.Descriptor
 
@@ -801,8 +821,7 @@ class HelloReply(_message.Message):
     MODEL_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
-    FORMER_ERA_FIELD_NUMBER: _builtins.int
-    ERA_POSITION_FIELD_NUMBER: _builtins.int
+    ERA_POSITIONS_FIELD_NUMBER: _builtins.int
     POSITION_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
@@ -826,10 +845,6 @@ class HelloReply(_message.Message):
     """rises when a backup is restored, after which rounds and positions may have gone back"""
     era: _builtins.int
     """rises with a restore or a rebase, after which a cluster's name or release may be another"""
-    former_era: _builtins.int
-    """the one in which the latest restored backup was taken"""
-    era_position: _builtins.int
-    """this device's position when the era began"""
     position: _builtins.int
     """and now. A disk that is behind it is empty, old or cloned"""
     held_back: _builtins.int
@@ -842,6 +857,10 @@ class HelloReply(_message.Message):
     """until this device's turn to download them"""
     @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    @_builtins.property
+    def era_positions(self) -> _containers.ScalarMap[_builtins.int, _builtins.int]:
+        """this device's position at the end of each era that led to this one"""
+
     @_builtins.property
     def released(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
         """each cluster's version; empty from a round's close until it is reviewed"""
@@ -877,8 +896,7 @@ class HelloReply(_message.Message):
         model: _builtins.str = ...,
         epoch: _builtins.int = ...,
         era: _builtins.int = ...,
-        former_era: _builtins.int = ...,
-        era_position: _builtins.int = ...,
+        era_positions: _abc.Mapping[_builtins.int, _builtins.int] | None = ...,
         position: _builtins.int = ...,
         held_back: _builtins.int = ...,
         cluster: _builtins.str = ...,
@@ -893,7 +911,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_position", b"era_position", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "former_era", b"former_era", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "withheld", b"withheld"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "withheld", b"withheld"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -82,3 +82,17 @@ def test_a_device_whose_adapter_a_restore_withdraws_fetches_the_backups_before_i
         first = site.history("van", "handed")[tickets]
         lines = map(json.loads, (link.parent / "history.jsonl").read_text().split("\n")[:-1])
         assert any("to_use" in line and line["version"] // EPOCH and line["t"] < first["t"] for line in lines)
+
+
+def test_a_device_that_misses_two_restores_keeps_its_account_of_what_is_saved(tmp_path):
+    with running_site(tmp_path, "coordinator.held_back=4") as site:
+        site.write("van/day.jsonl", 60)
+        site.device("van")
+        site.run("open", "--wait")
+        for backup in ("first", "second"):
+            site.run("backup", backup)
+            restore(site, backup)
+        (file := tmp_path / "van/day.jsonl").write_text("".join(file.read_text().splitlines(keepends=True)[:10]))
+        site.write("van/day.jsonl", [(f"Parcel {number} is at the", "door") for number in range(40)])
+        saved, read = site.json("open", "--wait")["examples"], site.history("van", "read")[-1]
+        assert (saved + read["held_back"], read["unsure"]) == (40, 0)
