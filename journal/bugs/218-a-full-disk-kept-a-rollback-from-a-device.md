@@ -13,4 +13,4 @@
 **Test.** `test_a_rollback_that_needs_no_room_does_not_wait_behind_a_release_that_lacks_it`.
 
 **Cost.** Promise 2 then keeps the waiting release from the device until a close numbers it anew, even if there is room sooner. A device that lacks room makes one more small call a round for each other release that is due.
-A rollback to weights that it no longer has is a download, and [waited like any other](new-a-rollbacks-download-waited-behind-another-release.md).
+A rollback to weights that it no longer has is a download, and [waited like any other](256-a-rollbacks-download-waited-behind-another-release.md).

@@ -8,7 +8,7 @@
 The gate knows that, and copies the log when it sees all three disks. But a vouched node started without looking at its own.
 
 **Fix.** A sound disk that lacks a log does not start on the operator's word. Its gate says so, and asks for an empty node in the lost one's place, with which the store goes on and loses nothing.
-[The pair alone still cannot go on](new-a-vouched-pair-needs-a-third-node.md).
+[The pair alone still cannot go on](260-a-vouched-pair-needs-a-third-node.md).
 
 **Test.** `test_a_survivor_with_no_log_yet_asks_for_a_third_node_and_goes_on_with_an_empty_one`, in `tests/store/test_gate.py`.
 The test that failed took for granted that both survivors had joined. It now waits for that before its first write, so a survivor may still lack the writes.

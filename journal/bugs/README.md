@@ -135,7 +135,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 128 | [A power cut blinded the audit](128-a-power-cut-blinded-the-audit.md) | mended |
 | 129 | [A rebase called the updates that it dropped merged](129-a-rebase-called-dropped-updates-merged.md) | mended |
 | 130 | [A resent command could act twice](130-a-resent-command-acted-twice.md) | mended |
-| 131 | [Retiring a task's only cluster puts its devices in another task's](131-a-retired-task-trains-in-another.md) | open |
+| 131 | [Retiring a task's only cluster puts its devices in another task's](131-a-retired-task-trains-in-another.md) | open in part |
 | 132 | [A retirement gave devices their former task's adapter](132-a-retirement-gave-a-former-tasks-adapter.md) | mended |
 | 133 | [A rollback named only a cluster's children](133-a-rollback-named-only-a-clusters-children.md) | mended |
 | 134 | [A spent device's second task waited behind its first](134-a-spent-devices-second-task-waits.md) | mended |
@@ -216,12 +216,12 @@ The rest were found while those were mended, or were known limits. What is open 
 | 209 | [The rule for copies ignored order, and took a list's days for copies](209-the-rule-for-copies-ignored-order.md) | mended |
 | 210 | [`status` called a first night's tail that of round 0](210-a-first-nights-tail-was-called-round-0s.md) | mended |
 | 211 | [A centre between tasks kept a cluster, and each task then founded another](211-a-centre-between-tasks-kept-a-cluster.md) | open in part |
-| 212 | [A clone and its original put the same examples in two fingerprints](212-a-clone-fingerprints-its-originals-examples.md) | open |
+| 212 | [A clone and its original put the same examples in two fingerprints](212-a-clone-fingerprints-its-originals-examples.md) | open in part |
 | 213 | [An aggregator that reached one store node took every cluster, again and again](213-a-cut-off-aggregator-took-every-cluster.md) | mended |
 | 214 | [A device kept its task's old name](214-a-device-kept-a-tasks-old-name.md) | mended |
-| 215 | [A device that joined again was refused a release](215-a-device-that-joined-again-was-refused-a-release.md) | open in part |
+| 215 | [A device that joined again was refused a release](215-a-device-that-joined-again-was-refused-a-release.md) | mended |
 | 216 | [The next download forgot where the base model is](216-a-download-forgot-the-base-model.md) | mended |
-| 217 | [A small saved file with a few repeats is trained again when it is reordered and added to](217-a-few-repeats-explain-a-whole-file.md) | open |
+| 217 | [A small saved file with a few repeats is trained again when it is reordered and added to](217-a-few-repeats-explain-a-whole-file.md) | open in part |
 | 218 | [A full disk kept a rollback from a device that needed no room for it](218-a-full-disk-kept-a-rollback-from-a-device.md) | mended |
 | 219 | [An adapter that a device kept, because a release failed it, was deleted after a week](219-a-kept-adapter-was-deleted-after-a-week.md) | mended |
 | 220 | [A lone founder confirmed its own change of answers](220-a-lone-founder-confirmed-its-own-change.md) | mended |
@@ -239,10 +239,10 @@ The rest were found while those were mended, or were known limits. What is open 
 | 232 | [A task whose files all had under five lines was never released](232-a-task-of-very-short-files-was-never-released.md) | mended |
 | 233 | [A version that a device was asked to measure could be swept](233-a-version-that-a-guest-measures-could-be-swept.md) | mended |
 | 234 | [A vouched pair never elected, and nothing said why](234-a-vouched-pair-never-elected.md) | mended |
-| 235 | [A device of two tasks that lost its disk was handed a lower number than it had had](235-a-wiped-device-was-handed-a-lower-number.md) | open in part |
+| 235 | [A device of two tasks that lost its disk was handed a lower number than it had had](235-a-wiped-device-was-handed-a-lower-number.md) | mended |
 | 236 | [An idle slow lane kept its replica](236-an-idle-slow-lane-kept-its-replica.md) | mended |
 | 237 | [A task with no examples for a week was deleted from its devices, and could not be fetched again](237-an-idle-tasks-adapter-was-deleted.md) | mended |
-| 238 | [A restore undid a retirement that was interrupted](238-an-interrupted-retirement-was-undone-by-a-restore.md) | open in part |
+| 238 | [A restore undid a retirement that was interrupted](238-an-interrupted-retirement-was-undone-by-a-restore.md) | mended |
 | 239 | [Saved lines with ids of their own turned unsure every night](239-lines-with-ids-turned-unsure.md) | mended |
 | 240 | [A retired cluster's successor was held for two sound nights, once newcomers outnumbered its old devices](240-newcomers-had-a-successors-nights-held.md) | mended |
 | 241 | [After a first release, one device undid a night that nobody had measured](241-one-device-undid-an-unmeasured-night.md) | mended |
@@ -250,9 +250,23 @@ The rest were found while those were mended, or were known limits. What is open 
 | 243 | [The adapter that does nothing was not synced](243-the-adapter-that-does-nothing-was-not-synced.md) | mended |
 | 244 | [The gate copied a peer's files with a hole that a power cut had left](244-the-gate-copied-a-hole.md) | mended |
 | 245 | [The smaller of a pair was given an adapter that failed it, with no notice](245-the-smaller-of-a-pair-was-failed-in-silence.md) | open in part |
-| 246 | [Two examples moved a device from a retired cluster's adapter to a worse one](246-two-examples-moved-a-device-from-a-better-adapter.md) | open in part |
+| 246 | [Two examples moved a device from a retired cluster's adapter to a worse one](246-two-examples-moved-a-device-from-a-better-adapter.md) | mended |
 | 247 | [Two nodes that were only fetching passed for shortened, and every blob was declared deleted](247-two-fetching-disks-passed-for-shortened.md) | mended |
 | 248 | [A speaker's number passed the rules for secrets, and a second finder of the same name erased nothing](248-two-ways-past-the-rules-for-secrets.md) | mended |
 | 249 | [A rollback was confirmed, and the withdrawn weights came back as a new task's stand-in](249-withdrawn-weights-came-back-as-a-stand-in.md) | mended |
 | 250 | [Zeros that a power cut left were taken for damage on all three disks](250-zeros-after-a-power-cut-were-taken-for-damage.md) | mended |
 | 251 | [A device hung on SIGTERM](251-a-device-hung-on-sigterm.md) | mended |
+| 252 | [A deleted copy left its original unsure](252-a-deleted-copy-left-its-original-unsure.md) | open in part |
+| 253 | [A reload, or one signal that came twice, cut a drain short](253-a-drain-was-cut-short.md) | mended |
+| 254 | [A number that `rollback` had just printed was "not kept"](254-a-printed-number-was-not-kept.md) | mended |
+| 255 | [A replay's server lost its port, and the gate waited five minutes for it](255-a-replay-lost-its-port.md) | mended |
+| 256 | [A rollback's download waited behind another task's release that had no room](256-a-rollbacks-download-waited-behind-another-release.md) | open in part |
+| 257 | [A server that missed a rebase went on with the old model](257-a-server-missed-a-rebase.md) | mended |
+| 258 | [A tail was put down to the night before it](258-a-tail-was-put-down-to-the-night-before.md) | mended |
+| 259 | [A power cut in mid-fetch can get a sound disk called damaged](259-a-torn-fetch-is-taken-for-damage.md) | open |
+| 260 | [A vouched pair needs a third node if one of them has no log yet](260-a-vouched-pair-needs-a-third-node.md) | open |
+| 261 | [After a retirement, a wiped device lacked its other task's adapter](261-a-wiped-device-lacked-a-tasks-adapter-after-a-retirement.md) | mended |
+| 262 | [Many short examples took a device past its memory](262-many-short-examples-passed-the-memory-limit.md) | mended |
+| 263 | [New lines that came in bursts, or sorted, were called saved and never trained](263-repeats-in-bursts-were-called-saved.md) | mended |
+| 264 | [Two calls at once on one trainer called unsaved examples saved](264-two-calls-shared-one-trainer.md) | mended |
+| 265 | [Two restores made a sound disk count as lost](265-two-restores-lost-a-devices-account.md) | mended |

@@ -1,4 +1,4 @@
-# New. A deleted copy left its original unsure
+# 252. A deleted copy left its original unsure
 
 **Showed.** A saved file was copied within the data folder, and appended to before the next reading. Its saved lines were then unsure, even after the copy was deleted, and `--retrain-unsure` trained them twice.
 

@@ -1,4 +1,4 @@
-# New lines that came in bursts, or sorted, were called saved and never trained
+# 263. New lines that came in bursts, or sorted, were called saved and never trained
 
 **Showed.** Each day's file had 40 items from a stock of 200, each written up to 12 times in a row, and replaced the last. Over a quarter of all lines were called saved, and none of those was trained.
 So were a third of a day's sorted draws where a few items were favoured, and now and then a first line that equalled the day before's last.

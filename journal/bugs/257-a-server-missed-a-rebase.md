@@ -1,4 +1,4 @@
-# New. A server that missed a rebase went on with the old model
+# 257. A server that missed a rebase went on with the old model
 
 **Showed.** A machine was paused or cut off while `rebase` ran. It came back, was given legs, and computed them with the old model. The night was acknowledged, measured at a loss of 0, and released: its true loss was 7.32, against 0.04. Five times of five.
 

@@ -1,4 +1,4 @@
-# New. Two calls at once on one trainer called unsaved examples saved
+# 264. Two calls at once on one trainer called unsaved examples saved
 
 **Showed.** Two threads each gave one `Trainer` 600 examples. Both calls returned 600 of 600, and the servers had 1,048.
 

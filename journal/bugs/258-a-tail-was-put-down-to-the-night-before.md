@@ -1,4 +1,4 @@
-# A tail was put down to the night before it
+# 258. A tail was put down to the night before it
 
 **Showed.** Nobody measured round 1. One device spoilt round 2, which was cut off whole, and round 1's weights were released. `status` said that the examples were set aside "since the tail of round 1 did harm",
 so an operator would have looked for them in the wrong night. And the release's model card said that it was last trained in round 2.

@@ -1,4 +1,4 @@
-# A vouched pair needs a third node if one of them has no log yet
+# 260. A vouched pair needs a third node if one of them has no log yet
 
 **Open.** Nothing is lost, and the gate says what to do.
 

@@ -1,4 +1,4 @@
-# A rollback's download waited behind another task's release that had no room
+# 256. A rollback's download waited behind another task's release that had no room
 
 **Open** in part: a disk that has no room for the rollback either.
 

@@ -1,4 +1,4 @@
-# A number that `rollback` had just printed was "not kept"
+# 254. A number that `rollback` had just printed was "not kept"
 
 **Showed.** `rollback` printed the release's new number, a device joined again, and that number was refused as "not kept".
 

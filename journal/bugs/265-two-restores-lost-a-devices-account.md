@@ -1,4 +1,4 @@
-# New. Two restores made a sound disk count as lost
+# 265. Two restores made a sound disk count as lost
 
 **Showed.** A backup was restored, another was taken, and that was restored. Each device that had not been in a round meanwhile erased its held-back examples, so the next night was unmeasured. Where its file had been edited, none of its new examples was trained.
 

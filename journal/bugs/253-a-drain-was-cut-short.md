@@ -1,4 +1,4 @@
-# New. A reload, or one signal that came twice, cut a drain short
+# 253. A reload, or one signal that came twice, cut a drain short
 
 **Showed.** SIGHUP killed every server of a `fleettune up` that was letting its legs end. `timeout`, which passes its SIGTERM on twice, ended a device before it had handed in. Nothing acknowledged was lost, but the steps were trained again.
 

@@ -1,4 +1,4 @@
-# A power cut in mid-fetch can get a sound disk called damaged
+# 259. A power cut in mid-fetch can get a sound disk called damaged
 
 **Open.** Nothing is lost, but beside another bad disk the store waits.
 

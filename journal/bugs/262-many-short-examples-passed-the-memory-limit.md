@@ -1,4 +1,4 @@
-# New. Many short examples took a device past its memory
+# 262. Many short examples took a device past its memory
 
 **Showed.** With `--memory-mb 160`, 150,000 new lines took 229 MB.
 

@@ -1,4 +1,4 @@
-# A replay's server lost its port, and the gate waited five minutes for it
+# 255. A replay's server lost its port, and the gate waited five minutes for it
 
 **Showed.** `test_a_log_is_replayed_only_as_far_as_it_is_known_to_be_committed` failed once on a crowded machine, with "JetStream system temporarily unavailable". Its servers' logs were not kept.
 Load alone did not repeat that, in 70 runs. Beside a process that opened some thousand connections a second, 2 of 20 runs hung, each with "address already in use" in one server's log.

@@ -1,4 +1,4 @@
-# After a retirement, a wiped device lacked its other task's adapter
+# 261. After a retirement, a wiped device lacked its other task's adapter
 
 **Showed.** A device did two tasks, and the cluster of the one that it had trained last was retired. It lost its disk, and did not fetch the other's release until it had trained there again.
 
