@@ -115,6 +115,32 @@ def test_an_adapter_that_was_half_deleted_is_not_put_in_use_by_a_rollback(coordi
     assert in_use(coordinator) == 8 and (coordinator.folder / "adapter/adapter_model.safetensors").exists()
 
 
+def overwrite_the_end(path: Path) -> None:
+    path.write_bytes(path.read_bytes()[:-64] + bytes(64))
+
+
+@pytest.mark.parametrize("damage", [overwrite_the_end, Path.unlink])
+@pytest.mark.parametrize("file", ["adapter_model.safetensors", "adapter_config.json"])
+@pytest.mark.parametrize("is_asked", [True, False])
+def test_a_damaged_adapter_is_fetched_again(coordinator, damage, file, is_asked):  # noqa: F811
+    wake = subscribed(coordinator, Limits(), "c1")
+    coordinator.release("c1", 5), wake()
+    whole = (path := coordinator.folder / "adapter" / file).read_bytes()
+    damage(path)
+    coordinator.fetch() if is_asked else wake(2)
+    assert path.read_bytes() == whole and in_use(coordinator) == 5
+
+
+def test_a_rollback_does_not_put_a_damaged_copy_in_use(coordinator):  # noqa: F811
+    coordinator.release("c1", 5), coordinator.fetch()
+    first, weights = coordinator.state.clusters["c1"].released, coordinator.folder / "adapter/adapter_model.safetensors"
+    whole, kept = weights.read_bytes(), weights.resolve()
+    coordinator.release("c1", 6), coordinator.fetch(), overwrite_the_end(kept)
+    coordinator.state.clusters["c1"].released = replace(first, number=7)
+    subscribed(coordinator, Limits(), "c1")()
+    assert weights.read_bytes() == whole and in_use(coordinator) == 7
+
+
 def test_a_power_cut_neither_brings_an_old_adapter_back_nor_a_withdrawn_one(coordinator, monkeypatch):  # noqa: F811
     def links(folder):
         return {path.name: path.readlink() for path in folder.iterdir() if path.is_symlink()}

@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from fleettune.device.adapter_folder import AdapterFolder, Facts, remove
+from fleettune.device.adapter_folder import SETTINGS_FILE, AdapterFolder, Facts, remove
 from fleettune.device.disk import Disk
 from fleettune.device.download import sha256_of
 from fleettune.device.limits import Limits
@@ -83,12 +83,13 @@ class Adapters:
 
     def update(self, task: str, on_offer: Callable[[pb.AdapterReply], None]) -> Released:
         """Fetches the release of `task`, or of the device's cluster. Raises `Refused` if the cap does not allow it."""
+        self._folder.drop_damaged()
         while True:
             offer = self._offer(task)
             have = Facts.read(link := self._folder.link_of(offer.cluster))
             if offer.is_base or not offer.version or (have and offer.version < have.version):
                 break
-            if have == Facts.of(offer) or self._install(offer, on_offer):
+            if (have and have == Facts.of(offer, have.file_sha256)) or self._install(offer, on_offer):
                 break
         if offer.is_base and (not have or offer.version > have.version):
             if offer.version:
@@ -220,7 +221,7 @@ class Adapters:
 
 
 def _name_base(folder: Path, base: str) -> None:
-    settings = json.loads((path := folder / "adapter_config.json").read_bytes())
+    settings = json.loads((path := folder / SETTINGS_FILE).read_bytes())
     replace_file(path, json.dumps(settings | {"base_model_name_or_path": base}, indent=2).encode())
 
 

@@ -4,6 +4,7 @@
 changes in one step, so a reader never sees half of an adapter. Nothing that a device did not put there is deleted.
 """
 
+import errno
 import fcntl
 import json
 import logging
@@ -14,6 +15,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
+from fleettune.device.download import sha256_of
 from fleettune.device.servers import Servers
 from fleettune.device.state_folder import give_to_the_device
 from fleettune.errors import UserError
@@ -22,9 +24,9 @@ from fleettune.wire.files import replace_file, sync_folder_of
 
 log = logging.getLogger(__name__)
 
-FACTS_FILE = "release.json"
+FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE = "release.json", "adapter_config.json", "adapter_model.safetensors"
 CLUSTER_NAME = re.compile("c[0-9]{1,9}")
-_FILES = {FACTS_FILE, "adapter_config.json", "adapter_model.safetensors"}
+_FILES = {FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE}
 _DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link)")
 
 
@@ -36,10 +38,13 @@ class Facts(NamedTuple):
     sha256: str
     era: int
     """The latest in which these weights are known to have been released."""
+    file_sha256: str = ""
+    """Of the weights as the device wrote them. `sha256` is of the download, which is not kept."""
 
     @classmethod
-    def of(cls, offer: pb.AdapterReply) -> "Facts":
-        return cls(offer.label or offer.cluster, offer.version, offer.model, offer.sha256.hex(), offer.era)
+    def of(cls, offer: pb.AdapterReply, file_sha256: str) -> "Facts":
+        name = offer.label or offer.cluster
+        return cls(name, offer.version, offer.model, offer.sha256.hex(), offer.era, file_sha256)
 
     @classmethod
     def read(cls, folder: Path) -> "Facts | None":
@@ -78,7 +83,8 @@ class AdapterFolder:
     def put_in_use(self, offer: pb.AdapterReply) -> None:
         """Call `alone`, once the weights are in their place."""
         link, place = self.link_of(offer.cluster), self.place_for(offer)
-        Facts.of(offer).write(place)
+        kept = Facts.read(place)
+        Facts.of(offer, kept.file_sha256 if kept else sha256_of(place / WEIGHTS_FILE).hex()).write(place)
         if link.resolve() != place.resolve():
             self.make_way_for(offer)
             _point(link, Path(place.name))
@@ -138,6 +144,19 @@ class AdapterFolder:
                     self._drop(cluster)
                 log.warning("Version %d of %s is withdrawn by a restore or a new model.", facts.version, cluster)
 
+    def drop_damaged(self) -> None:
+        """Deletes the adapters that are no longer as they were written, so that they are fetched again."""
+        for cluster, paths in self._own().items():
+            for path in filter(_is_damaged, paths):
+                with self.alone():
+                    if not _is_damaged(path):  # another process was replacing it
+                        continue
+                    if path.resolve() == self.link_of(cluster).resolve():
+                        self._drop(cluster)
+                    else:
+                        remove(path)
+                log.warning("The adapter in %s was damaged, and is deleted. Check this disk.", path)
+
     def spent_by_fetch(self, round: int) -> int:
         """The bytes of the application's own fetches since that round opened."""
         try:
@@ -177,6 +196,19 @@ class AdapterFolder:
             if _DOWNLOAD.fullmatch(path.name) or (CLUSTER_NAME.fullmatch(path.name) and _is_own(path)):
                 own.setdefault(path.name.partition(".")[0], []).append(path)
         return own
+
+
+def _is_damaged(folder: Path) -> bool:
+    """One that this process may not read, or that has no facts yet, is not."""
+    try:
+        if not (facts := Facts.read(folder)):
+            return False
+        json.loads((folder / SETTINGS_FILE).read_bytes())
+        return facts.file_sha256 not in ("", sha256_of(folder / WEIGHTS_FILE).hex())
+    except OSError as error:
+        return error.errno in (errno.ENOENT, errno.EIO)
+    except ValueError:
+        return True
 
 
 def _is_own(link: Path) -> bool:

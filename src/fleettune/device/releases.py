@@ -30,6 +30,7 @@ class Subscription:
         self._lacked_room: set[tuple[int, str, int]] = set()
         self._no_rollbacks: set[tuple[int, str, int]] = set()
         self._warned: dict[str, int] = {}
+        self._checked_in: int | None = None
 
     def follow(self, cluster: str, night: int) -> None:
         notes = self._disk.notes
@@ -56,6 +57,9 @@ class Subscription:
         """Oldest first, so that versions only move forward. What the cap or the disk has no room for waits a round."""
         notes = self._disk.notes
         self._warn_of_failing(hello)
+        if self._checked_in != hello.round:
+            self._checked_in = hello.round
+            self._adapters.drop_damaged()
         for cluster in self._followed(hello).intersection(hello.serving) - notes.clusters.keys():
             self.follow(cluster, hello.round)
         if not ((followed := self._followed(hello)) and hello.released):
