@@ -104,6 +104,7 @@ def test_files_are_found_at_any_depth_and_in_any_form_of_json(tmp_path):
         "notes.md": b"",
         ".trash/day.jsonl": jsonl(PAIR),
         "state/keys/certificate.pem": b"",
+        "state/keys/devices-ca.pem": b"",
         "state/history.jsonl": jsonl({"event": "read"}),
     }
     for name, data in files.items():
@@ -118,6 +119,20 @@ def test_files_are_found_at_any_depth_and_in_any_form_of_json(tmp_path):
         "2027/01/06/day.json.gz": "chat",
         "2027/01/05/DAY.JSONL": "route",
     }
+
+
+def test_a_folder_with_a_certificate_of_the_applications_own_is_read(tmp_path):
+    (tmp_path / "site/keys").mkdir(parents=True)
+    (tmp_path / "site/keys/certificate.pem").touch()
+    (tmp_path / "site/day.jsonl").write_bytes(jsonl(PAIR))
+    assert [each.name for each in folder_sources(tmp_path)] == ["site/day.jsonl"]
+
+
+def test_a_task_for_all_files_leaves_those_that_a_later_pattern_names(tmp_path):
+    for name in "chat-1.jsonl", "scans.jsonl":
+        (tmp_path / name).write_bytes(jsonl(PAIR))
+    sources = with_tasks(folder_sources(tmp_path), {"*": "damage", "chat-*": "chat"})
+    assert {each.name: each.task for each in sources} == {"chat-1.jsonl": "chat", "scans.jsonl": "damage"}
 
 
 def test_an_empty_folder_fails_the_check(tmp_path):

@@ -16,7 +16,7 @@ from io import BufferedIOBase
 from pathlib import Path
 
 from fleettune.model.shapes import Broken
-from fleettune.wire.identity import CERTIFICATE_FILE
+from fleettune.wire.identity import DEVICES_CA_FILE
 
 log = logging.getLogger(__name__)
 
@@ -65,12 +65,14 @@ def with_tasks(sources: Iterable[Source], tasks: Mapping[str, str]) -> list[Sour
     """`tasks` maps patterns such as chat-*.jsonl to names. The first that matches a file's path or its name counts.
 
     A file also goes by the names of links to it, and by the name that it had before it was rotated.
+    The pattern * has the files that no other matches, wherever it stands.
     """
+    rules = sorted(tasks.items(), key=lambda rule: rule[0] == "*")
 
     def task_of(*paths: str) -> str:
         paths += tuple(match[1] for match in map(_JSON_FILE.fullmatch, paths) if match)
         names = [*paths, *(Path(path).name for path in paths)]
-        return next((task for pattern, task in tasks.items() if any(fnmatch(name, pattern) for name in names)), "")
+        return next((task for pattern, task in rules if any(fnmatch(name, pattern) for name in names)), "")
 
     return [replace(source, task=task_of(source.name, *source.links)) for source in sources]
 
@@ -83,7 +85,7 @@ def files_in(folder: Path) -> list[Path]:
         here = Path(root)
         names = names_of[here.resolve()]
         is_loop = len(names) == MAX_FOLDER_NAMES or any(map(here.is_relative_to, names))
-        if is_loop or os.access(here / "keys" / CERTIFICATE_FILE, os.F_OK):
+        if is_loop or os.access(here / "keys" / DEVICES_CA_FILE, os.F_OK):
             folders.clear()
             continue
         names.append(here)
