@@ -8,6 +8,10 @@ import pytest
 
 from fleettune.device import adapter
 from fleettune.device import servers as servers_module
+from fleettune.device.disk import Disk
+from fleettune.device.limits import Stopped
+from fleettune.device.program import Device
+from fleettune.device.trainer import Trainer
 from fleettune.ledger import records
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
@@ -15,7 +19,7 @@ from fleettune.wire.refusals import TryAgain
 from tests.device.test_adapter import Coordinator
 from tests.device.test_limits import CAP, limited
 from tests.device.test_night import history, night
-from tests.support.servers import running_servers
+from tests.support.servers import running_servers, sums
 
 
 def within_the_cap(traffic) -> None:
@@ -44,6 +48,26 @@ async def test_an_unanswered_update_waits_for_the_next_rounds_cap_and_is_saved_o
         await night(device, after=1)
         assert history(servers, "a", "acked") and servers.ledger.state.devices["a"].position == 8
         assert sum(len(lines) for lines in device._inventory.files) == device.progress["examples"].acknowledged
+
+
+async def test_a_second_call_of_train_at_the_cap_waits_for_the_next_round_unless_it_is_raised(tmp_path, monkeypatch):
+    def train(count: int, mb: float) -> int:
+        with Trainer(tmp_path / "a", mb_a_night=mb) as trainer:
+            return trainer.train("sums", sums(count), measure=False).acknowledged
+
+    monkeypatch.setattr(Device, "_prepare", begin_to_wait := Mock(side_effect=Stopped))
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a", "keeps-it-open"])
+        addresses = servers.device("a", [])._servers._coordinators
+        (tmp_path / "a/coordinators").write_text("\n".join(addresses))
+        servers.trio.authority.issue("device", "a").save(tmp_path / "a/keys")
+        assert await asyncio.to_thread(train, 8, 1000) == 8  # which downloads the model
+        cap = 1 + Disk(tmp_path / "a").notes.spending[1] / 2**20
+        assert await asyncio.to_thread(train, 200, cap) < 200 and not begin_to_wait.called
+        await asyncio.to_thread(train, 200, cap)
+        assert begin_to_wait.call_count == 1
+        assert await asyncio.to_thread(train, 200, 1000) == 200
 
 
 async def test_steps_that_are_taken_again_keep_to_the_cap(tmp_path):

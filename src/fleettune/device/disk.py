@@ -45,6 +45,8 @@ class Notes:
     """Those whose releases it fetches, each with the last round in which it trained there."""
     spending: tuple[int, int] = (0, 0)
     """A round, and the bytes on the link since it opened."""
+    capped: tuple[int, int | None] = (0, None)
+    """The last round in which the cap stopped its training, and that cap."""
     began: tuple[int, int] = (0, 0)
     """A round, and the position from which the device has saved examples in it."""
     replacing: list[str] = field(default_factory=list)

@@ -64,12 +64,14 @@ class Device:
         replace: Sequence[Rule] = (),
         on_progress: Callable[[dict[str, Progress]], None] = lambda _: None,
         fetches: bool = True,
+        waits_at_cap: bool = False,
     ) -> None:
         """`sources` gives what there is to train in a round; `memory_bytes` is what training may use.
 
         Without a `base`, the device downloads the layers that it needs. If it `measures`, it holds a few examples
         back, and its night may last until the round has closed. It replaces the secrets that the deployment names, and
-        those of `replace`. If it `fetches` releases, it does so between nights.
+        those of `replace`. If it `fetches` releases, it does so between nights. If it `waits_at_cap`, it sits out a
+        round in which this cap has stopped it before.
         """
         self._limits = limits or Limits()
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
@@ -83,7 +85,7 @@ class Device:
         self._most_memory = self._memory_bytes = memory_bytes
         self._limits.resume(*self._notes.spending)
         self._limits.save_count, self._limits.spent_by_fetch = self._save_notes, AdapterFolder(folder).spent_by_fetch
-        self._kind = kind
+        self._kind, self._waits_at_cap = kind, waits_at_cap
         self._link = link
         self._measures, self._on_progress = measures, on_progress
         self._fetches, self._subscription = fetches, Subscription(self._servers, self._disk, folder, self._limits)
@@ -132,6 +134,7 @@ class Device:
             if refusal.reason in (Reason.NOT_ENROLLED, Reason.WRONG_MODEL, Reason.NEW_ERA):
                 raise
             if refusal.reason == Reason.BYTE_CAP:
+                self._notes.capped = self._limits.spending[0], self._limits.bytes_a_night
                 self._servers.say_stopped(pb.CheckInRequest(round=self._night, kind=self._kind, at_byte_cap=True))
             log.warning("Round %d: stopped with %d examples saved: %s.", self._night, self._saved, refusal.why)
             why = refusal.reason
@@ -185,7 +188,10 @@ class Device:
 
     def _wait_for_round(self, after: int) -> pb.HelloReply:
         """Waits for a later round. After a restore any counts, since what was finished may have been lost."""
-        if (hello := self._hello()).round <= after and hello.epoch <= self._notes.epoch:
+        hello = self._hello()
+        if self._waits_at_cap and tuple(self._notes.capped) == (hello.round, self._limits.bytes_a_night):
+            after = max(after, hello.round)
+        if hello.round <= after and hello.epoch <= self._notes.epoch:
             self._prepare(hello)
         while hello.round <= after and hello.epoch <= self._notes.epoch:
             if hello.model != self._notes.model:

@@ -91,6 +91,8 @@ class Trainer:
     ) -> Progress:
         """Waits for an open round, and trains until all is acknowledged or the round is over.
 
+        It also returns at the byte cap. The next call then waits for a later round, which renews the cap.
+
         Examples are known by their content, so any that were saved by an earlier call are not trained again. `name`
         is only for messages. `task` is one that the operator has named; without it, the examples decide.
 
@@ -103,7 +105,7 @@ class Trainer:
             self.progress = Progress(0, len(records))
             with suppress(Stopped):
                 while True:
-                    after, device = self._take_part(lambda _: [source], after, measure)
+                    after, device = self._take_part(lambda _: [source], after, measure, waits_at_cap=True)
                     if device.progress:
                         break
             return self.progress
@@ -184,12 +186,14 @@ class Trainer:
         except OSError as error:
             raise UserError(self._disk_trouble(error)) from None
 
-    def _take_part(self, sources: Callable[[int], Sequence[Source]], after: int, measures: bool) -> tuple[int, Device]:
+    def _take_part(
+        self, sources: Callable[[int], Sequence[Source]], after: int, measures: bool, waits_at_cap: bool = False
+    ) -> tuple[int, Device]:
         try:
             link = GrpcLink(self._credentials, self._limits.traffic)
             device = Device(
                 self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind,
-                link, self._limits, measures, self._replace, self._report,
+                link, self._limits, measures, self._replace, self._report, waits_at_cap=waits_at_cap,
             )  # fmt: skip
             return device.night(after), device
         except OSError as error:
@@ -202,7 +206,7 @@ class Trainer:
         # A restored backup may be older than this device's enrollment.
         token, self._token = self._token, None
         self._credentials = join(token, self._folder / "keys")
-        return self._take_part(sources, after, measures)
+        return self._take_part(sources, after, measures, waits_at_cap)
 
     def _report(self, by_source: Mapping[str, Progress]) -> None:
         each = by_source.values()
