@@ -5,6 +5,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import sys
 import time
 
 import psutil
@@ -158,6 +159,21 @@ def test_a_stranger_can_send_the_proxy_only_to_the_pools_split_ports(site, route
 def test_a_machine_that_cannot_be_lent_is_told_why(site, secret, host, advice):
     store = site.deployment.store_addresses[0][0]
     assert advice in site.run("lend", "--secret", secret, "--store", store, "--host", host, code=1)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def test_a_machine_that_is_stopped_while_it_waits_for_the_store_keeps_no_keys(tmp_path, number):
+    Site(tmp_path).run("init")
+    (scratch := tmp_path / "scratch").mkdir()
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        store = f"127.0.0.1:{silent.getsockname()[1]}"
+        command = [sys.executable, "-m", "fleettune", "lend", "--secret", "keys/pool.secret", "--store", store]
+        with subprocess.Popen(command, cwd=tmp_path, env=os.environ | {"TMPDIR": str(scratch)}) as lending:
+            silent.settimeout(120)
+            with silent.accept()[0]:
+                lending.send_signal(number)
+                lending.wait()
+    assert not list(scratch.glob("fleettune-*"))
 
 
 @needs_haproxy

@@ -1,10 +1,13 @@
 """`fleettune lend`: writes a pool machine's deployment file and keys, and runs its split servers as `up` would."""
 
+import asyncio
 import logging
 import os
 import shutil
+import signal
 import tempfile
 from collections.abc import Sequence
+from contextlib import suppress
 from ipaddress import IPv4Address
 from pathlib import Path
 
@@ -29,7 +32,11 @@ async def lend(
     assignments: Sequence[str],
 ) -> None:
     """The keys lie in a private folder, which is removed at the end."""
-    with tempfile.TemporaryDirectory(prefix="fleettune-") as name:
+    task = asyncio.current_task()
+    assert task
+    for number in (signal.SIGHUP, signal.SIGTERM):  # until `Machine` takes them over
+        asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+    with suppress(asyncio.CancelledError), tempfile.TemporaryDirectory(prefix="fleettune-") as name:
         folder = Path(name)
         pool.unpack_secret(secret, folder / "secret")
         settings, node = await pool.hear_settings([Address.parse(each) for each in store], folder / "secret")
