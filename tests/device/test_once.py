@@ -110,6 +110,17 @@ def test_notes_that_an_application_keeps_in_a_turn_make_no_difference(tmp_path):
         assert night(inventory, tmp_path) == counts
 
 
+@pytest.mark.parametrize("at_once", [0, 1, 2, 3])
+def test_a_file_that_several_others_end_with_is_trained_once(at_once):
+    machine = Machine(first=run(0, 45))
+    for day in 1, 2, 3:
+        if day > at_once:
+            machine.night()
+        machine.files[f"day{day}"] = [*run(200 * day, 200 * day + 150), *run(0, 45)]
+    machine.night()
+    assert sorted(machine.ledger.trained) == sorted({number for file in machine.files.values() for number in file})
+
+
 def test_a_whole_folder_that_is_away_for_some_nights_is_not_trained_again(monkeypatch):
     monkeypatch.setattr("fleettune.device.examples.inventory.GONE_LINES", 100)
     card = {f"day{day}": run(30 * day, 30 * day + 30) for day in range(20)}

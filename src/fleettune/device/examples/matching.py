@@ -59,6 +59,7 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines], with_ids: 
         is_new = known.except_waiting(joined(files)["digest"], np.concatenate(free))
         _doubt_twins(files, is_new)
         _doubt_near_copies(files, is_new)
+        _doubt_enclosed_copies(files, is_new)
     for index, file in enumerate(files):
         if index in with_ids:
             known.settle_doubts(file)
@@ -85,6 +86,23 @@ def _doubt_near_copies(files: list[Lines], is_new: np.ndarray) -> None:
             file["status"][rows[originals.copied(own[rows], own[~new])]] = Status.UNSURE
             rows = rows[file["status"][rows] != Status.UNSURE]
             originals.add(index, own[rows], file["status"][rows])
+
+
+def _doubt_enclosed_copies(files: list[Lines], is_new: np.ndarray) -> None:
+    """Any number of files may have all of another among their lines. Each of its lines stays sure in one place."""
+    lines = joined(files)
+    _, kinds = np.unique(lines["digest"], return_inverse=True)
+    is_sure = lines["status"] != Status.UNSURE
+    sure_copies = np.bincount(kinds, is_sure)
+    if not (is_new & is_sure & (sure_copies[kinds] > 1)).any():
+        return
+    for rows in _Known(files).enclosed_files():
+        rows = rows[is_new[rows] & is_sure[rows]]
+        ours, places, counts = np.unique(kinds[rows], return_inverse=True, return_counts=True)
+        is_sure[rows] = (sure_copies[ours] == counts)[places]
+        sure_copies[ours] -= counts * (sure_copies[ours] > counts)
+    for file, rows in zip(files, _by_file(~is_sure, files), strict=True):
+        file["status"][rows] = Status.UNSURE
 
 
 class _Originals:
@@ -295,6 +313,22 @@ class _Known:
                     self.free[theirs] = ~doubted[theirs]
                 self.free[first:stop] = ~doubted[first:stop]
         return doubted
+
+    def enclosed_files(self) -> Iterator[np.ndarray]:
+        """The rows at which a longer file first has all of another, and not by chance. The latest files come first."""
+        for digests in {file.tobytes(): file for file in np.split(self._digests, self._bounds[1:-1])}.values():
+            if len(digests) < FEW or not self._is_rare(digests, ODDS * len(self._bounds) * len(self.free)):
+                continue
+            copies = self._copies(digests)
+            rarest = int(copies.argmin())
+            rows = self._order[self._sorted.searchsorted(digests[rarest]) :][: copies[rarest]]
+            found: dict[int, int] = {}
+            for start, file in zip(rows - rarest, self._bounds.searchsorted(rows, "right") - 1, strict=True):
+                first, stop = self._bounds[file : file + 2]
+                fits = first <= start <= stop - len(digests) and stop - first > len(digests)
+                if fits and np.array_equal(self._digests[start : start + len(digests)], digests):
+                    found.setdefault(file, start)
+            yield from (start + np.arange(len(digests)) for start in reversed(found.values()))
 
     def unclaimed(self) -> list[Lines]:
         left = self.free & is_settled(self._lines)
