@@ -38,12 +38,29 @@ COMMANDS = {
 _NEED_SCORE_EXTRA = ("torch", "transformers", "peft")
 
 
+class _Text(click.types.StringParamType):
+    """A path may be any bytes, but a name or a prompt must be text."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        try:
+            (text := super().convert(value, param, ctx)).encode()
+        except UnicodeEncodeError:
+            self.fail("it is not UTF-8: set the terminal's encoding to that.", param, ctx)
+        return text
+
+
 class _LazyGroup(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
         return sorted(COMMANDS)
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        return getattr(import_module(COMMANDS[cmd_name]), cmd_name.replace("-", "_")) if cmd_name in COMMANDS else None
+        if cmd_name not in COMMANDS:
+            return None
+        command: click.Command = getattr(import_module(COMMANDS[cmd_name]), cmd_name.replace("-", "_"))
+        for param in command.params:
+            if param.type is click.STRING:
+                param.type = _Text()
+        return command
 
     def invoke(self, ctx: click.Context) -> Any:
         try:

@@ -179,6 +179,13 @@ def test_a_device_with_another_model_is_refused(site, tmp_path):
         device.night()
 
 
+def test_a_device_of_a_depot_with_the_longest_name_can_be_enrolled_by_its_own(site):
+    name = "d" * 40 + "-97d21a308a26fe5c"
+    assert site.run("enroll", name)
+    assert "up to 40" in site.run("enroll", name, "--depot", 2, code=1)
+    assert "up to 40" in site.run("enroll", "d" + name, code=1)
+
+
 def test_a_depot_s_token_admits_exactly_its_number_however_many_race(site, tmp_path):
     token = site.run("enroll", "north", "--depot", 3)
 

@@ -10,6 +10,7 @@ from safetensors.numpy import load_file, save_file
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.parts import identity_of
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.keys import lacking_keys
 from fleettune.ops.operator import new_deployment
 from fleettune.wire import identity
@@ -85,6 +86,14 @@ def test_a_rekey_that_is_cut_off_at_any_write_starts_no_server_until_it_is_run_a
         assert {Credentials.load(deployment.keys_of(each)).servers_ca_pem for each in servers} == {trusted}
         assert not lacking_keys(deployment, servers)
     assert writes > 20
+
+
+def test_a_server_that_was_out_of_the_file_at_a_rekey_comes_back_without_the_stolen_keys(tmp_path):
+    deployment = new_deployment.found(tmp_path, [], 7400, None, [], cores=3)
+    smaller = deployment.model_dump()
+    smaller["machines"][0]["split"] = 1
+    new_deployment.rekey(Deployment.model_validate(smaller))
+    assert [server.name for server in lacking_keys(deployment, deployment.servers.values())] == ["split-2"]
 
 
 def test_an_init_that_is_killed_at_any_write_can_be_given_again(tmp_path, monkeypatch):

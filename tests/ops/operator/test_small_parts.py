@@ -57,6 +57,21 @@ def test_a_mistake_gets_one_line_and_no_cluster(tmp_path, monkeypatch, arguments
     assert not (tmp_path / "authority").exists()
 
 
+@pytest.mark.parametrize(
+    ("arguments", "advice"),
+    [
+        (["ask", "task", "caf\udce9"], "not UTF-8"),
+        (["revoke", "caf\udce9"], "not UTF-8"),
+        (["status", "--device", "caf\udce9"], "not UTF-8"),
+        (["enroll", "north", "--depot", str(2**64)], "not in the range"),
+    ],
+)
+def test_an_argument_that_no_record_could_hold_is_refused(tmp_path, monkeypatch, arguments, advice):
+    monkeypatch.chdir(tmp_path)
+    result = CliRunner().invoke(main, arguments)
+    assert result.exit_code == 2 and advice in result.stderr
+
+
 def test_a_model_is_the_same_however_it_is_sharded(tmp_path):
     tensors = list(load_file(SMALL_MODEL / "model.safetensors").items())
     for shard in range(3):

@@ -22,6 +22,8 @@ from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials, derive_key
 
 _NAME = re.compile(r"[\w.-]{1,40}", re.ASCII)
+_DEVICES_NAME = re.compile(_NAME.pattern + "(-[0-9a-f]{16})?", re.ASCII)
+"""A depot's device has the depot's name, and more."""
 _END_IT = "wait for it, or end it with `fleettune close`"
 FIRST_WORD_S, NEXT_WORD_S = 5.0, 30.0
 
@@ -29,7 +31,7 @@ FIRST_WORD_S, NEXT_WORD_S = 5.0, 30.0
 async def invite(
     deployment: Deployment, store: Store, ledger: Ledger, name: str, depot_size: int | None, lifetime_s: float
 ) -> str:
-    if not _NAME.fullmatch(name):
+    if not (_NAME if depot_size else _DEVICES_NAME).fullmatch(name):
         raise UserError(f"{name!r} cannot be a name: use up to 40 letters, digits, dots and dashes.")
     _check_is_the_fleets(deployment, store.identity, ledger.state)
     secret, coordinators = secrets.token_bytes(16), deployment.of_role("coordinator")

@@ -11,7 +11,7 @@ from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel, check_whole
 from fleettune.model.gguf import as_folder
 from fleettune.ops.launch.deployment import LOOPBACK, Deployment
-from fleettune.ops.launch.keys import REKEYING_FILE, issue_keys
+from fleettune.ops.launch.keys import REKEYING_FILE, discard_keys, issue_keys
 from fleettune.ops.launch.pool import issue_secret
 from fleettune.ops.launch.proxy import write_proxy_file
 from fleettune.ops.launch.reading import override
@@ -60,6 +60,7 @@ def rekey(deployment: Deployment) -> None:
     if not deployment.authority.is_dir():
         raise UserError(f"There is no {deployment.authority}: run this where you ran `fleettune init`.")
     replace_file(mark := deployment.authority / REKEYING_FILE, b"")
+    discard_keys(deployment)
     _equip(deployment, Authority.replace(deployment.authority))
     erase_file(mark)
 

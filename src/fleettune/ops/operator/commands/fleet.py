@@ -19,7 +19,7 @@ _wait_option = click.option(
 
 @click.command()
 @click.argument("name")
-@click.option("--depot", type=click.IntRange(min=1), metavar="N", help="NAME is a depot, for up to N devices.")
+@click.option("--depot", type=click.IntRange(1, 10**9), metavar="N", help="NAME is a depot, for up to N devices.")
 @click.option("--expires", type=duration, default="24h", metavar="TIME", show_default=True, help="The time to join in.")
 @deployment_option
 @json_option
