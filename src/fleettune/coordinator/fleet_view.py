@@ -11,7 +11,7 @@ from fleettune.coordinator.clusters.fingerprints import FingerprintCache
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.usual import UNKNOWN, Usual
 from fleettune.store.follower import Ledger
-from fleettune.store.presence import Member, Roster
+from fleettune.store.presence import Member, Roster, Sizes
 
 TICKETS_OUTLAST_S = 10.0
 """How long after a revocation earlier tickets still serve, so that other devices seldom need a new one."""
@@ -23,6 +23,7 @@ class FleetView:
     coordinators: Roster
     split_servers: Roster
     aggregators: Roster
+    sizes: Sizes | None = None
     census: FleetCensus = field(default_factory=FleetCensus)
     fingerprints: FingerprintCache = field(default_factory=FingerprintCache)
     servers: list[Member] = field(default_factory=list)
@@ -32,9 +33,12 @@ class FleetView:
     _counted: int = 0
     _count_again_at: float = 0.0
 
+    def fit_servers(self) -> list[Member]:
+        return [server for server in self.split_servers.serving() if server.accepts(self.sizes)]
+
     async def refresh(self) -> NoReturn:
         while True:
-            self.servers = self.split_servers.serving()
+            self.servers = self.fit_servers()
             await asyncio.sleep(0.1)
 
     async def keep_census(self) -> NoReturn:

@@ -39,7 +39,7 @@ async def run(context: Context, settings: Settings) -> None:
         await Roster.of(store, role, terms) for role in ("coordinator", "split", "aggregator")
     ]
     async with context.following_ledger() as ledger:
-        view, queue = FleetView(ledger, coordinators, split_servers, aggregators), WaitQueue()
+        view, queue = FleetView(ledger, coordinators, split_servers, aggregators, context.sizes), WaitQueue()
         planner = Planner(
             context.base.config,
             context.recipe,

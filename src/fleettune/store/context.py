@@ -21,7 +21,7 @@ from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger, patiently
 from fleettune.store.labels import REBASING, Label
-from fleettune.store.presence import Member
+from fleettune.store.presence import Member, Sizes
 from fleettune.wire import meters
 from fleettune.wire.identity import Credentials, Signer
 from fleettune.wire.seal import Seal
@@ -77,6 +77,10 @@ class Context:
         return "@" in self.address
 
     @property
+    def sizes(self) -> Sizes:
+        return Sizes(self.token_limit, self.recipe.batch)
+
+    @property
     def longest_piece_s(self) -> float:
         positions = max_positions(self.recipe.batch, self.token_limit)
         return longest_piece_s(self.base.config, self.recipe.version_rank, positions, self.token_limit)
@@ -86,7 +90,7 @@ class Context:
         return self.routes.get(peer_address, peer_address)
 
     def member(self, **details: Any) -> Member:
-        details["peer_address"] = self.peer_address
+        details |= {"peer_address": self.peer_address, "sizes": self.sizes}
         role, draining = self.credentials.role, self.stopping.is_set()
         member = Member(role, self.name, self.address, self.boot, draining, dict(meters.refusals), **details)
         self.vitals.member, self.vitals.beat_at = member, time.monotonic()

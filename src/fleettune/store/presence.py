@@ -16,6 +16,16 @@ LATE_AFTER_S = 1.2
 LOST_AFTER_S = 4.0
 
 
+class Sizes(msgspec.Struct, frozen=True, order=True):
+    """The settings that bound what a device is told to send, and what a split server accepts."""
+
+    token_limit: int
+    batch: int
+
+    def covers(self, other: "Sizes") -> bool:
+        return self.token_limit >= other.token_limit and self.batch >= other.batch
+
+
 class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     role: str
     name: str
@@ -26,6 +36,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     """Refusals by reason, since this boot."""
     peer_address: str = ""
     """Where other servers reach a split server."""
+    sizes: Sizes | None = None
 
     ledger_time: float = 0.0
     """From a coordinator, for split servers, which do not read the ledger."""
@@ -54,6 +65,10 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     busy_s: float = 0.0
     is_stuck: bool = False
     """Its compute thread has stopped in the middle of a job."""
+
+    def accepts(self, sizes: Sizes | None) -> bool:
+        """Whether this split server takes all that the devices of a coordinator with these sizes may send."""
+        return self.sizes is None or sizes is None or self.sizes.covers(sizes)
 
 
 _decode = msgspec.msgpack.Decoder(Member).decode

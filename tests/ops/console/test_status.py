@@ -16,6 +16,7 @@ from fleettune.ops.status import stages
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.explain import explain_device, explain_update
 from fleettune.ops.status.progress import progress
+from fleettune.store.presence import Sizes
 from fleettune.wire.refusals import Reason
 from tests.support.emulation import calm_workload, start, trouble_devices
 from tests.support.scripted import Script
@@ -66,6 +67,14 @@ def test_a_reader_that_begins_in_the_middle_of_a_round_counts_from_there(script,
     view = progress(late, script.now, 1.0)
     assert view.stages_by_kind == console_of(script).overview().stages_by_kind
     assert (view.counted_from_s, view.examples_per_s) == (20, 60 / (view.elapsed_s - 20))
+
+
+def test_it_names_a_split_server_whose_token_limit_is_too_low_for_any_work(script, console_of):
+    console = console_of(script)
+    for role, limits in (("coordinator", [384]), ("split", [192, 512])):
+        members = console.watch.rosters[role].alive()
+        members[:] = [msgspec.structs.replace(m, sizes=Sizes(n, 16)) for m, n in zip(members, limits, strict=True)]
+    assert [each.partition(",")[0] for each in console.overview().warnings] == ["No work goes to split-1"]
 
 
 def test_it_says_when_the_round_will_end(script, console_of):

@@ -65,7 +65,7 @@ class Scheduler:
                 is_over = not state.round.open or now >= state.round.last_call
                 for waiting in self._queue.empty():
                     waiting.answer(pb.CheckInReply(finished="the round has closed") if is_over else ASK_AGAIN)
-            servers = {server.name: server for server in self._view.split_servers.serving()}
+            servers = {server.name: server for server in self._view.fit_servers()}
             room = self.vacancies.count(state, list(servers.values()), now)
             placements = list(place(self._queue.in_order, room, len(servers), self.vacancies.unreached))
             for waiting, _ in placements:

@@ -108,8 +108,18 @@ def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
     if any(member.finds_store_full for member in watch.members()):
         warnings.append("The store has no room for the next version, so training has stopped: raise store.max_gb.")
     if down := [server.name for server in servers if server.health == "down"]:
-        warnings.append(f"Down: {', '.join(down[:5])}{f' and {len(down) - 5} more' if down[5:] else ''}.")
+        warnings.append(f"Down: {_first_few(down)}.")
+    asked = {member.sizes for member in watch.rosters["coordinator"].alive()}
+    if unfit := [each.name for each in watch.rosters["split"].alive() if not all(map(each.accepts, asked))]:
+        warnings.append(
+            f"No work goes to {_first_few(unfit)}, whose token_limit or recipe.batch is below a coordinator's: "
+            "give every machine the same deployment file, and run `fleettune restart`."
+        )
     return warnings
+
+
+def _first_few(names: list[str]) -> str:
+    return f"{', '.join(names[:5])}{f' and {len(names) - 5} more' if names[5:] else ''}"
 
 
 def _servers(watch: Watch) -> list[ServerView]:

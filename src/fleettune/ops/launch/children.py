@@ -48,9 +48,12 @@ class Child:
         self.signal_group(signal.SIGKILL)
         self._process.wait()
 
+    def terminate(self) -> None:
+        self._process.terminate()
+
     async def stop(self, patience_s: float) -> None:
         """Asks it to end, and kills it if it has not in that time."""
-        self._process.terminate()
+        self.terminate()
         try:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self.wait(), patience_s)

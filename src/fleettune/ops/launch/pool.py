@@ -8,7 +8,8 @@ import base64
 import json
 import socket
 import tempfile
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
 from ipaddress import IPv4Address
 from pathlib import Path
 from typing import Any, NoReturn
@@ -60,21 +61,31 @@ async def publish_settings(bus: Bus, deployment: Deployment) -> NoReturn:
 async def hear_settings(nodes: Sequence[Address], keys: Path) -> tuple[dict[str, Any], Address]:
     """The coordinators' deployment file, and a node that answers."""
     heard: asyncio.Queue[tuple[bytes, Address]] = asyncio.Queue()
+    async with listening(nodes, keys, lambda data, node: heard.put_nowait((data, node))) as links:
+        try:
+            settings, node = await asyncio.wait_for(heard.get(), _PATIENCE_S)
+            return json.loads(settings), node
+        except TimeoutError:
+            if any(link.is_up for link in links):
+                raise UserError(
+                    "No coordinator is heard: start one, and name one of the first three store nodes."
+                ) from None
+            raise UserError(
+                f"The store does not answer at {nodes[0]} ({links[0].trouble}): check the address, and that the secret "
+                "is this deployment's."
+            ) from None
+
+
+@asynccontextmanager
+async def listening(
+    nodes: Sequence[Address], keys: Path, hear: Callable[[bytes, Address], None]
+) -> AsyncIterator[list[Link]]:
+    """`hear` gets each coordinator's settings at every beat, from each node."""
     links = [Link(node, tls_context(keys)) for node in nodes]
     try:
         for link in links:
-            await Bus([link]).subscribe(_SUBJECT, lambda data, node=link.address: heard.put_nowait((data, node)))  # type: ignore[misc]
-        settings, node = await asyncio.wait_for(heard.get(), _PATIENCE_S)
-        return json.loads(settings), node
-    except TimeoutError:
-        if any(link.is_up for link in links):
-            raise UserError(
-                "No coordinator is heard: start one, and name one of the first three store nodes."
-            ) from None
-        raise UserError(
-            f"The store does not answer at {nodes[0]} ({links[0].trouble}): check the address, and that the secret is "
-            "this deployment's."
-        ) from None
+            await Bus([link]).subscribe(_SUBJECT, lambda data, node=link.address: hear(data, node))  # type: ignore[misc]
+        yield links
     finally:
         await asyncio.gather(*(link.close() for link in links))
 

@@ -75,6 +75,12 @@ class Machine:
                 for supervised, _ in self._running.values():
                     supervised.kill()
 
+    def restart_all(self) -> None:
+        """Each drains, and then starts on the deployment file as it is by then."""
+        for supervised, _ in self._running.values():
+            if supervised.child:
+                supervised.child.terminate()
+
     async def _reload(self) -> None:
         try:
             await self._match(Deployment.load(self._deployment_file))
