@@ -84,4 +84,18 @@ def test_a_restore_doubts_a_key_only_while_a_token_waits_to_replace_it(tmp_path)
     enroll("mislaid"), enroll("third")
     assert in_doubt(deployment, script.state) == ["van"]
     script.write(r.Join("third", "van", "new"))
+    assert in_doubt(deployment, script.state) == ["van"]
+    script.write(r.Join("mislaid", "van", "newer"))
+    assert in_doubt(deployment, script.state) == []
+
+
+def test_a_restore_doubts_a_key_whose_spare_token_was_made_before_it_joined(tmp_path):
+    script, deployment = Script(), SimpleNamespace(authority=tmp_path)
+    for token in ("first", "spare"):
+        script.write(r.Invite(token, "van", False, 1, 1000))
+        note_new_token(deployment, script.state, "van")
+    assert in_doubt(deployment, script.state) == []
+    script.write(r.Join("first", "van", "lost"))
+    assert in_doubt(deployment, script.state) == ["van"]
+    script.state.time += 1000
     assert in_doubt(deployment, script.state) == []

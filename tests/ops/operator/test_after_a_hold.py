@@ -1,13 +1,17 @@
 """What `evaluate` advises and what a model card says are so, although a hold has given old weights a new number."""
 
+import asyncio
+import json
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 
+from fleettune.cli import main
 from fleettune.ledger import records as r
 from fleettune.model.base import SMALL_MODEL, BaseModel
-from fleettune.ops.operator import heldout, versions
+from fleettune.ops.operator import heldout, session, versions
 from tests.ledger.test_seams import TASK, Nights
 
 DEPLOYMENT = SimpleNamespace(token_limit=192)
@@ -65,3 +69,23 @@ async def test_evaluate_judges_an_unmeasured_version_though_the_release_has_a_hi
     assert released.number > newest.number
     warning = await warning_of(nights, {released.weights: 2.0, newest.weights: loss}, tmp_path, monkeypatch)
     assert warning.startswith(f"Version {newest.number} ") if loss > 2 else warning is None
+
+
+def test_a_rollback_counts_what_it_sets_aside_though_it_takes_an_earlier_one_back(tmp_path, monkeypatch):
+    nights = after("released", "released")
+    first, second = (review.version for review in nights.task.reviews)
+    assert nights.write(r.Rollback(TASK, first)) is None
+    one_night = nights.task.set_aside
+    nights.write(r.OpenRound(3, 1000))
+    nights.end_leg(nights.begin_leg("ann", TASK))
+    nights.write(r.CloseRound(3, ""))
+    nights.review(TASK)
+
+    async def enact(ledger, record, *_):
+        assert nights.write(record) is None
+
+    deployment = SimpleNamespace(authority=tmp_path)
+    monkeypatch.setattr(session, "enact", enact)
+    monkeypatch.setattr(session, "on_ledger", lambda _, work: asyncio.run(work(deployment, None, nights)))
+    said = CliRunner().invoke(main, ["rollback", TASK, str(second), "--json"], catch_exceptions=False)
+    assert json.loads(said.output)["set_aside"] == one_night > 0

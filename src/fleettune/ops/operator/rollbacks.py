@@ -8,6 +8,11 @@ from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.notes import Note, notes_since
 
 
+def set_aside(state: State, cluster: str) -> dict[int, int]:
+    """The examples of each stint that is. A rollback may also bring some back, so the totals do not tell its loss."""
+    return {each.began_in: each.examples for each in state.clusters[cluster].stints if each.why_set_aside}
+
+
 def founded_since(state: State, cluster: str, target: Version) -> list[str]:
     """The live clusters that began from what a rollback to the target discards, directly or through others."""
     heirs: list[str] = []

@@ -155,14 +155,15 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
         name, target, *_ = versions.find(ledger.state, task, version)
-        before = ledger.state.clusters[name].set_aside
+        before = rollbacks.set_aside(ledger.state, name)
         note = rollbacks.note(deployment, name, target.weights)
         await session.enact(
             ledger, Rollback(name, target.number), "choose an older one from `fleettune versions`", note
         )
         clusters = ledger.state.clusters
         since = [ledger.state.title(other) for other in rollbacks.founded_since(ledger.state, name, target)]
-        found = {"version": clusters[name].head.lineage, "set_aside": clusters[name].set_aside - before}
+        newly = [count for stint, count in rollbacks.set_aside(ledger.state, name).items() if stint not in before]
+        found = {"version": clusters[name].head.lineage, "set_aside": sum(newly)}
         return {"cluster": task, **found, "weights_of": version, "founded_since": since}
 
     result = session.on_ledger(deployment_file, work)
