@@ -11,6 +11,9 @@ So were a third of a day's sorted draws where a few items were favoured, and now
 
 **Failed attempt.** Taking such runs for no match at all trained the sorted days whole. But a log full of repeats that had lost a line here and there would then be trained again, so it was not kept.
 
+**Open** where a file that replaces another opens with just the line that ended it, and no line has repeated so far, or where two sorted files share a run against odds of a thousand to one. That was 5 lines in about 12,000 made-up days.
+Calling a single such line unsure was tried. It leaves the line of a log that is erased but for its last unsure too, which looks the same, and failed `test_only_the_new_examples_are_trained`. `test_a_new_files_first_line_is_trained_though_it_equals_the_last_of_the_file_that_it_replaces` is an expected failure.
+
 **Test.** `test_so_are_those_that_come_in_bursts`, `test_honest_repeats_that_fall_into_a_run_by_chance_are_not_called_saved` and the next, and for the other side `test_a_log_full_of_repeats_that_loses_every_twelfth_line_is_still_saved`.
 
 **Cost.** Where lines repeat, about one line in 50 of a sorted day is unsure, and so are a few saved lines that are kept above many new ones. A saved burst that is all that is left of its file is taken for new.

@@ -581,3 +581,11 @@ def test_a_growing_files_saved_lines_are_sure_again_once_its_copy_is_deleted(kin
     assert (machine.night(), machine.counts["unsure"], machine.called_saved()) == ([], 0, run(0, 240))
     machine.files["backup"] = backup
     assert machine.night() == []
+
+
+@pytest.mark.xfail(strict=True, reason="a log that was erased but for its last line looks the same")
+def test_a_new_files_first_line_is_trained_though_it_equals_the_last_of_the_file_that_it_replaces():
+    machine = Machine(monday=range(10))
+    machine.night()
+    machine.files = {"tuesday": [9, *range(100, 110)]}
+    assert machine.night() == machine.files["tuesday"]
