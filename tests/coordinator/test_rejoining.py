@@ -204,6 +204,16 @@ def test_the_operator_can_still_name_a_release_by_the_number_that_a_rollback_pri
         versions.find(fleet.state, "c2", printed)
 
 
+def test_and_by_any_that_it_had_when_another_took_its_place():
+    fleet = with_d0_in_both()
+    first = (cluster := fleet.state.clusters["c1"]).kept[1]
+    fleet.propose(r.Rollback("c1", first.number))
+    printed = cluster.released.number
+    fleet.propose(r.Rollback("c1", first.number))
+    assert cluster.released.number > printed
+    assert versions.find(fleet.state, "c1", printed).version.weights == first.weights
+
+
 def test_a_retirement_does_not_keep_it_from_hearing_of_its_other_tasks_release():
     fleet = two_tasks("other")
     assert visit(fleet, "other") == "c2"

@@ -16,6 +16,7 @@ from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.lines import Status, is_saved, joined
 from fleettune.device.examples.sources import Source
+from fleettune.device.limits import Limits
 from fleettune.model.tokens import Encoded, Unusable
 
 KEY = bytes(range(32))
@@ -564,7 +565,10 @@ TestFileHistories.settings = TestDiskHistories.settings = settings(max_examples=
 
 def test_a_long_queue_of_short_examples_is_held_in_memory_a_part_at_a_time():
     source = Source("log", lambda: [(str(number), "x") for number in range(25_000)])
-    backlog = Backlog(Inventory(), [source], Numbers())
+    assert (
+        len(Backlog(Inventory(), [source], Numbers(), most_in_memory=Limits().examples_in_memory()).examples) == 25_000
+    )
+    backlog = Backlog(Inventory(), [source], Numbers(), most_in_memory=Limits(process_bytes=1).examples_in_memory())
     assert (len(backlog.examples), backlog.total) == (20_000, 25_000)
 
 

@@ -10,7 +10,7 @@ from fleettune.coordinator.clusters import clustering
 from fleettune.device.disk import Disk, forget_examples
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.legs import Legs
-from fleettune.device.limits import Stopped
+from fleettune.device.limits import Limits, Stopped
 from fleettune.device.servers import Servers
 from fleettune.device.training import choosing
 from fleettune.ledger import records
@@ -76,6 +76,15 @@ async def test_a_few_last_examples_of_another_task_are_not_held_back_as_the_firs
         assert held.cluster == servers.ledger.state.devices["van"].cluster == "c1" and len(held.examples) == 8
         assert all("kilos" in ENCODER.decode(ids) for ids, *_ in held.examples)
         assert count == 1 or trained == {"c1": 152, "c2": count}
+
+
+@pytest.mark.xfail(strict=True, reason="runs are looked for only in the part of the queue that is in memory")
+async def test_a_task_beyond_the_part_in_memory_has_examples_held_back(tmp_path, monkeypatch):
+    monkeypatch.setattr(Limits, "examples_in_memory", lambda _: 100)
+    async with two_tasks(tmp_path, held_back=8) as servers:
+        await night(servers, van=sums(160) + chats(100))
+    nights = Disk(tmp_path / "van").held_back.nights
+    assert {"kilos" in ENCODER.decode(ids) for each in nights for ids, *_ in each.examples} == {True, False}
 
 
 async def held_over_a_restart(tmp_path, monkeypatch, before: list, after: list) -> list[tuple[str, bool]]:

@@ -8,6 +8,7 @@ import pytest
 from fleettune.coordinator.clusters.clustering import centres_message, may_founders_come
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.device.training import choosing
 from fleettune.device.training.fingerprint import Fingerprints
@@ -205,6 +206,24 @@ async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_k
             assert state.devices["desk"].excuse == ("fits_no_cluster" if night < 3 else None)
             assert state.devices["desk"].cluster == "c1"
         assert trained(servers)["c2"] == 80
+
+
+@pytest.mark.parametrize("fit", [60, 110])
+async def test_nor_do_more_of_them_than_fit_in_memory(tmp_path, monkeypatch, fit):
+    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
+    monkeypatch.setattr(Limits, "examples_in_memory", lambda _: fit)
+    async with running_servers(tmp_path) as servers:
+        state, pairs = servers.ledger.state, chats(150) + sums(40, 100)
+        await servers.start_all()
+        await declare(servers, "sums", sums(20))
+        await servers.open_round(["desk"])
+        await start(servers, "desk", pairs)
+        await servers.until(lambda: not state.round.open and state.reviewed)
+        assert trained(servers) == {"c1": 40}
+        await declare(servers, "chats", chats(20, 900))
+        await servers.open_round([])
+        await start(servers, "desk", pairs)
+        assert (trained(servers)["c2"], state.devices["desk"].position) == (150, 190)
 
 
 def test_a_first_run_of_a_few_lines_says_nothing_of_the_examples_behind_it():

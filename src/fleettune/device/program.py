@@ -1,6 +1,7 @@
 """The device's program: each night, check in, train a leg, hand it in, and again until nothing is left."""
 
 import logging
+import sys
 import time
 from array import array
 from collections import Counter
@@ -93,7 +94,7 @@ class Device:
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
         self._replacer: Replacer | None = None
         self._night = self._token_limit = self._most_held_back = self._missing = 0
-        self._centres = pb.Centres()
+        self._centres, self._most_in_memory = pb.Centres(), sys.maxsize
         self.progress: dict[str, Progress] | None = None
         """How far each source that it read has got, once it has been in an open round."""
 
@@ -310,7 +311,9 @@ class Device:
     def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
         encoding = encoder(self._base.folder, self._token_limit)
         put_off = [*self._put_off, *self._disk.strays]
-        backlog = Backlog(self._inventory, sources, encoding, newest, self._replacer, others, put_off)
+        backlog = Backlog(
+            self._inventory, sources, encoding, newest, self._replacer, others, put_off, self._most_in_memory
+        )
         sketcher, earlier_ED = Sketcher(self._base), self._disk.sketches.before(backlog.examples)
         if len(backlog.examples) < TELLING:  # holding one back must not be what leaves too few
             held = backlog.held_back.some(0, len(backlog.held_back))
@@ -324,6 +327,7 @@ class Device:
         self.progress, self._missing, self._centres = {}, 0, pb.Centres()
         self._put_off, self._ledger_position = array("Q"), hello.position
         self._notes.began = self._night, self._inventory.position - self._saved
+        self._most_in_memory = self._limits.examples_in_memory()
         backlog, fingerprints = self._read_as_heir(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
         while True:
             if self.progress != (progress := backlog.progress()):
@@ -360,9 +364,12 @@ class Device:
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 self._legs.run(self._night, self._base, reply, backlog, self._leg_stop, time.monotonic() - started)
-            if reply.WhichOneof("answer") in ("position", "token_limit", "put_off") or backlog.is_spent or is_reordered:
+            is_reordered |= reply.WhichOneof("answer") in ("position", "token_limit", "put_off")
+            while is_reordered or backlog.is_spent:
+                was_a_part = backlog.has_more_in_turn
                 del backlog, self._chooser  # two at once may not fit
                 backlog = self._read_as_heir()
+                is_reordered = was_a_part and self._put_off_strays(backlog)
 
     def _put_off_examples_for(self, cluster: str, backlog: Backlog) -> None:
         """Examples are acknowledged in one order, so those of a spent cluster would keep all others waiting."""
@@ -372,8 +379,9 @@ class Device:
 
     def _put_off_strays(self, backlog: Backlog) -> bool:
         """They may wait for many nights, so the disk remembers them."""
-        if indices := self._chooser.in_the_way(self._centres, self._inventory.position - backlog.first):
-            self._disk.keep_strays(backlog.digests_of(indices))
+        first = self._inventory.position - backlog.first
+        if indices := self._chooser.in_the_way(self._centres, first, backlog.has_more_in_turn):
+            self._disk.keep_strays(backlog.put_off_on_disk(self._disk.strays) + backlog.digests_of(indices))
         return bool(indices)
 
     def _leg_stop(self, first: int, cluster: str) -> int:

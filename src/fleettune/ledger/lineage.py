@@ -41,7 +41,7 @@ def resume_from_backup(state: State) -> None:
         # Devices have seen higher numbers than the release's. No record had the one before this in the new epoch.
         if cluster.released.number:
             is_head = cluster.released.weights == cluster.head.weights
-            cluster.released = cluster.head if is_head else replace(cluster.released, number=state.number - 1)
+            cluster.release(cluster.head if is_head else replace(cluster.released, number=state.number - 1))
 
 
 def begin(

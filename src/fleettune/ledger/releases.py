@@ -14,7 +14,6 @@ from fleettune.ledger.review import Review
 from fleettune.ledger.state import Cluster, State, Version
 
 KEPT_REVIEWS = 30
-KEPT_NUMBERS = 100
 
 
 def begin_round(state: State, secret: int) -> None:
@@ -221,7 +220,7 @@ def _all(_: object) -> bool:
 def _release_head(state: State, cluster: Cluster) -> None:
     cluster.stands_in &= cluster.head.weights == cluster.released.weights
     is_overtaken = cluster.head.number < cluster.released.number  # as a stand-in's is by its lender's rollback
-    cluster.released = replace(cluster.head, number=state.number) if is_overtaken else cluster.head
+    cluster.release(replace(cluster.head, number=state.number) if is_overtaken else cluster.head)
     cluster.measuring, cluster.tail, state.released_at = None, None, state.time
 
 
@@ -239,9 +238,8 @@ def _renumber_release(state: State, cluster: Cluster) -> None:
     """A device that has trained since may not fetch it under its old number, and would keep what it had."""
     if cluster.released.number:
         is_head = cluster.released == cluster.head
-        former = [*cluster.former_numbers.items(), (cluster.released.number, cluster.released.weights)]
-        cluster.former_numbers = dict(former[-KEPT_NUMBERS:])
-        cluster.released, state.released_at = replace(cluster.released, number=state.number), state.time
+        cluster.release(replace(cluster.released, number=state.number))
+        state.released_at = state.time
         cluster.head = cluster.released if is_head else cluster.head
 
 
@@ -250,7 +248,7 @@ def _stand_in(state: State, cluster: Cluster, used: Version) -> None:
     is_held = cluster.head.number == state.number
     is_number_free = not is_held or cluster.head.weights == used.weights  # a number names one set of weights
     if (used.weights or cluster.stands_in) and is_number_free:
-        cluster.released = cluster.head if is_held else replace(used, number=state.number)
+        cluster.release(cluster.head if is_held else replace(used, number=state.number))
         cluster.stands_in, state.released_at = True, state.time
 
 

@@ -14,6 +14,7 @@ from fleettune.ledger.records import Assignment, BacklogReport, Measurement, Ter
 from fleettune.ledger.review import Review
 from fleettune.wire.refusals import Reason
 
+KEPT_NUMBERS = 100
 EPOCH = 10**10
 """Version and leg numbers are `epoch * EPOCH + sequence`."""
 
@@ -227,6 +228,12 @@ class Cluster(Struct):
         """Of the nights that were released since the answers last changed, the latest first."""
         released = [each for each in reversed(self.reviews) if each.is_release]
         return released[: next((1 + at for at, each in enumerate(released) if each.outcome != "released"), None)]
+
+    def release(self, version: Version) -> None:
+        if self.released.number and self.released != version:
+            former = [*self.former_numbers.items(), (self.released.number, self.released.weights)]
+            self.former_numbers = dict(former[-KEPT_NUMBERS:])
+        self.released = version
 
     def fresh_nights(self, tonight: int) -> list[int]:
         """Tonight, and the unmeasured nights that it builds on: after a first release, only one that guards a tail."""

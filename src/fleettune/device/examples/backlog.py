@@ -15,7 +15,16 @@ from fleettune.device.examples.encoding import Examples
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.held_back import how_many
 from fleettune.device.examples.inventory import Inventory
-from fleettune.device.examples.lines import Lines, Status, copies_before, digest_of, is_saved, is_settled, new_lines
+from fleettune.device.examples.lines import (
+    Lines,
+    Status,
+    copies_before,
+    digest_of,
+    is_saved,
+    is_settled,
+    joined,
+    new_lines,
+)
 from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.sources import Source, spelt, why_unreadable
 from fleettune.model.shapes import Broken, Example, example_of, parse_example
@@ -24,7 +33,7 @@ from fleettune.wire import fleet_pb2 as pb
 
 log = logging.getLogger(__name__)
 
-HELD_TOKENS, HELD_EXAMPLES = 4 << 20, 20_000
+HELD_TOKENS = 4 << 20
 """A longer queue is held in memory a part at a time."""
 
 
@@ -56,12 +65,13 @@ class Backlog:
         replacer: Replacer | None = None,
         also_hold: Collection[int] = (),
         put_off: Iterable[int] = (),
+        most_in_memory: int = sys.maxsize,
     ) -> None:
         """Sets aside up to `hold_back` of the newest examples, and those at the places `also_hold` among the usable.
 
         The lines with the digests `put_off` are queued after all others, and are never the newest.
         """
-        self._inventory, self._also_hold = inventory, also_hold
+        self._inventory, self._also_hold, self._most_in_memory = inventory, also_hold, most_in_memory
         self.first = self.total = inventory.position
         """The queue runs from the position `first` to `total`, and `examples` holds its beginning."""
         self.examples, self.held_back = Examples(), Examples()
@@ -78,7 +88,8 @@ class Backlog:
         repeated = inventory.reread([scan.lines for scan in scans], unread, with_ids)
         self.counts = Counter(repeated=repeated, broken=0, skipped=0, trimmed=0)
         late = _first_new(inventory.files, Counter(put_off))
-        new = inventory.count(Status.NEW) - sum(int(is_late.sum()) for is_late in late)
+        self._late = joined([lines[is_late] for lines, is_late in zip(inventory.files, late, strict=True)])["digest"]
+        new = inventory.count(Status.NEW) - len(self._late)
         self._to_queue = new - how_many(new, hold_back)
         self._replacer, self._copies = replacer, copies_before(inventory.files) if replacer else []
         skipped = [self._queue(file, scan, encoder, ~late[file]) for file, scan in enumerate(scans)]
@@ -106,6 +117,11 @@ class Backlog:
         return self.first + len(self.examples) <= self._inventory.position < self.total
 
     @property
+    def has_more_in_turn(self) -> bool:
+        """Whether examples that were not put off wait on disk."""
+        return self.in_turn > len(self.examples)
+
+    @property
     def order(self) -> list[tuple[str, int, int]] | None:
         """The queue as ranges of each source's unbroken lines, or None if none is out of its turn."""
         return self._stretches if self.first + self.in_turn < self.total else None
@@ -122,7 +138,11 @@ class Backlog:
         return [self.examples.digests[index] for index in sorted(chosen)] + held
 
     def still_put_off(self, digests: Iterable[int]) -> list[int]:
-        return list((Counter(digests) & Counter(self.digests_of(range(self.in_turn, len(self.examples))))).elements())
+        return list((Counter(digests) & Counter(self._late.tolist())).elements())
+
+    def put_off_on_disk(self, digests: Iterable[int]) -> list[int]:
+        """Those of these put-off lines that are not in memory."""
+        return list((Counter(digests) - Counter(self.digests_of(range(self.in_turn, len(self.examples))))).elements())
 
     def summary(self) -> pb.Backlog:
         return pb.Backlog(
@@ -161,7 +181,7 @@ class Backlog:
                 continue
             rows.append(row)
             self.counts["trimmed"] += encoded.trimmed
-            if self.examples.tokens < HELD_TOKENS and len(self.examples) < HELD_EXAMPLES:
+            if self.examples.tokens < HELD_TOKENS and len(self.examples) < self._most_in_memory:
                 self.examples.add(encoded, int(lines["digest"][row]))
                 self.tasks.append(scan.source.task)
         self._inventory.queue(file, rows, self.total)

@@ -188,13 +188,13 @@ class Chooser:
         self._waits[run := self.run_at(first)] += 1
         return self._waits[run]
 
-    def in_the_way(self, centres: pb.Centres, first: int) -> list[int]:
-        """All the examples that are surely no cluster's, if any of them keeps other examples waiting."""
+    def in_the_way(self, centres: pb.Centres, first: int, has_more: bool = False) -> list[int]:
+        """All the examples that are surely no cluster's, if any of them keeps others waiting, in memory or beyond."""
         runs, are_strays = [run for run in self._runs if first < run.stop], []
-        for run in runs if len(runs) > 1 else ():
+        for run in runs if len(runs) > 1 or has_more else ():
             self.describe(request := pb.CheckInRequest(), centres, max(first, run.start))
             are_strays.append(request.is_surely_stray)
-        strays = compress(runs, are_strays) if are_strays != sorted(are_strays) else ()
+        strays = compress(runs, are_strays) if has_more or are_strays != sorted(are_strays) else ()
         return [index for run in strays for index in range(max(first, run.start), run.stop)]
 
     def leg_stop(self, centres: pb.Centres, first: int, cluster: str) -> int:

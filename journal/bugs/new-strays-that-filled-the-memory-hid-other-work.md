@@ -1,0 +1,15 @@
+# New. Examples that fit no cluster, and filled a device's memory, hid its other work
+
+**Showed.** Behind 20,500 lines of work that no cluster did, a declared task's 200 a night were never trained.
+
+**Found by.** A tester of the fix for [bug 262](262-many-short-examples-passed-the-memory-limit.md), which had brought that number down from over 100,000.
+
+**Cause.** A device put such examples off only if it saw others behind them, and remembered only those in memory.
+
+**Fix.** It puts them off whenever more are queued, a part at a time, and remembers all of them.
+
+**Open.** A task whose examples all lie beyond the part in memory has none held back that night, so it is judged on other devices' or earlier nights' examples. No fix was tried. `test_a_task_beyond_the_part_in_memory_has_examples_held_back` is an expected failure.
+
+**Test.** `test_nor_do_more_of_them_than_fit_in_memory`.
+
+**Cost.** One more reading for each part, once.
