@@ -6,7 +6,7 @@
 
 **Cause.** A device knows files by content. It took the copy for the original, which it fits better, and never looked at an unsure line again.
 
-**Fix.** In a file with ids, an unsure line takes the place of a saved twin that has left the folder.
+**Fix.** In a file with ids, an unsure line takes the place of the saved line whose position it has copied, once that has left the folder.
 
 **Open** without ids. The device then sees just what it would if yesterday's file had been renamed, today's had begun with the same work done again, and yesterday's were then deleted. To call those lines saved would lose them, so they stay unsure.
 

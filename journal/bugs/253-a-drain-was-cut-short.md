@@ -8,6 +8,8 @@
 
 **Fix.** SIGHUP does not. Nor does a signal within a second of the first for a device, or a fifth of one for `up`.
 
+A tester of this fix found that a device which ended just as that second did was killed by its own timer, which is now cancelled.
+
 **Test.** `test_neither_a_reload_nor_a_signal_that_comes_twice_at_once_cuts_a_drain_short`, and `tests/device/test_stopping.py`.
 
 **Cost.** None.

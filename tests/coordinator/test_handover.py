@@ -81,6 +81,17 @@ def test_a_night_of_spoilt_answers_does_not_hand_one_device_the_nearest_tasks_ad
     assert visit(fleet, "other") == "c2"
 
 
+def test_a_cluster_whose_release_none_of_its_devices_uses_has_a_verdict():
+    fleet = Fleet()
+    fleet.night("right")
+    fleet.cluster.withheld = dict.fromkeys(fleet.kinds, fleet.cluster.released)
+    fleet.work("right")
+    assert not fleet.cluster.measuring.witnesses
+    for name in fleet.cluster.measuring.awaited[:]:
+        fleet.measure(name)
+    assert (review := fleet.review()).outcome == "released" and review.losses["all"].examples == 48
+
+
 def test_a_device_that_takes_up_another_clusters_work_has_its_adapter_in_the_morning():
     assert visit(two_tasks("other"), "other") == "c2"
 

@@ -214,6 +214,15 @@ def test_and_by_any_that_it_had_when_another_took_its_place():
     assert versions.find(fleet.state, "c1", printed).version.weights == first.weights
 
 
+def test_a_rollback_to_a_renumbered_import_withdraws_the_unmeasured_night():
+    (fleet := Fleet()).night("right")
+    fleet.cluster.reviews.clear()  # as of an imported adapter
+    fleet.work("right")
+    assert fleet.review().outcome == "unmeasured"
+    fleet.propose(r.Rollback("c1", fleet.cluster.released.number))
+    assert fleet.cluster.reviews[-1].outcome == "withdrawn"
+
+
 def test_a_retirement_does_not_keep_it_from_hearing_of_its_other_tasks_release():
     fleet = two_tasks("other")
     assert visit(fleet, "other") == "c2"

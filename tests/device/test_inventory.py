@@ -593,3 +593,10 @@ def test_a_new_files_first_line_is_trained_though_it_equals_the_last_of_the_file
     machine.night()
     machine.files = {"tuesday": [9, *range(100, 110)]}
     assert machine.night() == machine.files["tuesday"]
+
+
+def test_lines_whose_ids_are_only_their_items_numbers_are_trained_as_any_repeats_are():
+    machine, dice = WithIds(), random.Random(1)
+    for day in range(5):
+        machine.files = {str(day): dice.choices(range(400), k=80)}
+        assert machine.night() == machine.files[str(day)]

@@ -69,6 +69,18 @@ def test_a_sigterm_that_comes_twice_at_once_lets_a_device_hand_in_and_a_later_on
     assert (done.stdout, done.returncode) == ("handed in\n", -15)
 
 
+def test_a_device_that_is_slow_to_end_does_not_die_of_its_own_alarm(tmp_path):
+    slow = """
+class Slow:
+    def __del__(self, sleep=time.sleep):
+        sleep(1.5)
+
+slow, train_nightly = Slow(), lambda *_: signal.raise_signal(signal.SIGTERM)
+trainer.Trainer = MagicMock()"""
+    program = DEVICE.replace("trainer.Trainer = MagicMock()", slow)
+    subprocess.run([sys.executable, "-c", program, tmp_path], check=True, timeout=120)
+
+
 def test_a_trainer_refuses_a_second_call_while_it_trains(new_trainer, monkeypatch):
     def call_again(*_, **__):
         monkeypatch.setattr(trainer, "_take_part", Mock(side_effect=Stopped))

@@ -1,5 +1,6 @@
 """`fleettune device`, `fetch` and `forget`."""
 
+import atexit
 import json
 import logging
 import os
@@ -142,6 +143,7 @@ def device(
             signal.signal(signal.SIGTERM, signal.SIG_IGN)  # `timeout` sends its one signal twice
             signal.signal(signal.SIGALRM, lambda *_: signal.signal(signal.SIGTERM, signal.SIG_DFL))
             signal.alarm(1)
+            atexit.register(signal.alarm, 0)
             trainer.stop()
 
         signal.signal(signal.SIGTERM, stop)

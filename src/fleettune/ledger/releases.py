@@ -185,7 +185,7 @@ def roll_back(state: State, record: Rollback) -> str | None:
     for index, each in enumerate(cluster.reviews):
         if each is verdict:
             cluster.reviews[index] = each if each.is_release else replace(each, outcome="overruled")
-        elif each.version > (verdict.version if verdict else target.number) and each.outcome != "held":
+        elif each.version > (verdict.version if verdict else _first_number(cluster, target)) and each.outcome != "held":
             cluster.reviews[index] = replace(each, outcome="withdrawn")
     cluster.unreviewed, cluster.is_chosen_by_hand, cluster.spare = {}, True, None
     withdrawn = {each.weights for each in cluster.reviews if each.outcome == "withdrawn"}
@@ -202,6 +202,10 @@ def roll_back(state: State, record: Rollback) -> str | None:
             measuring.guests |= {each: target for each, had in measuring.guests.items() if had.weights in withdrawn}
     _release_head(state, cluster)
     return None
+
+
+def _first_number(cluster: Cluster, version: Version) -> int:
+    return min(each.number for each in (version, *cluster.kept.values()) if each.weights == version.weights)
 
 
 def set_evaluation(state: State, record: EvaluationSet) -> str | None:

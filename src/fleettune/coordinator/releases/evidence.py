@@ -55,7 +55,7 @@ class Evidence:
         self.is_same_work = bool(self.earlier) and _is_same_work(heard, earlier)
         """Whether a new cluster's prompts are shown to be like those of the `earlier` examples."""
         voteless = {*measuring.guests, *apart} - witnesses
-        own = [each for each in self.reports if each.device not in voteless]
+        own = [each for each in self.reports if each.device not in voteless] or heard
         self.trainers = self._group(own, [night])
         """Tonight's examples again, with those of newcomers, who can speak against a version and not for it."""
         self.losses = _losses(own, heard, night, earlier)

@@ -35,6 +35,8 @@ log = logging.getLogger(__name__)
 
 HELD_TOKENS = 4 << 20
 """A longer queue is held in memory a part at a time."""
+OWN_IDS = 0.999
+"""The share of a file's lines that must differ, since one may have been written twice."""
 
 
 class Progress(NamedTuple):
@@ -52,7 +54,7 @@ class _Scan(NamedTuple):
     """Why each of those is broken."""
     checksums: array
     has_ids: bool
-    """Whether every sound line has one."""
+    """Whether every sound line has one of its own, and not an item's number."""
 
 
 class Backlog:
@@ -223,6 +225,7 @@ def _scan(source: Source) -> _Scan | None:
     except OSError as error:
         _warn_unreadable(source.name, error)
         return None
+    has_ids = has_ids and len(np.unique(digests)) >= OWN_IDS * len(digests)
     return _Scan(source, new_lines(digests), broken, reasons, checksums, has_ids)
 
 

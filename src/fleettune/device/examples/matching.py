@@ -277,10 +277,11 @@ class _Known:
             file["status"][rows] = Status.UNSURE
 
     def settle_doubts(self, file: Lines) -> None:
-        """An unsure line with an id is the saved one, once its twin has left the folder. That may have been a copy."""
+        """An unsure line with an id is the saved one, once the line whose position it has copied leaves the folder."""
         if (is_unsure := file["status"] == Status.UNSURE).any():
             has_left = self.free & is_settled(self._lines) & (self._lines["status"] != Status.UNSURE)
-            rows, known_rows = _pairs(file["digest"], is_unsure, self._digests, has_left)
+            ours, theirs = (lines["digest"] + lines["position"] for lines in (file, self._lines))
+            rows, known_rows = _pairs(ours, is_unsure, theirs, has_left)
             file[rows], self._lines[known_rows] = self._lines[known_rows], file[rows]
 
     def except_waiting(self, digests: np.ndarray, is_free: np.ndarray) -> np.ndarray:
