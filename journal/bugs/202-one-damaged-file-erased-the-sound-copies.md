@@ -25,6 +25,9 @@ A gap alone is no sign: NATS removes files with their tombstones. The snapshot s
 So `store/absences.py` takes the names from the peers, before any of the three starts. A message that the snapshot has, the files lack, and the log neither deletes nor writes again, is lost, and the disk is damaged.
 Only a node with the newest log is judged so. It is the one that will lead, and any other may have fetched from a leader that had applied a deletion which its own log lacks.
 
+The first reader of a snapshot's deletions went on into its checksum. A byte there passed for a run in 3% of snapshots, the count did not add up, and the disk was not judged, so its node led with a lost file.
+A tester of the fix found that, and the reader now stops before the checksum.
+
 **Not done.** A running node is still caught only after two looks, and so is the pair's follower, which may lead if its leader fails in those seconds. So is a file whose messages no peer has in its files yet.
 If meanwhile one node catches up from it, and the other goes down and falls a snapshot behind, the messages are lost. This was reasoned, not reproduced.
 No gate can close that: a file may go between any look and NATS's next read, NATS then records the loss as a deletion, and a node that was only cut off catches up without passing its gate.

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import struct
 from dataclasses import replace
 
 import pytest
@@ -99,6 +100,14 @@ async def test_a_snapshot_says_which_messages_are_deleted(tmp_path):
         data, group, holding = max(holders, key=lambda each: each[2].snapshot)
         assert {each for run in deleted_in_snapshot(data / raft_path(group)) for each in run} == gone
         assert absent(data, group, holding) == []
+
+
+def test_no_byte_of_a_snapshots_checksum_is_read_as_a_deletion(tmp_path):
+    state = bytes([42, 1, 7, 70, 1, 10, 0, 3, 33, 4, 3])  # seven of messages 1 to 10, less a run of three from 4
+    (tmp_path / "snapshots").mkdir()
+    for byte in range(256):
+        (tmp_path / "snapshots/snap.1.9").write_bytes(struct.pack("<QQI", 1, 9, 0) + state + bytes([byte]) * 8)
+        assert deleted_in_snapshot(tmp_path) == [range(1, 1), range(4, 7)]
 
 
 def test_only_a_node_with_the_newest_log_accounts_for_what_it_lacks_and_the_others_wait():

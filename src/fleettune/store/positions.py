@@ -20,6 +20,7 @@ NOTHING: Position = (0, 0)
 
 _APPEND = struct.Struct("<8sQQQQ")  # leader, term, commit, previous term, previous index
 _SNAPSHOT = struct.Struct("<QQI")  # term, index, length of the list of peers
+_CHECKSUM_SIZE = 8  # at a snapshot's end
 _STREAM_STATE = b"\x2a\x01"  # then, as varints: messages, bytes, first sequence, last sequence, failures, deletions
 _RUN, _BITMAPS = 33, 22  # the two forms in which the deletions follow
 _BITMAPS_HEADER = struct.Struct("<xI4x")  # how many there are
@@ -146,7 +147,7 @@ def _stream_state(group: Path) -> bytes:
     state = snapshot[_SNAPSHOT.size + _SNAPSHOT.unpack_from(snapshot)[2] :]
     if not state.startswith(_STREAM_STATE):
         raise ValueError(f"{group} has a snapshot of an unknown kind")
-    return state[len(_STREAM_STATE) :]
+    return state[len(_STREAM_STATE) : -_CHECKSUM_SIZE]
 
 
 def _runs_in_bitmaps(state: Iterator[int]) -> Iterator[range]:
