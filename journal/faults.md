@@ -508,3 +508,10 @@ Not tried: a power cut inside a copy, since a kill keeps unsynced writes.
 | The clustering test's fleets (f623d15) | Stricter: four more, and the others are as they were. |
 | The test of absurd claims failed now and then (e765db4, 48aeabe) | The coordinator was changed, and the test was not. Those commits only add tests. |
 | The audit, the emulator and the campaign's seeds and limits, from 0670d4c to 48aeabe | Unchanged. |
+
+## A minute with nothing saved
+
+`test_the_promises_hold_through_the_real_commands` once found 61 s in which the fleet saved nothing, against its limit of 60, on a host with a load of about 400.
+Only one device was still training. The store's leader lost its power five times running, 8 to 17 s apart, and each election took 4 to 8 s. Three of those cuts also took that device's split server.
+Twice the store had a leader for 4 to 6 s and stored no version, which usually takes under a second. Syncs were taking 2 to 3 s on that host, which would explain it, and no other cause was found.
+In eight more runs, at a load of about 130, the longest such gap was between 26 and 40 s. The test is unchanged.
