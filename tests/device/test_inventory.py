@@ -386,6 +386,38 @@ def test_so_are_those_that_come_in_bursts():
         assert machine.night() == machine.files["day"]
 
 
+def stretches(rng: random.Random) -> list[int]:
+    return [item for item in rng.choices(range(4), k=3) for _ in range(rng.randint(10, 40))]
+
+
+def test_a_day_of_long_stretches_is_not_called_saved_for_fitting_into_the_day_before():
+    machine = Machine(day=[1] * 20 + [2] * 20)
+    machine.night()
+    machine.files["day"] = [2] * 25 + [3] * 10 + [1] * 25
+    assert len(machine.night()) == len(machine.called_saved()) == 60 - machine.counts["unsure"]
+
+
+@pytest.mark.parametrize(
+    "keep",
+    [lambda old, new: sorted(old + new), lambda old, new: new + old, lambda old, new: old[-100:] + new],
+    ids=["sorted", "newest first", "rolling"],
+)
+def test_a_rewritten_file_of_equal_lines_in_a_row_is_not_trained_again(keep):
+    rng, machine, written = random.Random(0), Machine(log=[]), 0
+    for _ in range(5):
+        machine.files["log"] = keep(machine.files["log"], new := stretches(rng))
+        machine.night()
+        written += len(new)
+    assert written / 2 < len(machine.ledger.trained) <= written
+
+
+def test_lines_whose_id_is_an_items_number_are_all_trained():
+    rng, machine = random.Random(0), WithIds()
+    for _ in range(5):
+        machine.files["day"] = lines = rng.choices(range(200), k=80)
+        assert machine.night() == lines
+
+
 def test_honest_repeats_that_fall_into_a_run_by_chance_are_not_called_saved():
     rng, machine = random.Random(0), Machine()
     for _ in range(100):

@@ -41,6 +41,8 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines], with_ids: 
     """
     files, known = [file.copy() for file in files], _Known([*before, *gone])
     free = [np.ones(len(file), bool) for file in files]
+    # Ids that repeat within a file name items, not examples.
+    with_own_ids = {i for i, file in enumerate(files) if i in with_ids and len(np.unique(file["digest"])) == len(file)}
     for index, start, count in _whole_files(files, before):
         if free[index][0] and known.free[start]:
             known.claim(files[index], free[index], np.arange(count), start + np.arange(count))
@@ -49,7 +51,7 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines], with_ids: 
     origins = [known.claim_runs(file, is_free) for file, is_free in unmatched]
     known.doubt_copies([(file, is_free) for file, is_free in unmatched if is_free.all()])
     repeated = sum(
-        known.claim_scattered(files[index], free[index], origin, index in with_ids)
+        known.claim_scattered(files[index], free[index], origin, index in with_own_ids)
         for index, origin in zip(changed, origins, strict=True)
     )
     for index, origin in zip(changed, origins, strict=True):
@@ -60,9 +62,8 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines], with_ids: 
         _doubt_twins(files, is_new)
         _doubt_near_copies(files, is_new)
         _doubt_enclosed_copies(files, is_new)
-    for index, file in enumerate(files):
-        if index in with_ids:
-            known.settle_doubts(file)
+    for index in sorted(with_own_ids):
+        known.settle_doubts(files[index])
     return Match(files, known.unclaimed(), repeated)
 
 
@@ -188,6 +189,13 @@ def _without_bursts(digests: np.ndarray) -> np.ndarray:
     return np.delete(digests, 1 + np.flatnonzero(digests[1:] == digests[:-1]))
 
 
+def _in_common(in_order: np.ndarray, digests: np.ndarray) -> tuple[int, int]:
+    """How many lines can be paired, one to one, and how many different ones. The first digests are sorted."""
+    kinds, copies = np.unique(digests, return_counts=True)
+    pairs = np.minimum(copies, in_order.searchsorted(kinds, "right") - in_order.searchsorted(kinds))
+    return int(pairs.sum()), np.count_nonzero(pairs)
+
+
 def _whole_files(files: list[Lines], before: list[Lines]) -> list[tuple[int, int, int]]:
     """Files that begin with all of an earlier one, as after an append or a rename. The closest fits come first."""
     by_opening: dict[int, list[int]] = {}
@@ -220,20 +228,30 @@ class _Known:
         Returns each line's origin: the known row that it was matched with, or -1.
         """
         digests, passed, origin = file["digest"], 0, np.full(len(file), -1)
-        is_doubtful = np.zeros(len(file), bool)
+        is_doubtful, ours, shared = np.zeros(len(file), bool), np.sort(digests[is_free]), {}
         for row in np.flatnonzero(is_free & (self._copies(digests) > 0)).tolist():
-            if row >= passed:
-                start, count = self._longest_run(digests[row:], self.free)
-                rows, is_overlap = (
-                    row + np.arange(count),
-                    row == 0 and (count == len(file) or start + count in self._bounds),
-                )
-                # Where a file opens with the end of an earlier one, there was only one place for chance to do that.
-                if self._is_rare(digests[rows], 1 if is_overlap else len(file) * len(self.free) * ODDS):
-                    self.claim(file, is_free, rows, start + np.arange(count))
-                    origin[rows] = start + np.arange(count)
-                    is_doubtful[rows] = self._may_be_repeats(digests[rows], start, 1 if is_overlap else len(file))
-                passed = row + count
+            if row < passed:
+                continue
+            start, count = self._longest_run(digests[row:], self.free)
+            rows, passed = row + np.arange(count), row + count
+            # Where a file opens with the end of an earlier one, there was only one place for chance to do that.
+            is_overlap = row == 0 and (count == len(file) or start + count in self._bounds)
+            tries, is_sure = 1 if is_overlap else len(file) * len(self.free) * ODDS, True
+            if not self._is_rare(digests[rows], tries):
+                continue
+            if not self._is_rare(_without_bursts(digests[rows]), tries):
+                # Bursts alone prove nothing, so it depends on how much else the two files have in common.
+                home = int(self._bounds.searchsorted(start, "right")) - 1
+                former = self._digests[slice(*self._bounds[home : home + 2])]
+                lines, kinds = shared[home] = shared.get(home) or _in_common(ours, former)
+                if not is_overlap and 2 * lines < min(len(ours), len(former)):
+                    continue
+                is_sure = lines >= NEARLY_ALL * len(former) and (kinds >= FEW or count >= len(former))
+            self.claim(file, is_free, rows, start + np.arange(count))
+            origin[rows] = start + np.arange(count)
+            is_doubtful[rows] = self._may_be_repeats(digests[rows], start, 1 if is_overlap else len(file))
+            if not is_sure:
+                file["status"][rows[is_settled(file[rows])]] = Status.UNSURE
         if 2 * (origin >= 0).sum() < ((origin >= 0) | is_free).sum():  # most of an edited file is in runs
             file["status"][is_doubtful & is_settled(file)] = Status.UNSURE
         return origin
@@ -243,7 +261,7 @@ class _Known:
         originals = is_settled(self._lines) & ~self.free & ~np.isin(self._digests, self._digests[self._waiting()])
         for file, is_free in files:
             start, count = self._longest_run(file["digest"], originals)
-            if self._is_rare(file["digest"][:count], len(self.free) * ODDS):
+            if self._is_rare(_without_bursts(file["digest"][:count]), len(self.free) * ODDS):
                 file[:count], is_free[:count] = self._lines[start : start + count], False
                 file["status"][:count] = Status.UNSURE
 
@@ -318,7 +336,7 @@ class _Known:
     def enclosed_files(self) -> Iterator[np.ndarray]:
         """The rows at which a longer file first has all of another, and not by chance. The latest files come first."""
         for digests in {file.tobytes(): file for file in np.split(self._digests, self._bounds[1:-1])}.values():
-            if len(digests) < FEW or not self._is_rare(digests, ODDS * len(self._bounds) * len(self.free)):
+            if len(digests) < FEW or not self._is_rare(_without_bursts(digests), ODDS * len(self._bounds) * len(self.free)):
                 continue
             copies = self._copies(digests)
             rarest = int(copies.argmin())
@@ -397,7 +415,7 @@ class _Known:
 
     def _is_rare(self, run: np.ndarray, tries: int) -> bool:
         """Whether so many tries would hardly give this run by chance. For one try, a unique line is enough."""
-        copies = self._copies(_without_bursts(run))
+        copies = self._copies(run)
         if tries == 1 and (copies == 1).any():
             return True
         return bool(len(run)) and np.log(len(self.free) / copies).sum() > math.log(max(tries, ODDS))

@@ -1,0 +1,16 @@
+# New. A rewritten file with equal lines in a row was trained again whole, every night
+
+**Showed.** A file that was kept sorted, or newest first, or cut to its last 100 lines, was trained again each night if its lines came in bursts. Of 240 lines written in three nights, 460 were trained.
+
+**Found by.** A tester of the fix for [bug 263](263-repeats-in-bursts-were-called-saved.md), which caused it.
+
+**Cause.** That fix counted equal lines in a row once. Sorting makes every repeat a burst, so no run was rare, and the scattered matches were then put down to usual repeats.
+
+**Fix.** A run that is rare only with its bursts counted in full is a match if it opens the file and ended a former one, or if half of either file is in the other. It is unsure unless the file has nearly all of the former one, in one run or with 8 different lines.
+In made-up histories of 129,495 lines, weighted towards repeats, about 3,200 were trained twice: 26,800 before this fix, and 3,400 before that of bug 263.
+
+**Failed attempt.** Calling the run saved whenever the file has nearly all of the former one. Honest days of a few long stretches often do, and one line in 23 of those was called saved.
+
+**Test.** `test_a_rewritten_file_of_equal_lines_in_a_row_is_not_trained_again`, and for the other side `test_a_day_of_long_stretches_is_not_called_saved_for_fitting_into_the_day_before`.
+
+**Cost.** Where each day's file replaces the last and is long stretches of ten or fewer different lines, a third to a half of the new lines are unsure, since a rewriting looks the same. Such a file's saved lines are unsure once it is sorted or cut.
