@@ -6,11 +6,12 @@
 
 **Cause.** That fix counted equal lines in a row once. Sorting makes every repeat a burst, so no run was rare, and the scattered matches were then put down to usual repeats.
 
-**Fix.** A run that is rare only with its bursts counted in full is a match if it opens the file and ended a former one, or if half of either file is in the other. It is unsure unless the file has nearly all of the former one, in one run or with 8 different lines.
-In made-up histories of 129,495 lines, weighted towards repeats, about 3,200 were trained twice: 26,800 before this fix, and 3,400 before that of bug 263.
+**Fix.** A run that is rare only with its bursts counted in full is a match if it opens the file and ended a former one, or if half of either file is in the other. It is unsure unless the file has nearly all of the former one, with 8 or more different lines.
+Where the file has nearly all of the former one, the saved lines that its runs miss are unsure.
+In made-up histories of 129,495 lines, weighted towards repeats, 120 were trained twice: 26,800 before this fix, and 3,400 before that of bug 263.
 
-**Failed attempt.** Calling the run saved whenever the file has nearly all of the former one. Honest days of a few long stretches often do, and one line in 23 of those was called saved.
+**Failed attempt.** Calling the run saved whenever the file has nearly all of the former one. Honest days of a few long stretches often do, and one line in 23 of those was called saved. If it had to be in one run, one in 90 still was.
 
 **Test.** `test_a_rewritten_file_of_equal_lines_in_a_row_is_not_trained_again`, and for the other side `test_a_day_of_long_stretches_is_not_called_saved_for_fitting_into_the_day_before`.
 
-**Cost.** Where each day's file replaces the last and is long stretches of ten or fewer different lines, a third to a half of the new lines are unsure, since a rewriting looks the same. Such a file's saved lines are unsure once it is sorted or cut.
+**Cost.** Where each day's file replaces the last and is long stretches of ten or fewer different lines, a third to a half of the new lines are unsure, since a rewriting looks the same. Such a file's saved lines are unsure once it is sorted or cut, and so are a third of the lines of a sorted file with many repeats.

@@ -246,12 +246,19 @@ class _Known:
                 lines, kinds = shared[home] = shared.get(home) or _in_common(ours, former)
                 if not is_overlap and 2 * lines < min(len(ours), len(former)):
                     continue
-                is_sure = lines >= NEARLY_ALL * len(former) and (kinds >= FEW or count >= len(former))
+                is_sure = lines >= NEARLY_ALL * len(former) and kinds >= FEW
             self.claim(file, is_free, rows, start + np.arange(count))
             origin[rows] = start + np.arange(count)
             is_doubtful[rows] = self._may_be_repeats(digests[rows], start, 1 if is_overlap else len(file))
             if not is_sure:
                 file["status"][rows[is_settled(file[rows])]] = Status.UNSURE
+        for home, (lines, _) in shared.items():  # in a file that has all of a former one, runs may miss some of it
+            first, stop = self._bounds[home : home + 2]
+            if lines >= NEARLY_ALL * (stop - first) and ((first <= origin) & (origin < stop)).any():
+                left = self.free[first:stop] & is_settled(self._lines[first:stop])
+                rows, known_rows = _pairs(digests, is_free, self._digests[first:stop], left)
+                self.claim(file, is_free, rows, first + known_rows)
+                file["status"][rows] = Status.UNSURE
         if 2 * (origin >= 0).sum() < ((origin >= 0) | is_free).sum():  # most of an edited file is in runs
             file["status"][is_doubtful & is_settled(file)] = Status.UNSURE
         return origin
@@ -336,7 +343,9 @@ class _Known:
     def enclosed_files(self) -> Iterator[np.ndarray]:
         """The rows at which a longer file first has all of another, and not by chance. The latest files come first."""
         for digests in {file.tobytes(): file for file in np.split(self._digests, self._bounds[1:-1])}.values():
-            if len(digests) < FEW or not self._is_rare(_without_bursts(digests), ODDS * len(self._bounds) * len(self.free)):
+            if len(digests) < FEW or not self._is_rare(
+                _without_bursts(digests), ODDS * len(self._bounds) * len(self.free)
+            ):
                 continue
             copies = self._copies(digests)
             rarest = int(copies.argmin())
