@@ -7,7 +7,7 @@ So were a third of a day's sorted draws where a few items were favoured, and now
 
 **Cause.** A run of matching lines was judged as if each line were drawn by itself. A burst is one coincidence and not twelve, and two sorted files go on alike far more often than two shuffled ones.
 
-**Fix.** Equal lines in a row count once, unless the two files have much else in common ([which was missed at first](new-a-rewritten-file-of-bursts-was-trained-again.md)). A run that the file's usual repeats could give is unsure, unless most of the file is in runs, as after an edit. No line of those bursts is now left out.
+**Fix.** Equal lines in a row count once, unless the two files have much else in common ([which was missed at first](new-a-rewritten-file-of-bursts-was-trained-again.md)). A run that the file's usual repeats could give is unsure, unless most of the file is in runs, as after an edit. No line of those bursts is now called saved.
 
 **Failed attempt.** Taking such runs for no match at all trained the sorted days whole. But a log full of repeats that had lost a line here and there would then be trained again, so it was not kept.
 
@@ -16,4 +16,4 @@ Calling a single such line unsure was tried. It leaves the line of a log that is
 
 **Test.** `test_so_are_those_that_come_in_bursts`, `test_honest_repeats_that_fall_into_a_run_by_chance_are_not_called_saved` and the next, and for the other side `test_a_log_full_of_repeats_that_loses_every_twelfth_line_is_still_saved`.
 
-**Cost.** Where lines repeat, about one line in 50 of a sorted day is unsure, and so are a few saved lines that are kept above many new ones. Saved bursts are taken for new if they are under half of their former file and of their present one, and do not open it.
+**Cost.** Where lines repeat, about one line in 50 of a sorted day is unsure (one in nine if a few items are favoured), and so are a few saved lines that are kept above many new ones. Saved bursts are taken for new if they are under half of their former file and of their present one, and do not open it.

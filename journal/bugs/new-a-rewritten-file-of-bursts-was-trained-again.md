@@ -15,3 +15,4 @@ In made-up histories of 129,495 lines, weighted towards repeats, 120 were traine
 **Test.** `test_a_rewritten_file_of_equal_lines_in_a_row_is_not_trained_again`, and for the other side `test_a_day_of_long_stretches_is_not_called_saved_for_fitting_into_the_day_before`.
 
 **Cost.** Where each day's file replaces the last and is long stretches of ten or fewer different lines, a third to a half of the new lines are unsure, since a rewriting looks the same. Such a file's saved lines are unsure once it is sorted or cut, and so are a third of the lines of a sorted file with many repeats.
+Of honest sorted days that favour a few items, about one line in nine is unsure, against one in 100 before.
