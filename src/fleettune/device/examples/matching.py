@@ -193,7 +193,7 @@ def _in_common(in_order: np.ndarray, digests: np.ndarray) -> tuple[int, int]:
     """How many lines can be paired, one to one, and how many different ones. The first digests are sorted."""
     kinds, copies = np.unique(digests, return_counts=True)
     pairs = np.minimum(copies, in_order.searchsorted(kinds, "right") - in_order.searchsorted(kinds))
-    return int(pairs.sum()), np.count_nonzero(pairs)
+    return int(pairs.sum()), int(np.count_nonzero(pairs))
 
 
 def _whole_files(files: list[Lines], before: list[Lines]) -> list[tuple[int, int, int]]:
@@ -228,7 +228,8 @@ class _Known:
         Returns each line's origin: the known row that it was matched with, or -1.
         """
         digests, passed, origin = file["digest"], 0, np.full(len(file), -1)
-        is_doubtful, ours, shared = np.zeros(len(file), bool), np.sort(digests[is_free]), {}
+        is_doubtful, ours = np.zeros(len(file), bool), np.sort(digests[is_free])
+        shared: dict[int, tuple[int, int]] = {}
         for row in np.flatnonzero(is_free & (self._copies(digests) > 0)).tolist():
             if row < passed:
                 continue
