@@ -72,6 +72,13 @@ async def test_but_it_does_not_wait_long_for_a_device_that_is_switched_off():
     assert await coordinator.planned_batch("small")
 
 
+async def test_its_calls_grow_rarer_meanwhile_since_they_count_against_its_byte_cap():
+    coordinator = Coordinator(silent=["off"], small=300, off=1200)
+    coordinator.now = 1.5 * Settings.idle_call_s
+    await coordinator._view.next_census()
+    assert (await coordinator.call("small")).call_again_s == pytest.approx(coordinator.now / 10)
+
+
 async def test_nor_does_a_large_cluster_wait_at_all():
     totals = {f"d{number}": 300 for number in range(20)}
     assert await Coordinator(silent=[*totals][1:], **totals).planned_batch("d0")

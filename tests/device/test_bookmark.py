@@ -12,7 +12,7 @@ from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.lines import Status
 from fleettune.model.tokens import Encoded
-from tests.device.test_inventory import Ledger, Machine, Numbers
+from tests.device.test_inventory import Ledger, Machine, Numbers, run
 
 LAYOUTS = {
     "one file": lambda day: ["log"],
@@ -50,6 +50,20 @@ def test_a_clone_that_comes_second_to_a_restored_ledger_trains_just_what_was_und
     (disk := Disk(tmp_path)).inventory = second.inventory
     disk.train_in(era=1, era_positions={0: len(saved)})
     assert (second.night(), second.missing, second.counts["unsure"]) == (undone, 0, 0)
+
+
+@pytest.mark.parametrize("between", [0, 30])
+def test_a_backup_that_is_restored_twice_undoes_only_what_came_after_it(tmp_path, between):
+    machine = Machine(ledger := Ledger(), log=range(100))
+    machine.night()
+    backup = copy.deepcopy(ledger)
+    machine.files["later"] = run(100, 100 + between)
+    for era in (1, 2):
+        vars(ledger).update(vars(copy.deepcopy(backup)))
+        (disk := Disk(tmp_path)).inventory = machine.inventory
+        disk.train_in(era, {0: 100})
+        assert (machine.night(), machine.missing) == (run(100, 100 + between), 0)
+        machine.files = {"log": run(10, 90)[::13], "later": run(100, 100 + between)}
 
 
 @pytest.mark.parametrize("in_common", [1, 3])

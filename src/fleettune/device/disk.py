@@ -40,6 +40,8 @@ class Notes:
     epoch: int = 0
     era: int = 0
     """The one in which it last trained."""
+    era_positions: list[tuple[int, int]] = field(default_factory=list)
+    """Its position at the end of each era that led to that one."""
     model: str = ""
     clusters: dict[str, int] = field(default_factory=dict)
     """Those whose releases it fetches, each with the last round in which it trained there."""
@@ -132,9 +134,11 @@ class Disk:
     def train_in(self, era: int, era_positions: Mapping[int, int]) -> None:
         """Goes back to where this disk's history and the ledger's part. Only the bookmark can tell what came after."""
         if self.notes.era != era:
-            self.inventory.catch_up(min(self.inventory.position, era_positions.get(self.notes.era, 0)), None)
+            own = [*self.notes.era_positions, (self.notes.era, self.inventory.position)]
+            in_common = max(min(position, era_positions.get(each, 0)) for each, position in own)
+            self.inventory.catch_up(min(in_common, self.inventory.position), None)
             self.save_inventory()
-            self.notes.era = era
+            self.notes.era, self.notes.era_positions = era, sorted(era_positions.items())
             self.save_notes()
 
     def distrust_servers(self) -> None:

@@ -127,7 +127,8 @@ class CheckInService:
         if has_changed and not await self._reporter.record(name, request, cluster):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         if is_early or self._is_too_early_to_size(cluster):
-            return pb.CheckInReply(call_again_s=clustering.STRAY_WAIT_S)
+            waited_s = 0 if is_early else self._ledger.now() - state.round.opened_at
+            return pb.CheckInReply(call_again_s=max(clustering.STRAY_WAIT_S, waited_s / 10))
         if 0 < request.layers < waiting.plan.cut:
             return pb.CheckInReply(fetch_layers=waiting.plan.cut)
         # Each of these costs the ledger a record, and no update comes of it.
