@@ -8,6 +8,8 @@
 
 **Fix.** A file in which such lines repeat has no ids of its own. Bug 252's fix asks for the same position as well as the same content.
 
-**Test.** `test_lines_whose_ids_are_only_their_items_numbers_are_trained_as_any_repeats_are`.
+**Open** where a day's file has no item twice. It is then just like a saved file with ids that was filtered and added to, which [bug 239](239-lines-with-ids-turned-unsure.md) needs to be called saved. With a stock of 2,000, about one line in 80 was left out.
 
-**Cost.** Where items are so many that a day's file has none twice, they still pass for ids: that is [bug 159](159-a-days-part-of-a-list-is-called-saved.md)'s remainder.
+**Test.** `test_lines_whose_id_is_an_items_number_are_all_trained`. `test_a_list_whose_ids_are_its_items_numbers_is_trained_each_day` is an expected failure.
+
+**Cost.** A file with ids of its own, in which over one line in a thousand is written twice, is treated as one without.

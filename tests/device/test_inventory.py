@@ -627,8 +627,9 @@ def test_a_new_files_first_line_is_trained_though_it_equals_the_last_of_the_file
     assert machine.night() == machine.files["tuesday"]
 
 
-def test_lines_whose_ids_are_only_their_items_numbers_are_trained_as_any_repeats_are():
+@pytest.mark.xfail(strict=True, reason="with no line twice, they look like a saved file that was filtered")
+def test_a_list_whose_ids_are_its_items_numbers_is_trained_each_day():
     machine, dice = WithIds(), random.Random(1)
     for day in range(5):
-        machine.files = {str(day): dice.choices(range(400), k=80)}
+        machine.files = {str(day): dice.sample(range(400), k=80)}
         assert machine.night() == machine.files[str(day)]

@@ -41,8 +41,6 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines], with_ids: 
     """
     files, known = [file.copy() for file in files], _Known([*before, *gone])
     free = [np.ones(len(file), bool) for file in files]
-    # Ids that repeat within a file name items, not examples.
-    with_own_ids = {i for i, file in enumerate(files) if i in with_ids and len(np.unique(file["digest"])) == len(file)}
     for index, start, count in _whole_files(files, before):
         if free[index][0] and known.free[start]:
             known.claim(files[index], free[index], np.arange(count), start + np.arange(count))
@@ -51,7 +49,7 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines], with_ids: 
     origins = [known.claim_runs(file, is_free) for file, is_free in unmatched]
     known.doubt_copies([(file, is_free) for file, is_free in unmatched if is_free.all()])
     repeated = sum(
-        known.claim_scattered(files[index], free[index], origin, index in with_own_ids)
+        known.claim_scattered(files[index], free[index], origin, index in with_ids)
         for index, origin in zip(changed, origins, strict=True)
     )
     for index, origin in zip(changed, origins, strict=True):
@@ -62,8 +60,9 @@ def match(files: list[Lines], before: list[Lines], gone: list[Lines], with_ids: 
         _doubt_twins(files, is_new)
         _doubt_near_copies(files, is_new)
         _doubt_enclosed_copies(files, is_new)
-    for index in sorted(with_own_ids):
-        known.settle_doubts(files[index])
+    for index, file in enumerate(files):
+        if index in with_ids:
+            known.settle_doubts(file)
     return Match(files, known.unclaimed(), repeated)
 
 
