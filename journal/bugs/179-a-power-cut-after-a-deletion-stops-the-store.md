@@ -1,6 +1,6 @@
 # 179. A power cut just after a deletion leaves a sound store unable to start
 
-**Open** in part: the store still waits if only one disk shows what happened, or if the third is far behind or empty and the others' snapshots were seconds old. The runbook promises that after a power cut the nodes need only be started ([F9](../../docs/promises.md)).
+**Open** in part: the store still waits if only one disk shows what happened, or if the third is empty or a snapshot behind and the others' snapshots were seconds old. The runbook promises that after a power cut the nodes need only be started ([F9](../../docs/promises.md)).
 
 **Showed.** Each node had its own ext4 file system, which was shut down so that unsynced writes were really lost. After 24 blobs, a restart, the deletion of the last 6 and a cut of all three
 a second later, every gate said "more than one disk is damaged" and went on waiting. Under load, one cut ended with "the newest log lacks older messages, and no peer has them all", and no blob could be written.
@@ -29,6 +29,8 @@ With the newest file removed from all three disks and no deletion, it still wait
 
 - One shortened disk looks like one that lost its newest file beside a deletion, or like a fetching node's after a cut. A tombstone there would erase messages that an absent disk still has.
 - A mark comes up to 3 s after its snapshot, since NATS does not tell the gate of one. Under heavy writing a snapshot is seldom that old, so there the store still waits beside an empty or old third.
+  A tester of the marks met that with three sound disks: under load one node lost power, and the other two about 15 s later. Their messages ended at 2696, their snapshots needed 2697 and 2698, neither had a current mark, and the third was at 2514.
+  The gates start NATS before they find that none can lead, so the disks do not stay quite as the cut left them.
 - NATS removes the empty file when it starts, so a disk shows nothing after that. So vouching for two shortened disks, when the third machine has not survived the cut, does not bring the store back. If the node that wrote the tombstone is lost before another has caught up, the store waits. That was seen once, with a forced fault.
 - A file that was emptied only because its last chunks were sent again leaves no deletion in the log, and the store waits. This was reasoned, not reproduced. Any write would have to count as evidence, and lost files would then pass.
 - The deletion need not be of the missing blobs, whose names were in the file. If the same newest file is really lost from two disks beside a deletion and a cut, and the third cannot supply it, the store goes on without it. A scrub then names what the ledger needs.

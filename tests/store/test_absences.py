@@ -4,14 +4,16 @@ import asyncio
 import os
 import random
 import struct
+import time
 from dataclasses import replace
 
 import pytest
 
-from fleettune.store.absences import absent, subjects_in
+from fleettune.store.absences import absent, first_lost, subjects_in
 from fleettune.store.blocks import oldest_first
 from fleettune.store.gate_rules import Step
-from fleettune.store.positions import deleted_in_snapshot, messages_folder, raft_path, read_holdings
+from fleettune.store.layout import BLOB_PREFIX
+from fleettune.store.positions import Holding, deleted_in_snapshot, messages_folder, raft_path, read_holdings
 from tests.store.test_gate_rules import stopped
 from tests.store.test_holes import asides, fill, lacking, stop
 from tests.store.test_power_cut import delete, restart, steps
@@ -108,6 +110,21 @@ def test_no_byte_of_a_snapshots_checksum_is_read_as_a_deletion(tmp_path):
     for byte in range(256):
         (tmp_path / "snapshots/snap.1.9").write_bytes(struct.pack("<QQI", 1, 9, 0) + state + bytes([byte]) * 8)
         assert deleted_in_snapshot(tmp_path) == [range(1, 1), range(4, 7)]
+
+
+def test_many_absent_messages_are_accounted_for_without_a_search_of_the_log_for_each(tmp_path, monkeypatch):
+    chance, count = random.Random(1), 20_000
+    subjects = {each: f"{BLOB_PREFIX}.half.1.{chance.randbytes(32).hex()}.0" for each in range(1, count + 1)}
+    entries = [subjects[each].encode().ljust(300) for each in range(1, count)]
+    entries[7] = entries[7][:30] + b"broken up" + entries[7][33:]
+    monkeypatch.setattr("fleettune.store.absences.entries_since", lambda *_: iter(entries))
+
+    def work_to_account(first: int) -> float:
+        began, gaps = time.thread_time(), [range(first, count + 1)]
+        assert first_lost(tmp_path, "group", Holding("BLOBS", count, count), gaps, subjects) == count
+        return time.thread_time() - began
+
+    assert work_to_account(first=1) < 40 * work_to_account(first=count)  # about 4 times; with the searches, 600
 
 
 def test_only_a_node_with_the_newest_log_accounts_for_what_it_lacks_and_the_others_wait():

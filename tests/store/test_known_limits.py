@@ -11,7 +11,7 @@ from fleettune.store.gate_rules import Report, Step, decide
 from tests.store.test_gate_rules import stopped
 from tests.store.test_gate_stall import lose_stream
 from tests.store.test_holes import blob_file, change, fill, stop
-from tests.store.test_power_cut import restart, shortened, steps
+from tests.store.test_power_cut import EMPTY, OLD, restart, shortened, steps
 from tests.support.store import NODES, running_trio
 
 SOUND = {"log": (9, 9, 0), "blobs": (9, 9, 0)}
@@ -26,6 +26,12 @@ def test_a_node_with_a_sound_disk_restarts_while_one_peer_is_down():
 def test_the_store_starts_after_a_power_cut_that_only_one_disk_can_explain():
     fetching, behind = stopped(1, blobs=(9, 2, 8), log=(1, 0, 0)), stopped(2, blobs=(2, 3, 0), log=(1, 0, 0))
     assert Step.MARK_END in steps(shortened(0, 4, 8), fetching, behind)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Unmarked, both may have been fetching from the third.")
+@pytest.mark.parametrize("third", [EMPTY, OLD], ids=["empty", "old"])
+def test_so_it_does_if_two_can_but_are_not_yet_marked_whole_and_the_third_is_empty_or_behind(third):
+    assert Step.MARK_END in steps(shortened(0, 4, 8), shortened(1, 4, 7), third)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a gate's next two looks show it.")

@@ -18,6 +18,7 @@ _TRIM = re.compile(rb'"request":\{"seq":(\d+)\}')
 _CHUNK = re.compile(rf"{BLOB_PREFIX}\.[\w.-]+\.([0-9a-f]{{64}})\.\d+", re.ASCII)
 _MENTION = re.compile(rf"{BLOB_PREFIX}\.(?=(.{{0,400}}))".encode(), re.DOTALL)
 _PIECE = 8  # of a hash, which NATS's compression may break up here and there
+_HEX = re.compile(rb"[0-9a-f]{%d,}" % _PIECE)
 
 
 def absent(data_folder: Path, group: str, holding: Holding) -> list[range]:
@@ -51,16 +52,20 @@ def first_lost(data_folder: Path, group: str, holding: Holding, gaps: list[range
     That is proof only if no peer's log is newer: a node that has fetched messages may lack some that a later entry
     deletes.
     """
-    entries = entries_since(data_folder / raft_path(group), holding)
-    mentions = b" ".join(mention for entry in entries for mention in _MENTION.findall(entry))
-    for sequence in sorted(subjects):
-        if sequence not in gaps[bisect_right(gaps, sequence, key=lambda gap: gap.start) - 1]:
-            continue
-        chunk = _CHUNK.fullmatch(subjects[sequence])
-        if holding.stream == LOG_STREAM or (chunk and not any(piece in mentions for piece in _pieces(chunk[1]))):
-            return sequence
-    return 0
+    starts = [gap.start for gap in gaps]
+    lacked = [sequence for sequence in sorted(subjects) if sequence in gaps[bisect_right(starts, sequence) - 1]]
+    if holding.stream == LOG_STREAM:
+        return min(lacked, default=0)
+    digests = {sequence: chunk[1] for sequence in lacked if (chunk := _CHUNK.fullmatch(subjects[sequence]))}
+    sought = {piece for digest in digests.values() for piece in _pieces(digest)}
+    found = sought.intersection(_mentioned_pieces(entries_since(data_folder / raft_path(group), holding)))
+    return next((sequence for sequence, digest in digests.items() if found.isdisjoint(_pieces(digest))), 0)
 
 
 def _pieces(digest: str) -> Iterator[bytes]:
     return (digest[start : start + _PIECE].encode() for start in range(0, len(digest), _PIECE))
+
+
+def _mentioned_pieces(entries: Iterator[bytes]) -> Iterator[bytes]:
+    runs = {run for entry in entries for mention in _MENTION.findall(entry) for run in _HEX.findall(mention)}
+    return (run[start : start + _PIECE] for run in runs for start in range(len(run) - _PIECE + 1))

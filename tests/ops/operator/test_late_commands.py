@@ -81,6 +81,8 @@ def test_a_restore_keeps_a_retirement_that_was_killed_after_its_record(tmp_path,
             return verdict
         monkeypatch.setattr("fleettune.ops.operator.notes.add_note", Mock(side_effect=KeyboardInterrupt))
 
+    if is_given_again:  # which must do without an advance note
+        monkeypatch.setattr("fleettune.ops.operator.notes.replace_file", Mock(side_effect=OSError))
     for _ in range(1 + is_given_again):
         ledger = SimpleNamespace(state=live.state, propose=propose, now=lambda: 0.0)
         monkeypatch.setattr(session, "on_ledger", lambda _, work, on=ledger: asyncio.run(work(deployment, None, on)))

@@ -63,9 +63,11 @@ def retire(task: str, into: str | None, deployment_file: Path, as_json: bool) ->
 
     Its versions can still be exported. To bring it back, give it a name and declare that with `fleettune task`.
     """
-    from fleettune.ops.operator import retirements, session, tasks
+    from fleettune.ops.operator import retirements, session, tasks, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str | None:
+        if ledger.state.clusters[versions.resolve(ledger.state, task)].ended:  # perhaps by a run that left no note
+            retirements.note_retirements(deployment, ledger.state)
         discovers = deployment.coordinator.discover_tasks
         nearest = await tasks.retire(ledger, task, into, discovers, note=retirements.note(deployment))
         return nearest and ledger.state.title(nearest)
