@@ -12,4 +12,4 @@ A device with one long example was refused leg after leg, and kept the round ope
 
 **Test.** `tests/ops/operator/test_changing_sizes.py`, `tests/coordinator/test_fit_servers.py`, and `test_it_names_a_split_server_whose_token_limit_is_too_low_for_any_work` in `tests/ops/console/test_status.py`.
 
-**Cost.** One more field in a heartbeat. A split server that was given a lower limit on purpose gets no work at all, even short examples. The pool is away for some seconds after a change.
+**Cost.** One more field in a heartbeat. A split server that was given a lower limit on purpose gets no work at all, even short examples. So if the file's limit is raised, and only the coordinators happen to restart on it, nothing trains until `fleettune restart`, as `status` says. Before, short examples trained and nothing was measured. The pool is away for some seconds after a change.

@@ -9,7 +9,7 @@ import pytest
 from fleettune.device import adapter
 from fleettune.device import servers as servers_module
 from fleettune.device.disk import Disk
-from fleettune.device.limits import Stopped
+from fleettune.device.limits import Limits, Stopped
 from fleettune.device.program import Device
 from fleettune.device.trainer import Trainer
 from fleettune.ledger import records
@@ -68,6 +68,17 @@ async def test_a_second_call_of_train_at_the_cap_waits_for_the_next_round_unless
         await asyncio.to_thread(train, 200, cap)
         assert begin_to_wait.call_count == 1
         assert await asyncio.to_thread(train, 200, 1000) == 200
+
+
+async def test_a_restore_that_brings_the_capped_rounds_number_again_does_not_make_it_wait(tmp_path):
+    (disk := Disk(tmp_path / "a")).notes.spending, disk.notes.capped = (3, 1 << 30), (1, 1 << 30)
+    disk.save_notes()
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        device = servers.device("a", sums(8), limits=Limits(bytes_a_night=1 << 30))
+        device._waits_at_cap, device._prepare = True, Mock(side_effect=Stopped)
+        assert await asyncio.to_thread(device.night) == 1
 
 
 async def test_steps_that_are_taken_again_keep_to_the_cap(tmp_path):

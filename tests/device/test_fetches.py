@@ -131,6 +131,20 @@ def test_a_damaged_adapter_is_fetched_again(coordinator, damage, file, is_asked)
     assert path.read_bytes() == whole and in_use(coordinator) == 5
 
 
+@pytest.mark.parametrize("is_asked", [False, True])
+def test_so_is_a_named_tasks_that_the_device_only_follows(coordinator, is_asked):  # noqa: F811
+    coordinator.release("c2", 4)
+    coordinator.state.clusters["c2"].label = "chat"
+    subscribed(coordinator, Limits(), "c2")()
+    overwrite_the_end(coordinator.folder / "adapters/c2/adapter_model.safetensors")
+    (coordinator.folder / "notes.json").unlink()
+    coordinator.release("c1", 5), coordinator.release("c2", 6)
+    if is_asked:
+        coordinator.fetch()
+    subscribed(coordinator, Limits(), "c1")(2)
+    assert in_use(coordinator, "adapters/c2") == 6 and not list(coordinator.folder.glob("adapters/*.wanted"))
+
+
 def test_a_rollback_does_not_put_a_damaged_copy_in_use(coordinator):  # noqa: F811
     coordinator.release("c1", 5), coordinator.fetch()
     first, weights = coordinator.state.clusters["c1"].released, coordinator.folder / "adapter/adapter_model.safetensors"

@@ -27,7 +27,7 @@ log = logging.getLogger(__name__)
 FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE = "release.json", "adapter_config.json", "adapter_model.safetensors"
 CLUSTER_NAME = re.compile("c[0-9]{1,9}")
 _FILES = {FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE}
-_DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link)")
+_DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link|wanted)")
 
 
 class Facts(NamedTuple):
@@ -76,9 +76,11 @@ class AdapterFolder:
         return facts.version if (facts := Facts.read(self.link_of(cluster))) else 0
 
     def is_named(self, cluster: str) -> bool:
-        """Whether it has this cluster's adapter, under a name that the operator has given."""
-        facts = Facts.read(self.link_of(cluster)) if CLUSTER_NAME.fullmatch(cluster) else None
-        return facts is not None and facts.cluster != cluster
+        """Whether it has this cluster's adapter under a name that the operator has given, or lost it to damage."""
+        if not CLUSTER_NAME.fullmatch(cluster):
+            return False
+        facts = Facts.read(link := self.link_of(cluster))
+        return facts.cluster != cluster if facts else link.with_suffix(".wanted").exists()
 
     def put_in_use(self, offer: pb.AdapterReply) -> None:
         """Call `alone`, once the weights are in their place."""
@@ -152,7 +154,10 @@ class AdapterFolder:
                     if not _is_damaged(path):  # another process was replacing it
                         continue
                     if path.resolve() == self.link_of(cluster).resolve():
+                        is_named = self.is_named(cluster)
                         self._drop(cluster)
+                        if is_named:
+                            replace_file(self.link_of(cluster).with_suffix(".wanted"), b"")
                     else:
                         remove(path)
                 log.warning("The adapter in %s was damaged, and is deleted. Check this disk.", path)

@@ -172,7 +172,12 @@ _state_option = click.option(
 @click.command()
 @_state_option
 @click.option("--task", default="", help="For a device of several tasks.  [default: the one that it did last]")
-@click.option("--base", help="Where this device has the whole base model, for AutoPeftModelForCausalLM to find.")
+@click.option(
+    "--base",
+    type=click.Path(),
+    metavar="TEXT",
+    help="Where this device has the whole base model, for AutoPeftModelForCausalLM to find.",
+)
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 def fetch(state: Path, task: str, base: str | None, as_json: bool) -> None:
     """Download the released adapter now, as a PEFT folder. `fleettune device` does so by itself, in its own time."""

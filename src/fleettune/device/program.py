@@ -209,6 +209,7 @@ class Device:
         hello = self._servers.hello()
         if hello.round != self._limits.spending[0]:
             self._limits.count_from(hello.round)
+            self._notes.capped = 0, None  # after a restore that round's number comes again
         self._subscription.drop_undone(hello)
         return hello
 

@@ -59,7 +59,8 @@ class Subscription:
         self._warn_of_failing(hello)
         if self._checked_in != hello.round:
             self._checked_in = hello.round
-            self._adapters.drop_damaged()
+            with suppress(OSError):  # which must not stop its training
+                self._adapters.drop_damaged()
         for cluster in self._followed(hello).intersection(hello.serving) - notes.clusters.keys():
             self.follow(cluster, hello.round)
         if not ((followed := self._followed(hello)) and hello.released):
