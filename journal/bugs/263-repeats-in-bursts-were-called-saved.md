@@ -7,7 +7,7 @@ So were a third of a day's sorted draws where a few items were favoured, and now
 
 **Cause.** A run of matching lines was judged as if each line were drawn by itself. A burst is one coincidence and not twelve, and two sorted files go on alike far more often than two shuffled ones.
 
-**Fix.** Equal lines in a row count once, unless the two files have much else in common ([which was missed at first](new-a-rewritten-file-of-bursts-was-trained-again.md)). A run that the file's usual repeats could give is unsure, unless most of the file is in runs, as after an edit. No line of those bursts is now called saved.
+**Fix.** Equal lines in a row count once, unless the two files have much else in common ([which was missed at first](269-a-rewritten-file-of-bursts-was-trained-again.md)). A run that the file's usual repeats could give is unsure, unless most of the file is in runs, as after an edit. No line of those bursts is now called saved.
 
 **Failed attempt.** Taking such runs for no match at all trained the sorted days whole. But a log full of repeats that had lost a line here and there would then be trained again, so it was not kept.
 

@@ -267,6 +267,26 @@ The rest were found while those were mended, or were known limits. What is open 
 | 260 | [A vouched pair needs a third node if one of them has no log yet](260-a-vouched-pair-needs-a-third-node.md) | open |
 | 261 | [After a retirement, a wiped device lacked its other task's adapter](261-a-wiped-device-lacked-a-tasks-adapter-after-a-retirement.md) | mended |
 | 262 | [Many short examples took a device past its memory](262-many-short-examples-passed-the-memory-limit.md) | mended |
-| 263 | [New lines that came in bursts, or sorted, were called saved and never trained](263-repeats-in-bursts-were-called-saved.md) | mended |
+| 263 | [New lines that came in bursts, or sorted, were called saved and never trained](263-repeats-in-bursts-were-called-saved.md) | open in part |
 | 264 | [Two calls at once on one trainer called unsaved examples saved](264-two-calls-shared-one-trainer.md) | mended |
 | 265 | [Two restores made a sound disk count as lost](265-two-restores-lost-a-devices-account.md) | mended |
+| 266 | [A damaged adapter was called the release](266-a-damaged-adapter-was-called-the-release.md) | mended |
+| 267 | [A folder of data was taken for a state folder](267-a-data-folder-was-taken-for-a-state-folder.md) | mended |
+| 268 | [A device of a depot with a long name could not be enrolled again](268-a-long-depot-name.md) | mended |
+| 269 | [A rewritten file with equal lines in a row was trained again whole, every night](269-a-rewritten-file-of-bursts-was-trained-again.md) | mended |
+| 270 | [A rollback that took an earlier one back did not say what it set aside](270-a-rollback-did-not-say-what-it-set-aside.md) | mended |
+| 271 | [A rollback to an imported adapter left the dropped night `unmeasured`](271-a-rollback-to-an-import-left-a-night-unmeasured.md) | mended |
+| 272 | [A second `retire` left no note, and a restore brought the cluster back](272-a-second-retire-left-no-note.md) | mended |
+| 273 | [A restore brought a lost key back, if the spare token was made before the device joined](273-a-spare-token-and-a-restore.md) | mended |
+| 274 | [A split server that kept the old token limit refused every measurement](274-a-split-server-kept-the-old-token-limit.md) | mended |
+| 275 | [A `--task` without files took those of the next](275-a-task-without-files-took-them-all.md) | mended |
+| 276 | [A file's lines were trained again from its second copy](276-a-third-copy-of-a-file-was-trained.md) | mended |
+| 277 | [A verdict with no witnesses crashed every coordinator, for good](277-a-verdict-with-no-witnesses-crashed-every-coordinator.md) | mended |
+| 278 | [An argument that was not UTF-8, or a vast depot, gave a traceback](278-arguments-that-gave-tracebacks.md) | mended |
+| 279 | [Calling `train` again passed the byte cap](279-calling-train-again-passed-the-cap.md) | mended |
+| 280 | [Lines whose `"id"` was an item's number were left out](280-item-numbers-were-taken-for-ids.md) | open in part |
+| 281 | [`lend` left the pool's keys behind](281-lend-left-the-pools-keys.md) | mended |
+| 282 | [Many deletions slowed a start of all three store nodes](282-many-deletions-slowed-a-start.md) | mended |
+| 283 | [`rekey` left the stolen keys of a server that was not in the file](283-rekey-left-stolen-keys.md) | mended |
+| 284 | [Examples that fit no cluster, and filled a device's memory, hid its other work](284-strays-that-filled-the-memory-hid-other-work.md) | open in part |
+| 285 | [The wait to be counted spent a device's byte cap](285-the-wait-to-be-counted-spent-a-byte-cap.md) | mended |

@@ -1,4 +1,4 @@
-# A split server that kept the old token limit refused every measurement
+# 274. A split server that kept the old token limit refused every measurement
 
 **Showed.** `token_limit` was raised from 192 to 384 as the documents say, and `fleettune restart` does not reach a lent server. No device could measure there, so the night was not released.
 A device with one long example was refused leg after leg, and kept the round open. `status` named nothing.

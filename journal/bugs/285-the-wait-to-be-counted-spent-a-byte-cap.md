@@ -1,4 +1,4 @@
-# New. The wait to be counted spent a device's byte cap
+# 285. The wait to be counted spent a device's byte cap
 
 **Showed.** With `idle_call_s = 300` and one device switched off, another called twice a second for five minutes. Under a cap of 2 MB it then saved 70 examples of 95.
 

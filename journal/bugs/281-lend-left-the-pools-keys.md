@@ -1,4 +1,4 @@
-# New. `lend` left the pool's keys behind
+# 281. `lend` left the pool's keys behind
 
 **Showed.** After a SIGTERM while it waited for the store, they stayed in the rented machine's temporary folder.
 

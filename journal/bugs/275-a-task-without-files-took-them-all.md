@@ -1,4 +1,4 @@
-# New. A `--task` without files took those of the next
+# 275. A `--task` without files took those of the next
 
 **Showed.** `--task a --task b=FILES` put every file in `a`.
 

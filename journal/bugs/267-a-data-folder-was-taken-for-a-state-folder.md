@@ -1,4 +1,4 @@
-# New. A folder of data was taken for a state folder
+# 267. A folder of data was taken for a state folder
 
 **Showed.** The 100 examples of a subfolder with a `keys/certificate.pem` of the application's own were neither trained nor counted by `check`.
 

@@ -1,4 +1,4 @@
-# A restore brought a lost key back, if the spare token was made before the device joined
+# 273. A restore brought a lost key back, if the spare token was made before the device joined
 
 **Showed.** A name was given two tokens, and joined with one. After a backup its disk was lost, and it joined with the other. The restore made the lost key good again, and named nobody.
 

@@ -1,4 +1,4 @@
-# New. A file's lines were trained again from its second copy
+# 276. A file's lines were trained again from its second copy
 
 **Showed.** Two files each had new lines and then all of an earlier file. The first's copy was unsure, and the second's was trained again: in 20 of 158 simulated histories with such files.
 

@@ -1,4 +1,4 @@
-# New. A second `retire` left no note, and a restore brought the cluster back
+# 272. A second `retire` left no note, and a restore brought the cluster back
 
 **Showed.** With `authority/` on a full disk, `retire` took effect and said that it could not write its note. Room was made and the command was given again. A restore of an earlier backup then said that the retirements still held, and the cluster was back.
 

@@ -1,4 +1,4 @@
-# `rekey` left the stolen keys of a server that was not in the file
+# 283. `rekey` left the stolen keys of a server that was not in the file
 
 **Showed.** `split` went from 2 to 1, the keys were replaced, and `split` went back to 2. `fleettune keys` said that every server had its keys, and split-2 started with the stolen ones, trusting only the stolen authority.
 

@@ -1,4 +1,4 @@
-# New. Examples that fit no cluster, and filled a device's memory, hid its other work
+# 284. Examples that fit no cluster, and filled a device's memory, hid its other work
 
 **Showed.** Behind 20,500 lines of work that no cluster did, a declared task's 200 a night were never trained.
 

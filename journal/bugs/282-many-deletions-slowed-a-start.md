@@ -1,4 +1,4 @@
-# New. Many deletions slowed a start of all three store nodes
+# 282. Many deletions slowed a start of all three store nodes
 
 **Showed.** One node was down while 14,900 of 15,000 small blobs were deleted, and the others were then killed. The first server started after 44 s, where it had taken 5 s. Nothing was lost.
 

@@ -1,4 +1,4 @@
-# New. Lines whose `"id"` was an item's number were left out
+# 280. Lines whose `"id"` was an item's number were left out
 
 **Showed.** Each day had 80 draws from a stock of 400, and replaced the last. By the third night 28 were called saved, and never trained.
 

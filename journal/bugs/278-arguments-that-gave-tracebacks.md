@@ -1,4 +1,4 @@
-# An argument that was not UTF-8, or a vast depot, gave a traceback
+# 278. An argument that was not UTF-8, or a vast depot, gave a traceback
 
 **Showed.** `ask`, `revoke` and `status --device` with a word from a Latin-1 terminal, and `enroll --depot` above 2^64.
 

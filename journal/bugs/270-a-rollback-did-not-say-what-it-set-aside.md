@@ -1,4 +1,4 @@
-# A rollback that took an earlier one back did not say what it set aside
+# 270. A rollback that took an earlier one back did not say what it set aside
 
 **Showed.** After nights 1 and 2, a rollback to 1 and night 3, a rollback to 2 set 190 examples aside and printed no count. `--json` gave a negative one.
 

@@ -1,4 +1,4 @@
-# New. A rewritten file with equal lines in a row was trained again whole, every night
+# 269. A rewritten file with equal lines in a row was trained again whole, every night
 
 **Showed.** A file that was kept sorted, or newest first, or cut to its last 100 lines, was trained again each night if its lines came in bursts. Of 240 lines written in three nights, 460 were trained.
 

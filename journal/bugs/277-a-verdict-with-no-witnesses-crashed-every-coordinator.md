@@ -1,4 +1,4 @@
-# New. A verdict with no witnesses crashed every coordinator, for good
+# 277. A verdict with no witnesses crashed every coordinator, for good
 
 **Showed.** After `retire --into`, the heir's release failed its only device, and the others still used the retired adapter. At the next verdict the coordinator ended, and again at each restart. No device got an answer.
 

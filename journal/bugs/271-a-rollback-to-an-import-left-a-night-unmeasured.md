@@ -1,4 +1,4 @@
-# New. A rollback to an imported adapter left the dropped night `unmeasured`
+# 271. A rollback to an imported adapter left the dropped night `unmeasured`
 
 **Showed.** `versions` did not call that night `withdrawn`.
 

@@ -1,4 +1,4 @@
-# A device of a depot with a long name could not be enrolled again
+# 268. A device of a depot with a long name could not be enrolled again
 
 **Showed.** A depot's name had 24 to 40 characters. One of its devices lost its state folder, and `fleettune enroll` refused the device's own name as too long.
 

@@ -1,4 +1,4 @@
-# New. A damaged adapter was called the release
+# 266. A damaged adapter was called the release
 
 **Showed.** With its weights deleted, `fleettune fetch` said that the version was in its folder. A rollback put a kept copy in use although 4 KB of it had been overwritten.
 

@@ -1,4 +1,4 @@
-# New. Calling `train` again passed the byte cap
+# 279. Calling `train` again passed the byte cap
 
 **Showed.** An application that called `train` until all was acknowledged had spent 3.3 MB of a cap of 3 after 85 calls in 150 s.
 
