@@ -16,4 +16,4 @@ Calling a single such line unsure was tried. It leaves the line of a log that is
 
 **Test.** `test_so_are_those_that_come_in_bursts`, `test_honest_repeats_that_fall_into_a_run_by_chance_are_not_called_saved` and the next, and for the other side `test_a_log_full_of_repeats_that_loses_every_twelfth_line_is_still_saved`.
 
-**Cost.** Where lines repeat, about one line in 50 of a sorted day is unsure (one in nine if a few items are favoured), and so are a few saved lines that are kept above many new ones. Saved bursts are taken for new if they are under half of their former file and of their present one, and do not open it.
+**Cost.** Where lines repeat, about one line in 50 of a sorted day is unsure ([far more](269-a-rewritten-file-of-bursts-was-trained-again.md) if they repeat much), and so are a few saved lines that are kept above many new ones. Saved bursts are taken for new if they are under half of their former file and of their present one, and do not open it.

@@ -15,4 +15,7 @@ In made-up histories of 129,495 lines, weighted towards repeats, 120 were traine
 **Test.** `test_a_rewritten_file_of_equal_lines_in_a_row_is_not_trained_again`, and for the other side `test_a_day_of_long_stretches_is_not_called_saved_for_fitting_into_the_day_before`.
 
 **Cost.** Where each day's file replaces the last and is long stretches of ten or fewer different lines, a third to a half of the new lines are unsure, since a rewriting looks the same. Such a file's saved lines are unsure once it is sorted or cut, and so are a third of the lines of a sorted file with many repeats.
-Of honest sorted days that favour a few items, about one line in nine is unsure, against one in 100 before.
+So are 35 to 45% of an honest day's lines if it is sorted, repeats itself much, and replaces the last: a tester of this fix measured that. Before either fix as many were left out, in silence.
+
+**Open.** Such a day that has 95% of the last one's lines, of 8 or more kinds, is taken for that file with lines added, and those are called saved: 294 of 4,440 lines in one made-up history, and 1,117 of 1,873 in another.
+A cumulative sorted file is the same byte for byte, so no rule can serve both. `test_a_sorted_day_that_has_all_of_the_last_ones_lines_is_trained` is an expected failure.

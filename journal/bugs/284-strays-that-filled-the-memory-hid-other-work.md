@@ -9,6 +9,7 @@
 **Fix.** It puts them off whenever more are queued, a part at a time, and remembers all of them.
 
 **Open.** A task whose examples all lie beyond the part in memory has none held back that night, so it is judged on other devices' or earlier nights' examples. No fix was tried. `test_a_task_beyond_the_part_in_memory_has_examples_held_back` is an expected failure.
+So is `test_nor_do_they_hide_a_task_that_was_put_off_with_them`: a task that is declared later is not seen while it lies beyond that part. A tester of this fix found that. Forgetting what was put off would mend it, but might put those examples in a second fingerprint, so it was not tried.
 
 **Test.** `test_nor_do_more_of_them_than_fit_in_memory`.
 

@@ -273,7 +273,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 266 | [A damaged adapter was called the release](266-a-damaged-adapter-was-called-the-release.md) | mended |
 | 267 | [A folder of data was taken for a state folder](267-a-data-folder-was-taken-for-a-state-folder.md) | mended |
 | 268 | [A device of a depot with a long name could not be enrolled again](268-a-long-depot-name.md) | mended |
-| 269 | [A rewritten file with equal lines in a row was trained again whole, every night](269-a-rewritten-file-of-bursts-was-trained-again.md) | mended |
+| 269 | [A rewritten file with equal lines in a row was trained again whole, every night](269-a-rewritten-file-of-bursts-was-trained-again.md) | open in part |
 | 270 | [A rollback that took an earlier one back did not say what it set aside](270-a-rollback-did-not-say-what-it-set-aside.md) | mended |
 | 271 | [A rollback to an imported adapter left the dropped night `unmeasured`](271-a-rollback-to-an-import-left-a-night-unmeasured.md) | mended |
 | 272 | [A second `retire` left no note, and a restore brought the cluster back](272-a-second-retire-left-no-note.md) | mended |

@@ -386,6 +386,14 @@ def test_so_are_those_that_come_in_bursts():
         assert machine.night() == machine.files["day"]
 
 
+@pytest.mark.xfail(strict=True, reason="a cumulative sorted file is the same byte for byte")
+def test_a_sorted_day_that_has_all_of_the_last_ones_lines_is_trained():
+    machine = Machine(day=sorted(run(0, 12) * 5))
+    machine.night()
+    machine.files["day"] = sorted(run(0, 12) * 5 + [3, 7])
+    assert machine.night() == machine.files["day"]
+
+
 def stretches(rng: random.Random) -> list[int]:
     return [item for item in rng.choices(range(4), k=3) for _ in range(rng.randint(10, 40))]
 

@@ -7,13 +7,16 @@ import pytest
 
 from fleettune.coordinator.clusters.clustering import centres_message, may_founders_come
 from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.device.disk import Disk
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.examples.lines import digest_of
 from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.device.training import choosing
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.runs import SHORTEST
 from fleettune.ledger import records
+from fleettune.model.shapes import parse_example
 from fleettune.ops.status.stages import awaited
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -224,6 +227,21 @@ async def test_nor_do_more_of_them_than_fit_in_memory(tmp_path, monkeypatch, fit
         await servers.open_round([])
         await start(servers, "desk", pairs)
         assert (trained(servers)["c2"], state.devices["desk"].position) == (150, 190)
+
+
+@pytest.mark.xfail(strict=True, reason="examples that were put off are judged again only while they are in memory")
+async def test_nor_do_they_hide_a_task_that_was_put_off_with_them(tmp_path, monkeypatch):
+    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
+    monkeypatch.setattr(Limits, "examples_in_memory", lambda _: 60)
+    pairs = chats(150) + sums(40, 100)
+    Disk(tmp_path / "desk").keep_strays([digest_of(parse_example(pair)) for pair in pairs])
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await declare(servers, "sums", sums(20))
+        await servers.open_round(["desk"])
+        await start(servers, "desk", pairs)
+        saved = servers.ledger.state.devices["desk"].position
+    assert saved == 40
 
 
 def test_a_first_run_of_a_few_lines_says_nothing_of_the_examples_behind_it():
