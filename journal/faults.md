@@ -22,6 +22,9 @@ fleettune emulate W --out run --split-servers 8 --random-faults 12 --seed 79001
 It merged 181,468 examples in 235 s, through 12 faults, and all three tasks were released. Of 3,170 devices with examples, 3,117 were merged in full, 37 that went silent in part, and 16 had too few to be placed.
 The audit found no breach among 4,882 saved updates. For 633 of them it could not check promise 3 against a split server's log.
 
+The same night ran on `e396eac` with the seed 106001. It merged 176,781 examples in 203 s, through 12 faults, and all three tasks were released. Of 3,167 devices with examples, 3,093 were merged in full, 47 went silent, and 27 had too few to be placed.
+The audit found no breach among 4,797 saved updates, and could not check promise 3 against a split server's log for 594.
+
 ## The last campaign
 
 A fifth checker, who wrote none of the system, ran seeds 1 to 3, 16, 17 and 30 to 35 on one commit, and again after mending what they found. It had 20 cores of a
