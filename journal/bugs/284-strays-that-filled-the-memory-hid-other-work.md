@@ -13,4 +13,4 @@ So is `test_nor_do_they_hide_a_task_that_was_put_off_with_them`: a task that is 
 
 **Test.** `test_nor_do_more_of_them_than_fit_in_memory`.
 
-**Cost.** One more reading for each part, once.
+**Cost.** One more reading for each part, once. SIGTERM at first waited for all of them, and now for one. With 100,000 such examples and `--memory-mb 110`, the last reading took 117 MB.

@@ -10,7 +10,7 @@ from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.device.disk import Disk
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.examples.lines import digest_of
-from fleettune.device.limits import Limits
+from fleettune.device.limits import Limits, Stopped
 from fleettune.device.servers import Servers
 from fleettune.device.training import choosing
 from fleettune.device.training.fingerprint import Fingerprints
@@ -227,6 +227,24 @@ async def test_nor_do_more_of_them_than_fit_in_memory(tmp_path, monkeypatch, fit
         await servers.open_round([])
         await start(servers, "desk", pairs)
         assert (trained(servers)["c2"], state.devices["desk"].position) == (150, 190)
+
+
+async def test_a_device_that_is_told_to_stop_reads_no_further_parts(tmp_path, monkeypatch):
+    def keep_and_stop(disk, digests):
+        keep(disk, digests)
+        if digests:
+            limits.stopping.set()
+
+    limits, keep = Limits(), Disk.keep_strays
+    monkeypatch.setattr(Limits, "examples_in_memory", lambda _: 60)
+    monkeypatch.setattr(Disk, "keep_strays", keep_and_stop)
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await declare(servers, "sums", sums(20))
+        await servers.open_round(["desk"])
+        with pytest.raises(Stopped):
+            await asyncio.to_thread(servers.device("desk", chats(300), limits=limits).night)
+    assert len(Disk(tmp_path / "desk").strays) == 60
 
 
 @pytest.mark.xfail(strict=True, reason="examples that were put off are judged again only while they are in memory")

@@ -370,7 +370,7 @@ class Device:
                 was_a_part = backlog.has_more_in_turn
                 del backlog, self._chooser  # two at once may not fit
                 backlog = self._read_as_heir()
-                is_reordered = was_a_part and self._put_off_strays(backlog)
+                is_reordered = was_a_part and not self._limits.stopping.is_set() and self._put_off_strays(backlog)
 
     def _put_off_examples_for(self, cluster: str, backlog: Backlog) -> None:
         """Examples are acknowledged in one order, so those of a spent cluster would keep all others waiting."""
