@@ -14,7 +14,8 @@ from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.inventory import Inventory
-from fleettune.device.examples.lines import Status, is_saved, joined
+from fleettune.device.examples.lines import LINE, Status, is_saved, joined, new_lines
+from fleettune.device.examples.matching import match
 from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits
 from fleettune.model.tokens import Encoded, Unusable
@@ -641,3 +642,12 @@ def test_a_list_whose_ids_are_its_items_numbers_is_trained_each_day():
     for day in range(5):
         machine.files = {str(day): dice.sample(range(400), k=80)}
         assert machine.night() == machine.files[str(day)]
+
+
+def test_an_unsure_line_is_not_called_saved_for_a_twin_that_was_saved_at_another_time():
+    def line(status: Status, position: int) -> np.ndarray:
+        return np.array([(7, position, status)], LINE)
+
+    for position, status in (3, Status.SAVED), (4, Status.UNSURE):
+        found = match([new_lines([7])], [line(Status.UNSURE, 3)], [line(Status.SAVED, position)], with_ids={0})
+        assert found.files[0]["status"].tolist() == [status]
