@@ -8,7 +8,7 @@
 
 **Fix.** It now also has the hash of the weights' file. Each fetch, and a running device once a round, deletes the adapters that no longer match or whose settings do not parse. The release is then fetched as usual.
 
-A tester of this fix found that a named task which the device only followed was then never fetched again, so a mark now stays in its place.
+A tester of this fix found that a named task which the device only followed was then never fetched again, so a mark now stays in its place. Another found that a download which the cap refused removed the mark, which now stays until the adapter is in use.
 
 **Test.** `test_so_is_a_named_tasks_that_the_device_only_follows`, `test_a_damaged_adapter_is_fetched_again` and `test_a_rollback_does_not_put_a_damaged_copy_in_use`.
 

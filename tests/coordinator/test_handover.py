@@ -92,6 +92,17 @@ def test_a_cluster_whose_release_none_of_its_devices_uses_has_a_verdict():
     assert (review := fleet.review()).outcome == "released" and review.losses["all"].examples == 48
 
 
+def test_a_retired_clusters_devices_do_not_have_its_heirs_nights_held_for_being_behind():
+    fleet = two_tasks("other")
+    fleet.propose(r.Retire("c1", "", "c2"))
+    fleet.cluster.withheld = dict.fromkeys(fleet.cluster.served, fleet.cluster.released)
+    fleet.work("right", off=["d2", "d3", "d4"])
+    assert not fleet.cluster.measuring.witnesses
+    for name in fleet.cluster.measuring.awaited[:]:
+        fleet.measure(name, is_new=True, losses=[1.0] * 8, released_losses=[GOOD] * 8)
+    assert fleet.review().outcome == "unmeasured" and told(fleet) == "c1"
+
+
 def test_a_device_that_takes_up_another_clusters_work_has_its_adapter_in_the_morning():
     assert visit(two_tasks("other"), "other") == "c2"
 

@@ -141,7 +141,8 @@ def test_so_is_a_named_tasks_that_the_device_only_follows(coordinator, is_asked)
     coordinator.release("c1", 5), coordinator.release("c2", 6)
     if is_asked:
         coordinator.fetch()
-    subscribed(coordinator, Limits(), "c1")(2)
+    subscribed(coordinator, Limits(bytes_a_night=1), "c1")(2)
+    subscribed(coordinator, Limits(), "c1")(3)
     assert in_use(coordinator, "adapters/c2") == 6 and not list(coordinator.folder.glob("adapters/*.wanted"))
 
 

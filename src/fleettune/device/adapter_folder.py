@@ -90,6 +90,7 @@ class AdapterFolder:
         if link.resolve() != place.resolve():
             self.make_way_for(offer)
             _point(link, Path(place.name))
+            link.with_suffix(".wanted").unlink(missing_ok=True)
 
     def note_base(self, link: Path, base: str) -> None:
         """Call `alone`. Where the application has the base model of that adapter."""
@@ -110,9 +111,9 @@ class AdapterFolder:
 
     def make_way_for(self, offer: pb.AdapterReply) -> None:
         """Call `alone`. Of the cluster's other downloads it leaves the latest, which an application may be reading."""
-        link, place = self.link_of(offer.cluster), self.place_for(offer)
+        link, place, wanted = self.link_of(offer.cluster), self.place_for(offer), f"{offer.cluster}.wanted"
         for path in self._own().get(offer.cluster, []):
-            if path.name.removesuffix(".draft") not in (link.name, link.resolve().name, place.name):
+            if path.name.removesuffix(".draft") not in (link.name, link.resolve().name, place.name, wanted):
                 remove(path)
 
     def prefer(self, cluster: str, least_version: int = 1) -> None:

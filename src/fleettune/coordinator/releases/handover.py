@@ -180,8 +180,9 @@ class Handover:
         """Tonight's, over each retired cluster's adapter, for each device that uses it."""
         rises = defaultdict[str, list[np.ndarray]](list)
         for report in self._reports.values():
-            uses, rises_E = self._state.devices[report.device].uses, self._rises_over_own(report)
-            if uses and self._state.clusters[uses].ended and self._night in report.nights and len(rises_E):
+            if self._night not in report.nights or not len(rises_E := self._rises_over_own(report)):
+                continue
+            if (uses := self._state.devices[report.device].uses) and self._state.clusters[uses].ended:
                 rises[uses].append(rises_E)
         return rises
 
