@@ -1,4 +1,4 @@
-# New. A retired cluster's heir with no witnesses had every night held
+# 286. A retired cluster's heir with no witnesses had every night held
 
 **Showed.** The heir's only device was kept from its release, and another task was retired into it. Six sound nights of six were held, and 1,368 examples set aside.
 
