@@ -103,6 +103,28 @@ def test_a_retired_clusters_devices_do_not_have_its_heirs_nights_held_for_being_
     assert fleet.review().outcome == "unmeasured" and told(fleet) == "c1"
 
 
+def test_nor_its_successors_though_most_of_that_ones_devices_use_another_tasks_adapter():
+    fleet = two_tasks("other")
+    fleet.propose(r.Retire("c1", "", None))
+    fleet.home = fleet.found("c2")
+    fleet.work("right", off=["d1", "d4"])
+    assert fleet.cluster.measuring.home == "c2"
+    for name in fleet.cluster.measuring.awaited[:]:
+        fleet.measure(name, is_new=True, losses=[1.0] * 8, released_losses=[GOOD] * 8)
+    assert fleet.review().outcome == "unmeasured" and told(fleet) == "c1"
+
+
+def test_nor_does_that_adapter_stand_in_if_its_own_users_find_the_base_model_better():
+    fleet = two_tasks("other")
+    fleet.propose(r.Retire("c2", "", None))
+    fleet.home = fleet.found("c1")
+    fleet.work("other", off=["d1", "d3", "d4"])
+    assert fleet.cluster.measuring.home == "c1"
+    for name, before in ("d0", 2 * UNTRAINED), ("d2", GOOD):
+        fleet.measure(name, is_new=True, losses=[3 * UNTRAINED] * 8, released_losses=[before] * 8)
+    assert not fleet.review().is_release and not fleet.cluster.released.weights
+
+
 def test_a_device_that_takes_up_another_clusters_work_has_its_adapter_in_the_morning():
     assert visit(two_tasks("other"), "other") == "c2"
 

@@ -59,9 +59,10 @@ class Evidence:
         self.trainers = self._group(own, [night])
         """Tonight's examples again, with those of newcomers, who can speak against a version and not for it."""
         self.losses = _losses(own, heard, night, earlier)
-        tonight = [_sample(each, [night]) for _, each in measuring.reports if night in each.nights]
-        gains = [each.released_E - each.base_E for each in tonight]
-        self.is_base_better = bool(gains) and not self.earlier and consensus(gains) > 0
+        tonight = [each for _, each in measuring.reports if night in each.nights]
+        in_use = measuring.released
+        users = [each for each in tonight if measuring.guests.get(each.device, in_use).weights == in_use.weights]
+        self.is_base_better = not self.earlier and any(_prefer_the_base(some, night) for some in (tonight, users))
         """Than the version in use. With earlier examples of the same prompts, tonight's answers may be at fault."""
 
     def rise(self, rises: Sequence[np.ndarray], used: float = 0.0) -> Rise:
@@ -86,6 +87,11 @@ class Evidence:
     def _group(self, reports: Sequence[Measurement], nights: Collection[int]) -> list[Sample]:
         samples = [_sample(each, nights) for each in reports if set(each.nights) & set(nights)]
         return samples if self.heard and len(samples) >= max(1 + self._is_large, len(reports) / 2) else []
+
+
+def _prefer_the_base(reports: Sequence[Measurement], night: int) -> bool:
+    samples = [_sample(each, [night]) for each in reports]
+    return bool(samples) and consensus([each.released_E - each.base_E for each in samples]) > 0
 
 
 def _is_same_work(reports: Sequence[Measurement], earlier: Collection[int]) -> bool:

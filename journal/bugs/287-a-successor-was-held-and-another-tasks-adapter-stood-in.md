@@ -1,0 +1,13 @@
+# 287. A retired cluster's successor was held, and another task's adapter stood in
+
+**Showed.** Of its two founders, one used the retired adapter and the other that of another task. Its sound night was held for being behind the first, which set 964 examples aside. The second then stood in, with a loss of 7.78 against the base model's 4.37. Seen once.
+
+**Found by.** The promise check, seed 107001.
+
+**Cause.** Both rules went by the one cluster that most founders came from, here by a tie. It had not been retired, so the night was held. And the base model was compared with whatever each device used, so the retired adapter spoke for the stand-in.
+
+**Fix.** A cluster is a successor if any of its guests uses a retired adapter. A stand-in is also withdrawn if the devices that use those very weights find the base model better.
+
+**Test.** `test_nor_its_successors_though_most_of_that_ones_devices_use_another_tasks_adapter`, and the next. The night that showed it was not run again.
+
+**Cost.** A new cluster's night that is only behind is built on, and not held, if one of its devices uses a retired adapter.
