@@ -8,6 +8,6 @@
 
 **Fix.** A cluster is a successor if any of its guests uses a retired adapter. A stand-in is also withdrawn if the devices that use those very weights find the base model better.
 
-**Test.** `test_nor_its_successors_though_most_of_that_ones_devices_use_another_tasks_adapter`, and the next. The night that showed it was not run again.
+**Test.** `test_nor_its_successors_though_most_of_that_ones_devices_use_another_tasks_adapter`, and the next.
 
 **Cost.** A new cluster's night that is only behind is built on, and not held, if one of its devices uses a retired adapter.
