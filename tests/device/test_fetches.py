@@ -131,8 +131,9 @@ def test_a_damaged_adapter_is_fetched_again(coordinator, damage, file, is_asked)
     assert path.read_bytes() == whole and in_use(coordinator) == 5
 
 
+@pytest.mark.parametrize("caps", [[None], [1, None]])
 @pytest.mark.parametrize("is_asked", [False, True])
-def test_so_is_a_named_tasks_that_the_device_only_follows(coordinator, is_asked):  # noqa: F811
+def test_so_is_a_named_tasks_that_the_device_only_follows(coordinator, is_asked, caps):  # noqa: F811
     coordinator.release("c2", 4)
     coordinator.state.clusters["c2"].label = "chat"
     subscribed(coordinator, Limits(), "c2")()
@@ -141,8 +142,8 @@ def test_so_is_a_named_tasks_that_the_device_only_follows(coordinator, is_asked)
     coordinator.release("c1", 5), coordinator.release("c2", 6)
     if is_asked:
         coordinator.fetch()
-    subscribed(coordinator, Limits(bytes_a_night=1), "c1")(2)
-    subscribed(coordinator, Limits(), "c1")(3)
+    for night, cap in enumerate(caps, 2):
+        subscribed(coordinator, Limits(bytes_a_night=cap), "c1")(night)
     assert in_use(coordinator, "adapters/c2") == 6 and not list(coordinator.folder.glob("adapters/*.wanted"))
 
 

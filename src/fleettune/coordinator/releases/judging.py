@@ -150,7 +150,7 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
 
 def _succeeds_a_retired_cluster(state: State, cluster: Cluster, measuring: Measuring) -> bool:
     """It did not begin from that one's weights, so each hold would take it back to where it is far worse still."""
-    if measuring.home or (cluster.has_own_release and not measuring.witnesses):  # so its guests judge it
+    if measuring.home:
         used = measuring.home, *(state.devices[each].uses for each in measuring.guests)
         return any(state.clusters[name].ended for name in used if name)
     retired = (each.released.weights for each in state.clusters.values() if each.ended)
