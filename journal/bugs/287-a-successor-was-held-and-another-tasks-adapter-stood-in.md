@@ -6,8 +6,11 @@
 
 **Cause.** Both rules went by the one cluster that most founders came from, here by a tie. It had not been retired, so the night was held. And the base model was compared with whatever each device used, so the retired adapter spoke for the stand-in.
 
-**Fix.** A cluster is a successor if any of its guests uses a retired adapter. A stand-in is also withdrawn if the devices that use those very weights find the base model better.
+**Fix.** A cluster is a successor if half of the devices whose earlier examples judge it use a retired adapter, or, with no such examples, any of its guests. A stand-in is also withdrawn if the devices that use those very weights find the base model better, and the earlier examples are all of others.
+At first any guest made it a successor, and any earlier example kept the stand-in. A tester showed on real servers that a wrong night was then built on, and that the stand-in stayed. Both cases are right with this fix, in one run each.
 
-**Test.** `test_nor_its_successors_though_most_of_that_ones_devices_use_another_tasks_adapter`, and the next.
+**Open** if the stand-in's only user does not report. It then serves `export` and `ask` unmeasured, and no device that did not have it. No fix was tried.
 
-**Cost.** A new cluster's night that is only behind is built on, and not held, if one of its devices uses a retired adapter.
+**Test.** `test_nor_its_successors_though_most_of_that_ones_devices_use_another_tasks_adapter`, and the three after it. `test_another_tasks_adapter_does_not_stand_in_if_its_only_user_is_silent` is an expected failure.
+
+**Cost.** A new cluster with no earlier examples, whose night is only behind, is built on and not held if one of its devices uses a retired adapter.

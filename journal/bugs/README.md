@@ -291,4 +291,4 @@ The rest were found while those were mended, or were known limits. What is open 
 | 284 | [Examples that fit no cluster, and filled a device's memory, hid its other work](284-strays-that-filled-the-memory-hid-other-work.md) | open in part |
 | 285 | [The wait to be counted spent a device's byte cap](285-the-wait-to-be-counted-spent-a-byte-cap.md) | mended |
 | 286 | [A retired cluster's heir with no witnesses had every night held](286-an-heir-with-no-witnesses-had-every-night-held.md) | open |
-| 287 | [A retired cluster's successor was held, and another task's adapter stood in](287-a-successor-was-held-and-another-tasks-adapter-stood-in.md) | mended |
+| 287 | [A retired cluster's successor was held, and another task's adapter stood in](287-a-successor-was-held-and-another-tasks-adapter-stood-in.md) | open in part |

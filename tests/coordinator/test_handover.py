@@ -126,6 +126,39 @@ def test_nor_does_that_adapter_stand_in_if_its_own_users_find_the_base_model_bet
     assert not fleet.review().is_release and not fleet.cluster.released.weights
 
 
+def test_another_tasks_adapter_does_not_stand_in_though_the_retired_ones_user_has_earlier_examples():
+    fleet = two_tasks("other")
+    fleet.propose(r.Retire("c2", "", None))
+    fleet.home = fleet.found("c1")
+    fleet.work("other", off=["d1", "d3", "d4"])
+    assert fleet.cluster.measuring.home == "c1"
+    fleet.measure("d0", is_new=True, is_new_work=False, losses=[1.0] * 8, released_losses=[2 * UNTRAINED] * 8)
+    fleet.measure("d2", losses=[1.0] * 16, released_losses=[GOOD] * 16)
+    review = fleet.review()
+    assert review.outcome == "unmeasured" and "earlier" in review.losses
+    assert not fleet.cluster.released.weights
+
+
+def test_one_guest_with_a_retired_adapter_does_not_save_a_live_tasks_wrong_night_from_a_hold():
+    fleet = Fleet(devices=7)
+    fleet.night("right", off=["d6"])
+    fleet.home = fleet.found("c1")
+    fleet.night("other", off=[f"d{number}" for number in range(6)])
+    fleet.propose(r.Retire("c2", "", None))
+    fleet.home = fleet.found("c1")
+    assert fleet.night("wrong") == "held"
+
+
+@pytest.mark.xfail(strict=True, reason="nobody has compared it with the base model")
+def test_another_tasks_adapter_does_not_stand_in_if_its_only_user_is_silent():
+    fleet = two_tasks("other")
+    fleet.propose(r.Retire("c2", "", None))
+    fleet.home = fleet.found("c1")
+    fleet.work("other", off=["d1", "d3", "d4"])
+    fleet.measure("d2", losses=[1.0] * 16, released_losses=[GOOD] * 16)
+    assert not fleet.review().is_release and not fleet.cluster.released.weights
+
+
 def test_a_device_that_takes_up_another_clusters_work_has_its_adapter_in_the_morning():
     assert visit(two_tasks("other"), "other") == "c2"
 

@@ -61,8 +61,11 @@ class Evidence:
         self.losses = _losses(own, heard, night, earlier)
         tonight = [each for _, each in measuring.reports if night in each.nights]
         in_use = measuring.released
-        users = [each for each in tonight if measuring.guests.get(each.device, in_use).weights == in_use.weights]
-        self.is_base_better = not self.earlier and any(_prefer_the_base(some, night) for some in (tonight, users))
+        self.with_earlier = [each.device for each in heard if self.earlier and earlier & set(each.nights)]
+        """The devices whose examples are the `earlier` ones."""
+        others = {each for each, own in measuring.guests.items() if own.weights != in_use.weights}
+        users = [each for each in tonight if each.device not in others and others.issuperset(self.with_earlier)]
+        self.is_base_better = _prefer_the_base(users, night) or (not self.earlier and _prefer_the_base(tonight, night))
         """Than the version in use. With earlier examples of the same prompts, tonight's answers may be at fault."""
 
     def rise(self, rises: Sequence[np.ndarray], used: float = 0.0) -> Rise:

@@ -135,7 +135,7 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
             dissent = f"the devices would have {'held' if would_hold else 'released'} it: {devices.why}"
         if devices.outcome == "changed" and verdict.outcome == "released":
             verdict = verdict._replace(outcome="changed")
-    if verdict.is_behind and _succeeds_a_retired_cluster(state, cluster, measuring):
+    if verdict.is_behind and _succeeds_a_retired_cluster(state, cluster, measuring, evidence):
         verdict = Verdict("unmeasured", verdict.why.removesuffix(SECOND_NIGHT) + BEHIND)
     head, (outcome, why, is_noise, drift, _) = cluster.head, verdict
     handover = Handover(state, name, evidence, outcome, is_gated=bool(settings.held_back))
@@ -148,11 +148,15 @@ def review(state: State, name: str, settings: Settings, evaluated: Evaluated | N
     return replace(judged, latest_rises=handover.latest_rises)
 
 
-def _succeeds_a_retired_cluster(state: State, cluster: Cluster, measuring: Measuring) -> bool:
+def _succeeds_a_retired_cluster(state: State, cluster: Cluster, measuring: Measuring, evidence: Evidence) -> bool:
     """It did not begin from that one's weights, so each hold would take it back to where it is far worse still."""
     if measuring.home:
-        used = measuring.home, *(state.devices[each].uses for each in measuring.guests)
-        return any(state.clusters[name].ended for name in used if name)
+        if state.clusters[measuring.home].ended:
+            return True
+        judges = evidence.with_earlier or measuring.guests
+        used = filter(None, (state.devices[each].uses for each in judges))
+        ended = [bool(state.clusters[name].ended) for name in used]
+        return any(ended) and (judges is measuring.guests or 2 * sum(ended) >= len(ended))
     retired = (each.released.weights for each in state.clusters.values() if each.ended)
     return cluster.stands_in and measuring.released.weights in retired
 
