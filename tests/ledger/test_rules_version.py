@@ -1,4 +1,4 @@
-"""No change to the ledger's records, state or rules can go by without a decision on their version.
+"""The ledger's records, state and rules cannot change under a version that has been released.
 
 A recorded log would notice only the changes that it happens to exercise, so this compares the code itself.
 """
@@ -12,8 +12,7 @@ from fleettune.ledger import rules
 from fleettune.ledger.versioning import RULES
 
 LOCK = Path(__file__).with_name("rules.lock")
-ADVICE = """The ledger's records, state or rules have changed. If any log could now be decoded or judged otherwise
-than by the last release, raise RULES (see docs/ledger.md). Then, or if not: make rules-lock"""
+ADVICE = "This version of the rules has been released. Raise RULES, and write its converter: see docs/ledger.md."
 
 
 def sources(module: str, found: dict[str, str]) -> dict[str, str]:
@@ -42,12 +41,23 @@ def digest(texts: list[str]) -> str:
     return hashlib.sha256("\n".join(sorted(map(ast.unparse, trees))).encode()).hexdigest()
 
 
-def lock() -> str:
-    return f"version {RULES}: {digest(list(sources(rules.__name__, {}).values()))}\n"
+def lock_line() -> str:
+    return f"version {RULES}: {digest(list(sources(rules.__name__, {}).values()))}"
 
 
-def test_the_rules_are_those_of_their_version():
-    assert lock() == LOCK.read_text(), ADVICE
+def changes_a_release(lock: str, line: str) -> bool:
+    version = line.partition(":")[0]
+    return any(each.startswith(f"{version}:") and each != line for each in lock.splitlines())
+
+
+def test_the_rules_of_a_released_version_are_unchanged():
+    assert not changes_a_release(LOCK.read_text(), lock_line()), ADVICE
+
+
+def test_only_a_released_version_is_locked():
+    assert changes_a_release("version 4: ab\n", "version 4: cd")
+    assert not changes_a_release("version 4: ab\n", "version 4: ab")
+    assert not changes_a_release("version 4: ab\n", "version 5: cd")
 
 
 def test_a_changed_rule_is_noticed_and_a_changed_comment_is_not():
@@ -59,4 +69,6 @@ def test_a_changed_rule_is_noticed_and_a_changed_comment_is_not():
 
 
 if __name__ == "__main__":
-    LOCK.write_text(lock())
+    if changes_a_release(locked := LOCK.read_text(), line := lock_line()):
+        raise SystemExit(ADVICE)
+    LOCK.write_text(locked if line in locked else f"{locked}{line}\n")
