@@ -18,11 +18,10 @@ from subprocess import CalledProcessError
 import click
 
 from fleettune.lab.audit.verdict import audit_run
-from tests.promises import delays, liveness, poisoning
 from tests.promises.checker import breaches
 from tests.promises.commands_trial import CommandsTrial
-from tests.promises.record import Record
-from tests.promises.trials import (
+from tests.promises.emulated import poisoning
+from tests.promises.emulated.trials import (
     ALL_WORKERS,
     OWNER_FAULTS,
     WORKER_FAULTS,
@@ -30,6 +29,8 @@ from tests.promises.trials import (
     fail_each_role_at_peak,
     fail_once_a_night,
 )
+from tests.promises.histories import delays, liveness
+from tests.promises.record import Record
 
 LEAST_FAULTS = 200
 TRIALS: dict[int, Trial | CommandsTrial] = {}

@@ -17,7 +17,7 @@ import click
 
 from benchmarks.nights import fleettune, last_json, night_of
 from fleettune.lab.workloads.poisons import POISONS
-from tests.promises.trials import rewrite_devices
+from tests.promises.emulated.trials import rewrite_devices
 
 ALLOWED_LOSS = 0.04
 ONE_IN = 20

@@ -17,7 +17,7 @@ import click
 
 from benchmarks.nights import fleettune, last_json, night_of
 from fleettune.lab.workloads.thefts import THEFTS
-from tests.promises.trials import rewrite_devices
+from tests.promises.emulated.trials import rewrite_devices
 
 ALLOWED_LOSS = 0.05
 ONE_IN = 100

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from tests.promises import lineages, liveness, merges, passes, safety
+from tests.promises.histories import lineages, liveness, merges, passes, safety
 from tests.promises.record import Record
 
 CHECKS = (

@@ -19,8 +19,8 @@ import psutil
 from fleettune.ops.launch.deployment import SERVER_ROLES
 from tests.promises import rotation
 from tests.promises.deployment import HOSTS, RunningDeployment, deployed, send, server_on
+from tests.promises.emulated.trials import fleettune
 from tests.promises.record import Line
-from tests.promises.trials import fleettune
 
 HOUR_S = 3600
 SKEWS_S = (5 * HOUR_S, -5 * HOUR_S, 20 * HOUR_S, 400 * 24 * HOUR_S)

@@ -8,7 +8,7 @@ import pytest
 from fleettune.aggregator import merge
 from fleettune.model.muon import Muon
 from tests.aggregator.test_merge import CONFIG, START, random_change
-from tests.promises.merges import steps_follow_their_sums
+from tests.promises.histories.merges import steps_follow_their_sums
 from tests.promises.record import Record
 
 

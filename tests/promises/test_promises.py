@@ -10,9 +10,9 @@ import pytest
 
 from tests.promises.checker import breaches
 from tests.promises.commands_trial import CommandsTrial
-from tests.promises.delays import faults_cost_little
+from tests.promises.emulated.trials import Trial
+from tests.promises.histories.delays import faults_cost_little
 from tests.promises.record import Record, file_of
-from tests.promises.trials import Trial
 from tests.support.slow_disks import needs_slow_disks
 
 ROOMY = Trial(seed=11, devices=20, examples=100, faults=10, window_s=400, nights=1, split_servers=2)

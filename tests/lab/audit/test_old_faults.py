@@ -12,7 +12,7 @@ from fleettune.ledger import records as r
 from fleettune.ops.transcript.export import judge
 from tests.aggregator.test_owner import Bench
 from tests.ledger.test_set_aside import Fleet
-from tests.promises import lineages, merges
+from tests.promises.histories import lineages, merges
 from tests.promises.record import Record
 from tests.support import states
 from tests.support.scripted import NO_LEAD, Script

@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from itertools import accumulate
 from typing import NamedTuple
 
+from tests.promises.histories.safety import Breaches
 from tests.promises.record import ELECTION_S, Line, Record, end_of
-from tests.promises.safety import Breaches
 
 OTHER_WORKERS_S, ANY_DEVICE_S = 10.0, 30.0
 

@@ -4,8 +4,8 @@ from collections import Counter, defaultdict
 from itertools import accumulate
 from statistics import median_high
 
+from tests.promises.histories.safety import Breaches
 from tests.promises.record import Record
-from tests.promises.safety import Breaches
 
 MOST_UNSAVED_LEGS = 9
 MOST_AGE = 2048

@@ -11,8 +11,8 @@ import numpy as np
 from fleettune.model.base import BaseModel
 from fleettune.model.export import import_peft
 from fleettune.model.inference import Inference
+from tests.promises.emulated.trials import emulate, fleettune, rewrite_devices
 from tests.promises.record import Record
-from tests.promises.trials import emulate, fleettune, rewrite_devices
 
 ALLOWED_LOSS = 0.04
 ONE_IN = 20

@@ -6,8 +6,8 @@ from collections import defaultdict
 import numpy as np
 from numpy.linalg import norm
 
+from tests.promises.histories.safety import Breaches
 from tests.promises.record import Line, Record
-from tests.promises.safety import Breaches
 
 ROUNDING = 1e-4  # of all that a merge summed
 MOST_EXAMPLES = 1024

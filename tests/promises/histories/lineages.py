@@ -2,8 +2,8 @@
 
 from collections import Counter
 
+from tests.promises.histories.safety import Breaches
 from tests.promises.record import Record
-from tests.promises.safety import Breaches
 
 
 def set_aside_is_counted(record: Record) -> Breaches:

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
+from tests.promises.histories.safety import Breaches
 from tests.promises.record import Line, Record, end_of, file_of
-from tests.promises.safety import Breaches
 
 PAUSE_S = 60.0
 IDLE_S = 75.0  # how long a round may stay open with nobody at work
