@@ -18,6 +18,7 @@ from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.download import remove_parts
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.inventory import Inventory
+from fleettune.device.forerunners import Bookmarks
 from fleettune.device.state_folder import require_room
 from fleettune.device.training.recent import RecentSketches
 from fleettune.wire import fleet_pb2 as pb
@@ -71,6 +72,8 @@ class PendingUpdate:
 
 
 class Disk:
+    bookmarks: Bookmarks
+
     def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self._notes, self._outbox, self._history = folder / "notes.json", folder / "outbox", folder / "history.jsonl"
@@ -83,6 +86,23 @@ class Disk:
         self.model, self._strays = folder / "model", folder / "strays"
         self.inventory = self._load_inventory()
         self.held_back, self.sketches = HeldBack(folder / HELD_BACK_FILE), RecentSketches(folder / SKETCHES_FILE)
+
+    @property
+    def position(self) -> int:
+        """How many examples it has ever had acknowledged, as far as this disk knows."""
+        return self.inventory.position
+
+    def bookmark_for(self, pending: PendingUpdate) -> bytes:
+        """What the ledger is to keep once that update, of the next examples in the backlog, is acknowledged."""
+        return self.bookmarks.write(self.inventory, pending.position + pending.receipt.examples)
+
+    def acknowledge(self, pending: PendingUpdate) -> None:
+        """Marks that update's examples as saved."""
+        if self.inventory.is_next(pending.position, pending.receipt.examples):
+            end = pending.position + pending.receipt.examples
+            trained = set(self.inventory.queued_before(end).tolist())
+            self.held_back.note_leg(pending.night, pending.position, trained, pending.cluster)
+            self.advance(end)
 
     def save_inventory(self) -> None:
         data = self.inventory.to_bytes()

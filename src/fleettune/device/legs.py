@@ -7,7 +7,6 @@ from itertools import chain, takewhile
 
 from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.examples.backlog import Backlog
-from fleettune.device.forerunners import Bookmarks
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.recounting import recount
 from fleettune.device.releases import Subscription
@@ -26,11 +25,9 @@ StopIn = Callable[[int, str], int]
 
 
 class Legs:
-    def __init__(
-        self, servers: Servers, link: Link, disk: Disk, limits: Limits, subscription: Subscription, bookmarks: Bookmarks
-    ) -> None:
+    def __init__(self, servers: Servers, link: Link, disk: Disk, limits: Limits, subscription: Subscription) -> None:
         self._servers, self._link, self._disk, self._limits = servers, link, disk, limits
-        self._subscription, self._bookmarks = subscription, bookmarks
+        self._subscription = subscription
         self._failed_legs = self.lost_leg = 0
         """The latest leg's number, if a server said that it had ended."""
         self.failed_server = ""
@@ -41,7 +38,7 @@ class Legs:
     def run(
         self, night: int, base: BaseModel, reply: pb.CheckInReply, backlog: Backlog, stop_in: StopIn, waited_s: float
     ) -> None:
-        leg, position = Leg(self._link, base, reply.ticket), self._disk.inventory.position
+        leg, position = Leg(self._link, base, reply.ticket), self._disk.position
         ticket = leg.ticket
         self._link.hang_up()
         first = position - backlog.first
@@ -64,7 +61,7 @@ class Legs:
             return
         self._failed_legs = 0
         pending = PendingUpdate(night, ticket.cluster, position, list(reply.aggregators), request)
-        request.bookmark = self._bookmarks.write(self._disk.inventory, position + pending.receipt.examples)
+        request.bookmark = self._disk.bookmark_for(pending)
         self._disk.put_pending(pending)
         self.deliver()
 
@@ -119,9 +116,5 @@ class Legs:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)
             self._subscription.follow(pending.cluster, pending.night)
-            if self._disk.inventory.is_next(pending.position, receipt.examples):
-                end = pending.position + receipt.examples
-                trained = set(self._disk.inventory.queued_before(end).tolist())
-                self._disk.held_back.note_leg(pending.night, pending.position, trained, pending.cluster)
-                self._disk.advance(end)
+            self._disk.acknowledge(pending)
         self._disk.clear_pending()

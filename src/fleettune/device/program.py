@@ -9,9 +9,8 @@ from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-import numpy as np
-
 from fleettune.device.adapter_folder import AdapterFolder
+from fleettune.device.adopting import Adopting
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
@@ -23,19 +22,13 @@ from fleettune.device.examples.sources import Source
 from fleettune.device.forerunners import Bookmarks
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Limits, Stopped
-from fleettune.device.releases import LONGEST_REST_S, Subscription
+from fleettune.device.placing import Placing
 from fleettune.device.servers import Servers
-from fleettune.device.training.choosing import Chooser
-from fleettune.device.training.fingerprint import BLANK, Fingerprints
-from fleettune.device.training.gradient import Sketcher
-from fleettune.device.training.measuring import measure
-from fleettune.device.training.recent import KEPT
 from fleettune.model.base import BaseModel
 from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import depot_of
-from fleettune.wire.fingerprint import TELLING
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
@@ -48,7 +41,7 @@ MOST_READINGS = 3
 
 class Device:
     _base: BaseModel
-    _chooser: Chooser
+    _placing: Placing
 
     def __init__(
         self,
@@ -79,7 +72,7 @@ class Device:
         self._disk = Disk(folder)
         self._notes = self._disk.notes
         bookmark_key = credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name)
-        self._bookmarks = Bookmarks(bookmark_key, folder)
+        self._bookmarks = self._disk.bookmarks = Bookmarks(bookmark_key, folder)
         self._is_of_a_depot = depot_of(credentials.name) != credentials.name
         self._given_base, self._download = base, Download(self._servers, self._disk.model)
         self._sources = sources
@@ -88,13 +81,15 @@ class Device:
         self._limits.save_count, self._limits.spent_by_fetch = self._save_notes, AdapterFolder(folder).spent_by_fetch
         self._kind, self._waits_at_cap = kind, waits_at_cap
         self._link = link
-        self._measures, self._on_progress = measures, on_progress
-        self._fetches, self._subscription = fetches, Subscription(self._servers, self._disk, folder, self._limits)
-        self._legs = Legs(self._servers, link, self._disk, self._limits, self._subscription, self._bookmarks)
+        self._on_progress = on_progress
+        self._adopting = Adopting(
+            self._servers, link, self._disk, folder, self._limits, measures=measures, fetches=fetches
+        )
+        self._legs = Legs(self._servers, link, self._disk, self._limits, self._adopting.subscription)
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
         self._replacer: Replacer | None = None
-        self._night = self._token_limit = self._most_held_back = self._missing = 0
-        self._centres, self._most_in_memory = pb.Centres(), sys.maxsize
+        self._night = self._token_limit = self._missing = 0
+        self._most_in_memory = sys.maxsize
         self.progress: dict[str, Progress] | None = None
         """How far each source that it read has got, once it has been in an open round."""
 
@@ -118,14 +113,13 @@ class Device:
         self._disk.trim_history()
         with suppress(Refused):  # by the cap
             self._legs.deliver()
-        self._night, epoch, has_missed_it = after + 1, self._notes.epoch, False
+        self._night, epoch = after + 1, self._notes.epoch
         try:
             hello = self._wait_for_round(after)
             self._night, self._token_limit, self._servers.era = hello.round, hello.token_limit, hello.era
             epoch = max(epoch, hello.epoch)
             self._legs.deliver()  # before any reading, which would put other examples in the update's places
-            self._most_held_back = hello.held_back if self._measures else 0
-            has_missed_it = not hello.open  # so it may be awaited for examples that it has since lost, and must say so
+            self._adopting.begin(hello)
             self._start_replacing([*hello.replace, *self._own_rules])
             self._check_model(hello)
             self._fetch_if_due(hello)
@@ -143,9 +137,9 @@ class Device:
             self._link.hang_up()
         self._settle()
         self._disk.record(self._night, "finished", why=why, **self._limits.traffic.report())
-        if (self._will_measure or (has_missed_it and self._most_held_back)) and why != Reason.BYTE_CAP:
+        if self._adopting.is_awaited and why != Reason.BYTE_CAP:
             try:
-                measure(self._servers, self._link, self._base, self._disk, self._night, self._token_limit, self._limits)
+                self._adopting.measure(self._night, self._base, self._token_limit)
             finally:
                 self._link.hang_up()
                 self._settle()
@@ -161,21 +155,16 @@ class Device:
             return True
         try:
             with self._disk.erasing_if_revoked():
-                return self._subscription.stay_for(self._night, self._hello, self._base.config, in_turn)
+                return self._adopting.stay_for(self._night, self._hello, self._base, in_turn)
         finally:
             self._link.hang_up()
 
     def _fetch_if_due(self, hello: pb.HelloReply) -> None:
-        if self._fetches and not hello.fetch_in_s and hasattr(self, "_base"):
-            self._subscription.fetch(hello, self._base.config)
+        self._adopting.fetch_if_due(hello, getattr(self, "_base", None))
 
     @property
     def _inventory(self) -> Inventory:
         return self._disk.inventory
-
-    @property
-    def _will_measure(self) -> bool:
-        return bool(self._most_held_back and self._disk.held_back.nights)
 
     def _start_replacing(self, rules: Sequence[Rule]) -> None:
         """What was held back or sketched under fewer rules may have secrets, which a server could learn from it."""
@@ -200,17 +189,14 @@ class Device:
             self._fetch_if_due(hello)
             self._servers.rest(hello.call_again_s)
             hello = self._hello()
-        while self._fetches and hello.fetch_in_s and self._subscription.is_left_without(hello):
-            self._servers.rest(min(hello.fetch_in_s, LONGEST_REST_S))
-            hello = self._hello()
-        return hello
+        return self._adopting.wait_if_left_without(hello, self._hello)
 
     def _hello(self) -> pb.HelloReply:
         hello = self._servers.hello()
         if hello.round != self._limits.spending[0]:
             self._limits.count_from(hello.round)
             self._notes.capped = 0, None  # after a restore that round's number comes again
-        self._subscription.drop_undone(hello)
+        self._adopting.hear(hello)
         return hello
 
     def _prepare(self, hello: pb.HelloReply) -> None:
@@ -255,26 +241,29 @@ class Device:
             return backlog
         log.warning("This device was %s: what it saved then is not trained again.", " and ".join(forerunners))
         inventory.inherit(forerunners.values())
-        del backlog, self._chooser
+        del backlog
+        self._placing.release()
         return self._read()
 
     def _read(self, tries: int = MOST_READINGS) -> Backlog:
         held, sources = self._disk.held_back, self._sources(self._night)
         held.drop_unconfirmed(self._inventory.position)
-        most = 0 if held.has(self._night) else self._most_held_back
+        most = 0 if held.has(self._night) else self._adopting.most_held_back
         backlog = self._queue(sources, most)
         newest, chosen = backlog.held_back.some(0, most), held.chosen_in(self._night)
         already = sum(len(each.examples) for each in chosen)
         if chosen and backlog.total > max(each.queue_end for each in chosen):  # lines have turned up since
-            most = max(0, self._most_held_back - already)
+            most = max(0, self._adopting.most_held_back - already)
         places = self._places_to_hold(backlog, most, chosen) if most else None
         if places is not None:  # only a reading shows that the newest may be of another task
-            del backlog, self._chooser
+            del backlog
+            self._placing.release()
             backlog = self._queue(sources, 0, {index for place in places.values() for index in place})
             backlog.counts["held_back"] += already
         if tries > 1 and any(source.has_moved() for source in sources):
             log.info("Reading again, since files were moved meanwhile.")
-            del backlog, self._chooser
+            del backlog
+            self._placing.release()
             return self._read(tries - 1)
         if places is not None:
             self._disk.record(self._night, "held_back_from_runs", runs=len(places))
@@ -285,7 +274,7 @@ class Device:
             neighbours = neighbours_in(backlog.examples.digests, in_turn, in_turn)
             held.add(self._night, backlog.first, newest, neighbours, backlog.total)
         held.drop_forsaken(self._inventory.queued_before(backlog.total))
-        self._disk.sketches.add(backlog.examples, self._chooser.latest_sketches(KEPT))
+        self._placing.remember(backlog)
         self._disk.keep_strays(backlog.still_put_off(self._disk.strays))
         self._disk.save_inventory()
         return_freed_memory()
@@ -298,9 +287,9 @@ class Device:
         """None if the reading's own choice will do. After those `chosen` tonight, only runs that lack any have some."""
         newest, digests = backlog.held_back.some(0, most), backlog.examples.digests
         has_runs = newest or (chosen and backlog.in_turn)
-        tasks = self._chooser.sure_runs(newest, backlog.held_back_tasks) if has_runs else {}
+        tasks = self._placing.chooser.sure_runs(newest, backlog.held_back_tasks) if has_runs else {}
         runs = [*tasks]
-        for run in self._chooser.put_off_runs():  # they alone can measure a cluster founded for them
+        for run in self._placing.chooser.put_off_runs():  # they alone can measure a cluster founded for them
             if not self._disk.held_back.waits_for(digests[run.start : run.stop]):
                 runs.append(range(run.start + len(newest), run.stop + len(newest)))
         if chosen:
@@ -315,21 +304,18 @@ class Device:
         backlog = Backlog(
             self._inventory, sources, encoding, newest, self._replacer, others, put_off, self._most_in_memory
         )
-        sketcher, earlier_ED = Sketcher(self._base), self._disk.sketches.before(backlog.examples)
-        if len(backlog.examples) < TELLING:  # holding one back must not be what leaves too few
-            held = backlog.held_back.some(0, len(backlog.held_back))
-            earlier_ED = np.vstack([earlier_ED, *(sketcher.mean([each]) for each in held)])
-        self._chooser = Chooser(sketcher, backlog.examples, backlog.tasks, earlier_ED, backlog.in_turn)
+        self._placing.read(backlog)
         return backlog
 
     def _train(self, hello: pb.HelloReply) -> str:
         """Returns why there is no more to do."""
         self._disk.train_in(hello.era, hello.era_positions)
-        self.progress, self._missing, self._centres = {}, 0, pb.Centres()
+        self.progress, self._missing = {}, 0
+        self._placing = Placing(self._servers, self._base, self._disk.sketches, self._disk.fingerprint)
         self._put_off, self._ledger_position = array("Q"), hello.position
         self._notes.began = self._night, self._inventory.position - self._saved
         self._most_in_memory = self._limits.examples_in_memory()
-        backlog, fingerprints = self._read_as_heir(), Fingerprints(Sketcher(self._base), self._disk.fingerprint)
+        backlog = self._read_as_heir()
         while True:
             if self.progress != (progress := backlog.progress()):
                 self.progress = progress
@@ -337,10 +323,10 @@ class Device:
             if backlog.total > self._inventory.position:
                 self._limits.require(self._legs.least_bytes)
             started, is_reordered = time.monotonic(), False
-            reply = self._check_in(request := self._describe(backlog, fingerprints), backlog)
+            reply = self._check_in(request := self._describe(backlog), backlog)
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
-                del self._chooser  # it holds the examples
+                self._placing.release()
                 return reply.finished
             if reply.HasField("position"):
                 self._disk.held_back.drop_unconfirmed(self._inventory.position)
@@ -352,41 +338,39 @@ class Device:
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
                 self._token_limit = reply.token_limit
             elif reply.HasField("centres"):
-                self._centres = reply.centres
+                self._placing.centres = reply.centres
                 is_reordered = self._put_off_strays(backlog)
             elif reply.HasField("stray_wait_s"):
-                first = self._inventory.position - backlog.first
-                waits = 0 if reply.others_are_coming else self._chooser.has_waited(first)
-                # One whose night ends with its waits gives a busy coordinator longer.
-                self._servers.rest(reply.stray_wait_s * (max(1, waits / 2) if request.is_surely_stray else 1))
+                self._placing.wait(request, reply, self._inventory.position - backlog.first)
             elif reply.HasField("put_off"):
                 self._put_off_examples_for(request.cluster, backlog)
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
-                self._legs.run(self._night, self._base, reply, backlog, self._leg_stop, time.monotonic() - started)
+                waited_s = time.monotonic() - started
+                self._legs.run(self._night, self._base, reply, backlog, self._placing.leg_stop, waited_s)
             is_reordered |= reply.WhichOneof("answer") in ("position", "token_limit", "put_off")
             while is_reordered or backlog.is_spent:
                 was_a_part = backlog.has_more_in_turn
-                del backlog, self._chooser  # two at once may not fit
+                del backlog  # two at once may not fit
+                self._placing.release()
                 backlog = self._read_as_heir()
                 is_reordered = was_a_part and not self._limits.stopping.is_set() and self._put_off_strays(backlog)
 
     def _put_off_examples_for(self, cluster: str, backlog: Backlog) -> None:
         """Examples are acknowledged in one order, so those of a spent cluster would keep all others waiting."""
-        indices = self._chooser.for_cluster(self._centres, self._inventory.position - backlog.first, cluster)
+        indices = self._placing.chooser.for_cluster(
+            self._placing.centres, self._inventory.position - backlog.first, cluster
+        )
         self._put_off.extend(backlog.examples.digests[index] for index in indices)
         self._disk.record(self._night, "put_off", cluster=cluster, examples=len(indices))
 
     def _put_off_strays(self, backlog: Backlog) -> bool:
         """They may wait for many nights, so the disk remembers them."""
         first = self._inventory.position - backlog.first
-        if indices := self._chooser.in_the_way(self._centres, first, backlog.has_more_in_turn):
+        if indices := self._placing.chooser.in_the_way(self._placing.centres, first, backlog.has_more_in_turn):
             self._disk.keep_strays(backlog.put_off_on_disk(self._disk.strays) + backlog.digests_of(indices))
         return bool(indices)
-
-    def _leg_stop(self, first: int, cluster: str) -> int:
-        return self._chooser.leg_stop(self._centres, first, cluster)
 
     def _report(self, backlog: Backlog, why: str) -> None:
         if unsure := backlog.counts["unsure"]:
@@ -401,8 +385,8 @@ class Device:
         held = f", {count} held back to measure with," if (count := backlog.counts["held_back"]) else ""
         log.info("Round %d: %d examples saved%s and %d left; %s.", self._night, self._saved, held, left, why)
 
-    def _describe(self, backlog: Backlog, fingerprints: Fingerprints) -> pb.CheckInRequest:
-        examples, first = backlog.examples, self._inventory.position - backlog.first
+    def _describe(self, backlog: Backlog) -> pb.CheckInRequest:
+        first = self._inventory.position - backlog.first
         request = pb.CheckInRequest(
             round=self._night,
             kind=self._kind,
@@ -411,20 +395,15 @@ class Device:
             avoid=self._legs.failed_server,
             lost_leg=self._legs.lost_leg,
             layers=self._download.layers,
-            measures=self._will_measure,
-            lacks=self._subscription.lacking() if self._fetches else [],
             backlog=backlog.summary(),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
         )
-        if len(examples):
-            self._chooser.describe(request, self._centres, first)
-            if self._inventory.position < self._ledger_position:  # another disk has described and trained some of them
-                request.fingerprint = fingerprints.last() or BLANK
-            elif backlog.in_turn < len(examples) and not self._centres.grouping:
-                request.fingerprint = fingerprints.last()  # its next examples may be due to join those that wait
-            stop, waits = self._chooser.run_at(first).stop, request.is_surely_stray
-            request.fingerprint = request.fingerprint or fingerprints.latest(examples, first, stop, waits)
-            request.for_other_clusters = self._chooser.for_other_clusters(self._centres, first, request.cluster)
+        self._adopting.describe(request)
+        if len(backlog.examples):
+            self._placing.describe(request, backlog, first, self._inventory.position < self._ledger_position)
+            request.for_other_clusters = self._placing.chooser.for_other_clusters(
+                self._placing.centres, first, request.cluster
+            )
             request.can_put_off = backlog.may_have_other_work(request.for_other_clusters)
         return request
 
