@@ -14,8 +14,9 @@ from fleettune.coordinator.releases.votes import Rise, rise
 from fleettune.coordinator.settings import Settings
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import records as r
+from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.review import Loss, Review, Score
-from fleettune.ledger.state import Measuring, Version
+from fleettune.ledger.state import Version
 from fleettune.ledger.witnesses import is_drawn
 from fleettune.ops.operator.heldout import is_worse
 from fleettune.ops.transcript import lines

@@ -4,13 +4,16 @@ import math
 
 import msgspec
 
-from fleettune.ledger.review import Review
+from fleettune.ledger.record import Record
+from fleettune.ledger.release_records import AboutReleases
+from fleettune.ledger.release_records import CutTail as CutTail
+from fleettune.ledger.release_records import EvaluationSet as EvaluationSet
+from fleettune.ledger.release_records import Measurement as Measurement
+from fleettune.ledger.release_records import Release as Release
+from fleettune.ledger.release_records import Reviewed as Reviewed
+from fleettune.ledger.release_records import Rollback as Rollback
 from fleettune.ledger.versioning import check_rules, version_of, with_version
 from fleettune.wire.refusals import Reason
-
-
-class Record(msgspec.Struct, tag=True, frozen=True, array_like=True, gc=False):
-    """Stored by position: add new fields only at the end, with defaults."""
 
 
 class Tick(Record, frozen=True):
@@ -319,72 +322,9 @@ class Republish(Record, frozen=True):
     version: int
 
 
-class Rollback(Record, frozen=True):
-    """Publishes the weights of a kept version under a new number, and releases them."""
-
-    cluster: str
-    version: int
-
-
 class NameCluster(Record, frozen=True):
     cluster: str
     label: str
-
-
-class Measurement(Record, frozen=True):
-    """One device's loss on each of its held-back examples, under a night's last version and under the released one."""
-
-    cluster: str
-    round: int
-    weights: str
-    device: str
-    kind: str
-    is_slow: bool
-    nights: list[int]
-    """The round in which each example was held back."""
-    losses: list[float]
-    released_losses: list[float]
-    base_losses: list[float]
-    """The base model's losses on this round's examples."""
-    swapped_losses: list[float]
-    """The last version's losses on this round's answers after one another's prompts. Empty if it has none."""
-    candidate_losses: list[float] = []
-    """Those of the last night's unreleased version on this round's examples, if there is one."""
-    candidate_swapped_losses: list[float] = []
-    is_new_work: bool = False
-    """Whether it has examples of other clusters, and is now asked other things than in any of them."""
-    has_new_answers: bool = False
-    before_tail_losses: list[float] = []
-    """As `losses`, under the version from before the night's tail, if it has one."""
-    before_tail_swapped_losses: list[float] = []
-
-
-class CutTail(Record, frozen=True):
-    """Makes the version from before the tail the night's last, in place of the one with these weights."""
-
-    cluster: str
-    round: int
-    weights: str
-    why: str
-
-
-class Reviewed(Record, frozen=True):
-    review: Review
-
-
-class Release(Record, frozen=True):
-    """The operator releases the latest night's version, which was held or not measured, or whose tail was cut off."""
-
-    cluster: str
-    version: int
-
-
-class EvaluationSet(Record, frozen=True):
-    """The operator's own examples of a task, which decide its releases from now on."""
-
-    cluster: str
-    examples: str
-    """A blob; empty to leave the decision to the devices again."""
 
 
 class Restored(Record, frozen=True):
@@ -406,8 +346,8 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
-    | Update | Refusal | Takeover | Publish | Republish | Rollback | Restored | Rebase | EvaluationSet
-    | Terms | Invite | Withdraw | Join | NameCluster | Measurement | CutTail | Reviewed | Release
+    | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
+    | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
 )  # fmt: skip
 
 

@@ -9,11 +9,36 @@ from collections import Counter
 from msgspec.structs import replace
 
 from fleettune.ledger import lineage, serving, tails, witnesses
-from fleettune.ledger.records import CutTail, EvaluationSet, Measurement, NameCluster, Release, Rollback
+from fleettune.ledger.records import NameCluster
+from fleettune.ledger.release_records import (
+    AboutReleases,
+    CutTail,
+    EvaluationSet,
+    Measurement,
+    Release,
+    Reviewed,
+    Rollback,
+)
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import Cluster, State, Version
 
 KEPT_REVIEWS = 30
+
+
+def apply(state: State, record: AboutReleases) -> str | None:
+    match record:
+        case Rollback():
+            return roll_back(state, record)
+        case Measurement():
+            return measure(state, record)
+        case CutTail():
+            return cut_tail(state, record)
+        case Reviewed():
+            return review(state, record.review)
+        case Release():
+            return overrule(state, record)
+        case EvaluationSet():
+            return set_evaluation(state, record)
 
 
 def begin_round(state: State, secret: int) -> None:

@@ -5,7 +5,6 @@ ill-informed server is simply rejected where it lands. Promises 1, 2 and 4 are k
 """
 
 from itertools import takewhile
-from typing import assert_never
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -14,6 +13,7 @@ from fleettune.ledger import allowance, clusters, enrollment, lineage, recovery,
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.rebasing import rebase
+from fleettune.ledger.release_records import ByTheOperator
 from fleettune.ledger.state import Device, Leg, Round, Saved, State, Version
 from fleettune.wire.refusals import OWN_LIMITS, Reason
 
@@ -22,7 +22,7 @@ MAX_STRIKES = 3
 UNUSED_LEG = 5
 COMMAND_LASTS_S = 600
 """For this long the ledger knows a copy of a command. The store's own memory of a resent record goes by wall clocks."""
-_COMMANDS = r.Invite | r.Withdraw | r.Retire | r.Rollback | r.NameCluster | r.Release | r.EvaluationSet | r.Rebase
+_COMMANDS = r.Invite | r.Withdraw | r.Retire | r.NameCluster | r.Rebase | ByTheOperator
 
 
 class Rejected(Struct, frozen=True):
@@ -81,24 +81,12 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _publish(state, record)
         case r.Republish():
             return _republish(state, record)
-        case r.Rollback():
-            return _rejected_if(releases.roll_back(state, record))
         case r.NameCluster():
             return _rejected_if(releases.name_cluster(state, record))
-        case r.Measurement():
-            return _rejected_if(releases.measure(state, record))
-        case r.CutTail():
-            return _rejected_if(releases.cut_tail(state, record))
-        case r.Reviewed():
-            return _rejected_if(releases.review(state, record.review))
-        case r.Release():
-            return _rejected_if(releases.overrule(state, record))
-        case r.EvaluationSet():
-            return _rejected_if(releases.set_evaluation(state, record))
         case r.Restored():
             return _restore(state, record)
         case _:
-            assert_never(record)
+            return _rejected_if(releases.apply(state, record))
 
 
 def _rejected_if(why: str | None) -> Verdict:

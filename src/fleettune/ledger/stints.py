@@ -7,7 +7,8 @@ however late it is handed in.
 
 from collections.abc import Iterator
 
-from fleettune.ledger.state import Cluster, State, Stint, Version
+from fleettune.ledger.release_state import Stint
+from fleettune.ledger.state import Cluster, State, Version
 
 
 def count(cluster: Cluster, leg: int, examples: int) -> None:

@@ -15,8 +15,10 @@ from collections import Counter
 from msgspec.structs import replace
 
 from fleettune.ledger import lineage, stints
-from fleettune.ledger.records import Measurement, ReplicaUpdate
-from fleettune.ledger.state import Cluster, Leg, State, Tail
+from fleettune.ledger.records import ReplicaUpdate
+from fleettune.ledger.release_records import Measurement
+from fleettune.ledger.release_state import Tail
+from fleettune.ledger.state import Cluster, Leg, State
 
 NAMED = 3
 

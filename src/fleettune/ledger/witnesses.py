@@ -4,7 +4,8 @@ import hashlib
 from collections import Counter
 from collections.abc import Collection
 
-from fleettune.ledger.state import Cluster, Measuring, State, Version
+from fleettune.ledger.release_state import Measuring
+from fleettune.ledger.state import Cluster, State, Version
 from fleettune.wire.refusals import Reason
 
 PANEL_SIZE = 256

@@ -269,6 +269,7 @@ class MeasureRequest(_message.Message):
     CANDIDATE_SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
     IS_NEW_WORK_FIELD_NUMBER: _builtins.int
     HAS_NEW_ANSWERS_FIELD_NUMBER: _builtins.int
+    TOKENS_FIELD_NUMBER: _builtins.int
     BEFORE_TAIL_LOSSES_FIELD_NUMBER: _builtins.int
     BEFORE_TAIL_SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
     round: _builtins.int
@@ -310,6 +311,10 @@ class MeasureRequest(_message.Message):
         """as swapped_losses, under that version"""
 
     @_builtins.property
+    def tokens(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """the scored ones of each answer"""
+
+    @_builtins.property
     def before_tail_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """as losses, under the version from before the night's tail"""
 
@@ -334,12 +339,13 @@ class MeasureRequest(_message.Message):
         candidate_swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
         is_new_work: _builtins.bool = ...,
         has_new_answers: _builtins.bool = ...,
+        tokens: _abc.Iterable[_builtins.int] | None = ...,
         before_tail_losses: _abc.Iterable[_builtins.float] | None = ...,
         before_tail_swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "era", b"era"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "before_tail_losses", b"before_tail_losses", "before_tail_swapped_losses", b"before_tail_swapped_losses", "candidate_losses", b"candidate_losses", "candidate_swapped_losses", b"candidate_swapped_losses", "cluster", b"cluster", "era", b"era", "has_new_answers", b"has_new_answers", "held", b"held", "is_new_work", b"is_new_work", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "before_tail_losses", b"before_tail_losses", "before_tail_swapped_losses", b"before_tail_swapped_losses", "candidate_losses", b"candidate_losses", "candidate_swapped_losses", b"candidate_swapped_losses", "cluster", b"cluster", "era", b"era", "has_new_answers", b"has_new_answers", "held", b"held", "is_new_work", b"is_new_work", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "tokens", b"tokens", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -584,12 +590,20 @@ class AdapterRequest(_message.Message):
     OFFSET_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     KEPT_SHA256_FIELD_NUMBER: _builtins.int
+    FLOOR_FIELD_NUMBER: _builtins.int
+    HELD_FIELD_NUMBER: _builtins.int
     sha256: _builtins.bytes
     offset: _builtins.int
     cluster: _builtins.str
     """for a device of several tasks; empty for the one that it was last in"""
     kept_sha256: _builtins.bytes
     """of what it has, which a restore or a rollback may have withdrawn"""
+    floor: _builtins.int
+    """set if it means to download: the highest number that it has had, to renumber above"""
+    @_builtins.property
+    def held(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
+        """all that it has"""
+
     def __init__(
         self,
         *,
@@ -597,12 +611,16 @@ class AdapterRequest(_message.Message):
         offset: _builtins.int = ...,
         cluster: _builtins.str = ...,
         kept_sha256: _builtins.bytes = ...,
+        floor: _builtins.int | None = ...,
+        held: _abc.Iterable[Global___HeldBack] | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_floor", b"_floor", "floor", b"floor"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "kept_sha256", b"kept_sha256", "offset", b"offset", "sha256", b"sha256"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_floor", b"_floor", "cluster", b"cluster", "floor", b"floor", "held", b"held", "kept_sha256", b"kept_sha256", "offset", b"offset", "sha256", b"sha256"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__floor: _TypeAlias = _typing.Literal["floor"]  # noqa: Y015
+    _WhichOneofArgType__floor: _TypeAlias = _typing.Literal["_floor", b"_floor"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__floor) -> _WhichOneofReturnType__floor | None: ...
 
 Global___AdapterRequest: _TypeAlias = AdapterRequest  # noqa: Y015
 
@@ -621,6 +639,10 @@ class AdapterReply(_message.Message):
     IS_KEPT_WITHDRAWN_FIELD_NUMBER: _builtins.int
     MODEL_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
+    COUNTED_FIELD_NUMBER: _builtins.int
+    ORDERED_IN_FIELD_NUMBER: _builtins.int
+    IS_ORDERED_FIELD_NUMBER: _builtins.int
+    USUAL_LOSS_FIELD_NUMBER: _builtins.int
     cluster: _builtins.str
     label: _builtins.str
     """the operator's name for the cluster"""
@@ -639,6 +661,16 @@ class AdapterReply(_message.Message):
     model: _builtins.str
     """with the next, as in a HelloReply"""
     era: _builtins.int
+    ordered_in: _builtins.int
+    """an adapter with a lower number is replaced unmeasured, by the operator's command"""
+    is_ordered: _builtins.bool
+    """the operator has released these very weights over the measurements"""
+    usual_loss: _builtins.float
+    """of a whole answer, as the cluster's devices measured these weights; 0 if none did"""
+    @_builtins.property
+    def counted(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
+        """those of `held` that are of released nights, in any cluster"""
+
     def __init__(
         self,
         *,
@@ -653,14 +685,153 @@ class AdapterReply(_message.Message):
         is_kept_withdrawn: _builtins.bool = ...,
         model: _builtins.str = ...,
         era: _builtins.int = ...,
+        counted: _abc.Iterable[Global___HeldBack] | None = ...,
+        ordered_in: _builtins.int = ...,
+        is_ordered: _builtins.bool = ...,
+        usual_loss: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "data", b"data", "era", b"era", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "label", b"label", "model", b"model", "rank", b"rank", "sha256", b"sha256", "size", b"size", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "counted", b"counted", "data", b"data", "era", b"era", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "label", b"label", "model", b"model", "ordered_in", b"ordered_in", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___AdapterReply: _TypeAlias = AdapterReply  # noqa: Y015
+
+@_typing.final
+class CompareRequest(_message.Message):
+    """Asks to measure a release, or one that the device has, on its own examples."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    SHA256_FIELD_NUMBER: _builtins.int
+    sha256: _builtins.bytes
+    """empty for the base model"""
+    def __init__(
+        self,
+        *,
+        sha256: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["sha256", b"sha256"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___CompareRequest: _TypeAlias = CompareRequest  # noqa: Y015
+
+@_typing.final
+class CompareReply(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TICKET_FIELD_NUMBER: _builtins.int
+    IS_GONE_FIELD_NUMBER: _builtins.int
+    is_gone: _builtins.bool
+    """the servers no longer have these weights"""
+    @_builtins.property
+    def ticket(self) -> Global___Sealed:
+        """an EvaluationTicket; unset if no split server is up"""
+
+    def __init__(
+        self,
+        *,
+        ticket: Global___Sealed | None = ...,
+        is_gone: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["is_gone", b"is_gone", "ticket", b"ticket"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___CompareReply: _TypeAlias = CompareReply  # noqa: Y015
+
+@_typing.final
+class Holding(_message.Message):
+    """What a device has of one cluster, and what it made of that cluster's release."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    SHA256_FIELD_NUMBER: _builtins.int
+    IS_IN_USE_FIELD_NUMBER: _builtins.int
+    OFFERED_SHA256_FIELD_NUMBER: _builtins.int
+    EXAMPLES_FIELD_NUMBER: _builtins.int
+    LOSS_FIELD_NUMBER: _builtins.int
+    FORMER_LOSS_FIELD_NUMBER: _builtins.int
+    IS_ANSWERED_BADLY_FIELD_NUMBER: _builtins.int
+    cluster: _builtins.str
+    sha256: _builtins.bytes
+    """empty if it has no adapter"""
+    is_in_use: _builtins.bool
+    """its `adapter` link points here"""
+    offered_sha256: _builtins.bytes
+    """the release that the rest is about"""
+    examples: _builtins.int
+    """on how many it measured that; 0 if it could not, or has none"""
+    loss: _builtins.float
+    """in nats per token"""
+    former_loss: _builtins.float
+    """of the adapter that it had then, on the same examples"""
+    is_answered_badly: _builtins.bool
+    """far worse than the cluster's other devices are"""
+    def __init__(
+        self,
+        *,
+        cluster: _builtins.str = ...,
+        sha256: _builtins.bytes = ...,
+        is_in_use: _builtins.bool = ...,
+        offered_sha256: _builtins.bytes = ...,
+        examples: _builtins.int = ...,
+        loss: _builtins.float = ...,
+        former_loss: _builtins.float = ...,
+        is_answered_badly: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "examples", b"examples", "former_loss", b"former_loss", "is_answered_badly", b"is_answered_badly", "is_in_use", b"is_in_use", "loss", b"loss", "offered_sha256", b"offered_sha256", "sha256", b"sha256"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Holding: _TypeAlias = Holding  # noqa: Y015
+
+@_typing.final
+class HoldingsRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    HOLDINGS_FIELD_NUMBER: _builtins.int
+    ERA_FIELD_NUMBER: _builtins.int
+    era: _builtins.int
+    @_builtins.property
+    def holdings(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]: ...
+    def __init__(
+        self,
+        *,
+        holdings: _abc.Iterable[Global___Holding] | None = ...,
+        era: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["era", b"era", "holdings", b"holdings"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___HoldingsRequest: _TypeAlias = HoldingsRequest  # noqa: Y015
+
+@_typing.final
+class HoldingsReply(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    def __init__(
+        self,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___HoldingsReply: _TypeAlias = HoldingsReply  # noqa: Y015
 
 @_typing.final
 class ForerunnersRequest(_message.Message):

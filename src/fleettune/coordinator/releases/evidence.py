@@ -7,9 +7,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.coordinator.releases.votes import CLIPPED, Rise, badness, consensus, rise
-from fleettune.ledger.records import Measurement
+from fleettune.ledger.release_records import Measurement
+from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.review import Loss
-from fleettune.ledger.state import Measuring
 from fleettune.wire.calls import can_compare
 
 LEAST_HEARD, ALWAYS_ENOUGH = 0.25, 8

@@ -12,7 +12,7 @@ import numpy as np
 
 from fleettune.coordinator.releases.evidence import Evidence
 from fleettune.coordinator.releases.votes import TOLERANCE, Rise, badness, consensus, rise
-from fleettune.ledger.records import Measurement
+from fleettune.ledger.release_records import Measurement
 from fleettune.ledger.review import Outcome
 from fleettune.ledger.serving import kept_by
 from fleettune.ledger.state import State

@@ -12,8 +12,9 @@ from fleettune.coordinator.releases.evidence import Evidence, Sample
 from fleettune.coordinator.releases.handover import Handover
 from fleettune.coordinator.releases.votes import TOLERANCE, Rise, badness, consensus, rise
 from fleettune.coordinator.settings import Settings
+from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.review import Outcome, Review, Scores
-from fleettune.ledger.state import Cluster, Measuring, State
+from fleettune.ledger.state import Cluster, State
 
 MATCH_TOLERANCE = 0.02
 UNLEARNT = 0.5

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.releases.evaluation import evaluation_ticket
-from fleettune.ledger.records import Measurement
+from fleettune.ledger.release_records import Measurement
 from fleettune.ledger.releases import KEPT_REVIEWS
 from fleettune.ledger.state import Cluster, Device, State, Version
 from fleettune.ledger.witnesses import may_be_asked

@@ -8,8 +8,10 @@ from typing import NoReturn
 from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import Marker
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.records import CutTail, Retire, Reviewed
-from fleettune.ledger.state import Cluster, Measuring, Version
+from fleettune.ledger.records import Retire
+from fleettune.ledger.release_records import CutTail, Reviewed
+from fleettune.ledger.release_state import Measuring
+from fleettune.ledger.state import Cluster, Version
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.follower import Ledger

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from fleettune.ledger.records import Rollback
+from fleettune.ledger.release_records import Rollback
 from fleettune.ledger.state import State, Version
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.notes import Note, notes_since

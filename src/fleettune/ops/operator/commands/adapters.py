@@ -93,7 +93,7 @@ def release(task: str, with_tail: bool, deployment_file: Path, as_json: bool) ->
     Later nights build on it, and need not do well on examples from before it. It is refused once a later night has
     trained, since that night's work would be lost. Devices that `status` says have kept another adapter get it too.
     """
-    from fleettune.ledger.records import Release
+    from fleettune.ledger.release_records import Release
     from fleettune.ops.operator import session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> int:
@@ -150,7 +150,7 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
     TASK is a cluster of devices, such as c1. What was learnt since VERSION is dropped, and is not trained again.
     So is what is on its way. No other cluster changes, and a version that was held is refused.
     """
-    from fleettune.ledger.records import Rollback
+    from fleettune.ledger.release_records import Rollback
     from fleettune.ops.operator import rollbacks, session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:

@@ -30,7 +30,7 @@ def evaluation_set(task: str, file: Path | None, remove: bool, deployment_file: 
     The examples are kept in the store. When the right answers change, give a new file.
     """
     from fleettune.device.examples.sources import jsonl_source
-    from fleettune.ledger.records import EvaluationSet
+    from fleettune.ledger.release_records import EvaluationSet
     from fleettune.model.shapes import example_of
     from fleettune.model.tokens import Encoder
     from fleettune.ops.operator import session, versions
