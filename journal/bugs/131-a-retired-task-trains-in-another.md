@@ -1,6 +1,6 @@
 # 131. Retiring a task's only cluster puts its devices in another task's
 
-**Open** in part: in a fleet of ten or fewer, for tasks that could be depots of one.
+**Mended.** `retire` no longer guesses which of its two uses is meant: it joins two clusters only with `--into`. What follows is how the guess failed.
 
 **Showed.** After `fleettune retire` of a sound cluster, its task's examples trained in the nearest. That breaks the promises that each task trains in its own cluster, and that unrelated tasks are not united.
 
@@ -25,7 +25,7 @@ which retire such a cluster to take a bad adapter off its devices, and to join t
 
 Joining two clusters only if both give labels was measured, and left to chance what the command does. Of 100 simulated fleets like bug 41's, noise hid the labels in 16, and in 6 of 100 larger ones it made labels of free text.
 
-**Test.** `tests/coordinator/test_retiring.py`, where what is left is expected to fail.
+**Test.** `tests/coordinator/test_retiring.py`.
 
 **Cost.** In a fleet of over ten, joining depots with no label in common now takes `--into`. A successor begins from the nearest task's adapter, and has to learn the work anew.
 If too few devices do that work to found one, their examples wait as `fits_no_cluster` until it is declared.

@@ -135,7 +135,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 128 | [A power cut blinded the audit](128-a-power-cut-blinded-the-audit.md) | mended |
 | 129 | [A rebase called the updates that it dropped merged](129-a-rebase-called-dropped-updates-merged.md) | mended |
 | 130 | [A resent command could act twice](130-a-resent-command-acted-twice.md) | mended |
-| 131 | [Retiring a task's only cluster puts its devices in another task's](131-a-retired-task-trains-in-another.md) | open in part |
+| 131 | [Retiring a task's only cluster puts its devices in another task's](131-a-retired-task-trains-in-another.md) | mended |
 | 132 | [A retirement gave devices their former task's adapter](132-a-retirement-gave-a-former-tasks-adapter.md) | mended |
 | 133 | [A rollback named only a cluster's children](133-a-rollback-named-only-a-clusters-children.md) | mended |
 | 134 | [A spent device's second task waited behind its first](134-a-spent-devices-second-task-waits.md) | mended |

@@ -37,10 +37,7 @@ class OperatedFleet(Fleet):
         (6, "booking", "damage", False),
         (2, "chat", "route", False),
         (2, "booking", "damage", True),
-        pytest.param(
-            *(2, "booking", "damage", False),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="they may be two pairs of depots"),
-        ),
+        (2, "booking", "damage", False),
     ],
 )
 async def test_a_task_whose_only_cluster_is_retired_does_not_train_in_anothers(each, task, other, are_named):
@@ -52,7 +49,7 @@ async def test_a_task_whose_only_cluster_is_retired_does_not_train_in_anothers(e
     assert night.trained == {(task, "c3"): 150 * each, (other, fleet.homes[other]): 150 * each}
 
 
-async def test_it_does_if_the_operator_says_that_they_are_one():
+async def test_a_cluster_retired_into_another_trains_there():
     fleet = OperatedFleet(6, "chat", "route")
     chat, route = fleet.homes.values()
     with pytest.raises(UserError, match="choose another cluster"):
@@ -60,11 +57,12 @@ async def test_it_does_if_the_operator_says_that_they_are_one():
     assert await tasks.retire(fleet, chat, into=route) == route == fleet.train().largest("chat")
 
 
-async def test_a_tasks_second_cluster_is_retired_into_its_first():
+async def test_a_task_with_two_clusters_trains_in_the_one_that_is_not_retired():
     fleet = OperatedFleet(6, "chat", "route")
     centres = fleet.state.centres[fleet.homes["chat"]]
     fleet.write(records.Regroup(fleet.state.grouping, {}, [records.NewCluster(centres[0], None)], "by hand"))
-    assert await tasks.retire(fleet, "c3") == fleet.homes["chat"]
+    assert await tasks.retire(fleet, "c3") is None
+    assert fleet.train().largest("chat") == fleet.homes["chat"]
 
 
 async def test_a_retired_task_is_not_brought_back_beside_the_cluster_that_its_devices_have_founded(monkeypatch):

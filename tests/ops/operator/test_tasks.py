@@ -36,7 +36,7 @@ def test_tasks_are_declared_named_retired_and_begun_from_an_adapter(tmp_path):
         assert answer.endswith("kilos")
         site.run("export", "weights", "out")
 
-        assert "Its devices join chat" in site.run("retire", "weights")
+        assert "train in the nearest cluster" in site.run("retire", "weights")
         site.write("a/2.jsonl", sums(20, 6000))
         site.run("open", "--wait")
         assert trained(site, 2) == {"c2": 20}

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.coordinator.clusters.proposing import FURTHEST_DEPOTS, MOST_CENTRES, SMALL_FLEET
+from fleettune.coordinator.clusters.proposing import MOST_CENTRES
 from fleettune.device.examples.encoding import Examples, encoder
 from fleettune.device.examples.sources import jsonl_source, why_unreadable
 from fleettune.device.training.gradient import Sketcher
@@ -75,33 +75,14 @@ async def declare(
     return Declared(versions.resolve(state, label), count, cluster is None, dropped)
 
 
-async def retire(
-    ledger: Ledger, task: str, into: str | None = None, discovers: bool = True, note: Note | None = None
-) -> str | None:
-    """Returns the cluster that its devices join, if there is one."""
+async def retire(ledger: Ledger, task: str, into: str | None = None, note: Note | None = None) -> str | None:
+    """Ends a cluster, and returns the one that `into` names, which takes its centres and so its devices."""
     state, name = ledger.state, versions.resolve(ledger.state, task)
-    heir = versions.resolve(state, into) if into else _heir(state, name, discovers)
+    heir = versions.resolve(state, into) if into else None
     if into and (heir == name or heir not in state.centres):
         raise UserError(f"{into} cannot take in the devices of {task}: choose another cluster that is in use.")
     await session.enact(ledger, Retire(name, "the operator retired it", heir), "see `fleettune versions`", note)
     return heir
-
-
-def _heir(state: State, name: str, discovers: bool) -> str | None:
-    """The nearest cluster, if it may do the same task, or if no new one could be founded for that.
-
-    A small fleet founds clusters on the word of one or two devices, so two of them may be depots of one task.
-    """
-    cluster, others = state.clusters[name], {other: own for other, own in state.centres.items() if other != name}
-    mean_D = wire.decode_centres(cluster.centres).mean(axis=0)
-    nearest = _nearest(mean_D, others)
-    if not (nearest and discovers):
-        return nearest
-    is_small = sum(not each.revoked for each in state.devices.values()) <= SMALL_FLEET
-    are_two_tasks = cluster.label and state.clusters[nearest].label
-    blur = wire.blurs(cluster.centres).mean() + wire.blurs(others[nearest]).mean()
-    reach = np.sqrt(FURTHEST_DEPOTS**2 + blur) if is_small and not are_two_tasks else wire.NEAR_DECLARED
-    return _nearest(mean_D, others, reach)
 
 
 def _successor(state: State, name: str, mean_D: np.ndarray) -> str | None:

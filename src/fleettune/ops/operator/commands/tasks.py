@@ -59,20 +59,23 @@ def task(label: str, examples: Path, adapter: Path | None, deployment_file: Path
 @deployment_option
 @json_option
 def retire(task: str, into: str | None, deployment_file: Path, as_json: bool) -> None:
-    """End the cluster TASK. Its devices join the nearest one if that may do the same work, or else found a new one.
+    """End the cluster TASK. It is joined to another only with --into. Otherwise its devices are placed afresh.
 
     Its versions can still be exported. To bring it back, give it a name and declare that with `fleettune task`.
     """
     from fleettune.ops.operator import retirements, session, tasks, versions
 
-    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str | None:
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> tuple[str | None, bool]:
         if ledger.state.clusters[versions.resolve(ledger.state, task)].ended:  # perhaps by a run that left no note
             retirements.note_retirements(deployment, ledger.state)
-        discovers = deployment.coordinator.discover_tasks
-        nearest = await tasks.retire(ledger, task, into, discovers, note=retirements.note(deployment))
-        return nearest and ledger.state.title(nearest)
+        joined = await tasks.retire(ledger, task, into, note=retirements.note(deployment))
+        return joined and ledger.state.title(joined), deployment.coordinator.discover_tasks
 
-    nearest = session.on_ledger(deployment_file, work)
-    alone = "No other cluster does such work, so any more of it waits until a new one is founded or declared."
-    words = f"{task} is retired. " + (f"Its devices join {nearest}." if nearest else alone)
-    click.echo(json.dumps({"cluster": task, "devices_join": nearest}) if as_json else words)
+    joined, discovers = session.on_ledger(deployment_file, work)
+    if joined:
+        outcome = f"Its devices join {joined}."
+    elif discovers:
+        outcome = "Devices that go on with its work found a new cluster, unless another does that work already."
+    else:
+        outcome = "With coordinator.discover_tasks off, devices that go on with its work train in the nearest cluster."
+    click.echo(json.dumps({"cluster": task, "devices_join": joined}) if as_json else f"{task} is retired. {outcome}")
