@@ -26,6 +26,7 @@ import psutil
 from fleettune.lab.emulator.faults.slow_disk import delay_syncs, seconds_in
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
+from fleettune.store.folder_format import note_format
 from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer, status_of
 from fleettune.store.node import StoreNode, run_store_node
@@ -249,6 +250,7 @@ def reserve_ports(claims: ExitStack) -> int:
 
 async def _run_without_gate(node: StoreNode) -> None:
     node.folder.mkdir(parents=True, exist_ok=True)
+    note_format(node.folder)
     write_configuration(node)
     with (node.folder / "lock").open("ab") as lock:
         async with running_server(node, lock):

@@ -12,6 +12,7 @@ from typing import IO
 
 from fleettune.errors import UserError
 from fleettune.store.disk_probe import LEAST_ROOM, DiskProbe
+from fleettune.store.folder_format import check_format, note_format
 from fleettune.store.gate import Gate
 from fleettune.store.link import Link
 from fleettune.store.provision import provision
@@ -32,6 +33,7 @@ _PLACE = re.compile(r"node [1-3] of group \d+ of \d+")
 
 async def run_store_node(node: StoreNode, disk: DiskProbe | None = None) -> None:
     """Runs until cancelled. Call it on a thread that lives as long as the process: the server dies with the thread."""
+    check_format(node.folder)
     node.folder.mkdir(parents=True, exist_ok=True)
     with (node.folder / "lock").open("ab") as lock:
         await _take(lock, node)
@@ -93,6 +95,7 @@ def _prepare_disk(node: StoreNode, routes: Routes) -> str | None:
     if shutil.disk_usage(node.folder).free < LEAST_ROOM:
         return f"the disk is full; free {LEAST_ROOM >> 20} MB under {node.folder}"
     try:
+        note_format(node.folder)
         write_configuration(node, routes)
         replace_file(node.folder / _PLACE_FILE, _place(node).encode())
     except OSError as error:

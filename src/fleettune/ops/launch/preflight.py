@@ -12,6 +12,7 @@ from fleettune.ops.launch.serve import Wiring, context_of, store_node_of
 from fleettune.split.server import pool_for
 from fleettune.store.client import Store
 from fleettune.store.context import check_terms
+from fleettune.store.folder_format import check_format
 from fleettune.store.follower import Ledger
 from fleettune.store.node import check_place
 from fleettune.store.server import DATA_FOLDER
@@ -28,6 +29,7 @@ async def check_servers(deployment: Deployment, servers: Sequence[Server]) -> No
         )
     for server in servers:
         if server.role == "store":
+            check_format(deployment.folder(server))
             check_place(store_node_of(deployment, server, Wiring(server.port, deployment.store_addresses)))
     if others := [server for server in servers if server.role != "store"]:
         await _check_against_ledger(deployment, others)
