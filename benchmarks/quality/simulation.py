@@ -151,12 +151,12 @@ class Cluster:
             worker.upper[:] = (self.slow if slow else self.replicas[index % count]).parameters
             pipe.send(own)
             own.clear()
-        tokens, passes, updates = zip(*(pipe.recv() for pipe in self.pipes), strict=True)
+        tokens, _, updates = zip(*(pipe.recv() for pipe in self.pipes), strict=True)
         started = time.thread_time()
         for index, each in enumerate(self.replicas):
             gradient = sum(worker.gradient for worker in self.workers[index::count])
             step = partial(each.add_slow_step, slow=self.slow) if slow else each.step
-            step(gradient, sum(tokens[index::count]), sum(passes[index::count]))
+            step(gradient, sum(tokens[index::count]))
         if slow:
             self.slow = self.replicas[0].fork()
         else:

@@ -7,9 +7,9 @@ from collections import defaultdict
 from contextlib import aclosing
 
 from fleettune.aggregator.owner import Owner
+from fleettune.aggregator.stepper import Stepper
 from fleettune.ledger import records
 from fleettune.model.recipe import Recipe
-from fleettune.model.replica import Replica
 from fleettune.split import slot
 from fleettune.store.context import Context
 from fleettune.wire import calls
@@ -55,16 +55,12 @@ async def test_devices_go_back_to_the_last_stored_pass_and_none_is_counted_twice
     async def publish_until_dying(owner, *arguments):
         return await (asyncio.Future() if is_dying and owner._term == 1 else publish(owner, *arguments))
 
-    def counting(step):
-        def counted(replica, gradient, tokens, passes, **slow):
-            stepped[replica] += passes
-            step(replica, gradient, tokens, passes, **slow)
-
-        return counted
+    async def counted(stepper, step, gathered, move=Stepper._move):
+        stepped[stepper._replica] += len(gathered.passes)
+        await move(stepper, step, gathered)
 
     monkeypatch.setattr(Owner, "_publish", publish_until_dying)
-    monkeypatch.setattr(Replica, "step", counting(Replica.step))
-    monkeypatch.setattr(Replica, "add_slow_step", counting(Replica.add_slow_step))
+    monkeypatch.setattr(Stepper, "_move", counted)
     monkeypatch.setattr(slot, "UNLISTED_S", 600)
     async with running_servers(tmp_path) as servers:
         servers.recipe = Recipe(cut=2)

@@ -19,7 +19,7 @@ async def test_an_idle_owner_has_let_go_of_its_last_snapshot(monkeypatch):
 
     async def watched(stepper):
         taken = await snapshot(stepper)
-        leads.append(weakref.ref(taken.stride.lead))
+        leads.append(weakref.ref(taken.checkpoint.lead))
         return taken
 
     monkeypatch.setattr(Stepper, "snapshot", watched)

@@ -4,16 +4,19 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import msgspec
 import numpy as np
 import pytest
 
-from fleettune.aggregator import owner
+from fleettune.aggregator import owner, saved_replica
 from fleettune.aggregator.intake import MAX_WAITING, Intake
 from fleettune.aggregator.stepper import Gathered
 from fleettune.aggregator.sweep import garbage
+from fleettune.errors import UserError
 from fleettune.ledger import lineage
 from fleettune.ledger import records as r
 from fleettune.model.adapter import of_layers
+from fleettune.model.codec import encode_flat
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import flatten
 from fleettune.model.recipe import Recipe
@@ -66,7 +69,7 @@ class Bench:
         leg = draft.stepper._lanes[0].legs[number]
         for step in range(steps):
             passes = [(leg, CountedPass(leg.leg.number, 1), step)] * 16
-            await draft.stepper._apply(draft.stepper._lanes[0], Gathered(self.gradient(draft), passes))
+            await draft.stepper._move(draft.replica.step, Gathered(self.gradient(draft), passes))
 
     async def trained_draft(self):
         draft = await (first := self.new_owner())._load()
@@ -125,58 +128,34 @@ async def test_an_owner_keeps_nothing_of_the_versions_that_its_cluster_went_back
     assert later.optimizer.steps <= good.optimizer.steps
 
 
-async def test_a_new_owner_takes_the_step_that_the_old_one_would_have():
-    bench, moves = Bench(), []
-    earlier = await bench.trained_draft()
-    gradient = bench.gradient(earlier)
-    for replica in earlier.replica, (await bench.new_owner()._load()).replica:
-        before = replica.parameters.copy()
-        replica.step(gradient, 64, 16)
-        moves.append(replica.parameters - before)
-    assert np.std(moves[1] - moves[0]) < 0.05 * np.std(moves[0])
-
-
-async def test_the_rest_of_a_night_is_the_same_under_a_new_owner():
-    """Long enough for every root to be refreshed and the correlations to settle twice, with cautious steps too."""
+async def test_a_new_owner_learns_the_optimizer_again_within_a_few_dozen_steps():
     bench, moves = Bench(), []
     earlier = await bench.trained_draft()
     gradients = [bench.gradient(earlier) for _ in range(70)]
     for replica in earlier.replica, (await bench.new_owner()._load()).replica:
-        before = flatten(replica.published())
-        for step, gradient in enumerate(gradients):
-            replica.step(gradient, 64, 16 if step % 7 else 1)
-        moves.append(flatten(replica.published()) - before)
-    assert np.std(moves[1] - moves[0]) < 0.005 * np.std(moves[0])
+        for gradient in gradients:
+            before = replica.parameters.copy()
+            replica.step(gradient, 64)
+        moves.append(replica.parameters - before)
+    assert np.std(moves[1] - moves[0]) < 0.25 * np.std(moves[0])
 
 
-async def test_a_new_owner_merges_an_update_as_the_old_one_would_have():
-    bench, moves = Bench(), []
-    earlier = await (keeper := bench.new_owner())._load()
-    for seed in range(30):
-        bench.change = of_layers(random_adapter(CONFIG, 4, seed), range(1))
-        await bench.train(earlier, 1)
-        assert await keeper._publish(earlier, await earlier.stepper.snapshot())
-        bench.script.write(bench.script.update(bench.state.legs[bench.state.devices["ann"].leg]))
-        await keeper._stack_pending(earlier)
-        assert await keeper._publish(earlier, await earlier.stepper.snapshot())
-    for merge in earlier.merge, (await bench.new_owner()._load()).merge:
-        before = flatten(merge.version)
-        merge.add(CHANGE, 48)
-        merge.finish(0.01)
-        moves.append(flatten(merge.version) - before)
-    assert np.std(moves[1] - moves[0]) < 0.05 * np.std(moves[0])
+async def test_an_owner_keeps_its_optimizers_from_round_to_round():
+    bench = Bench()
+    await bench.train(first := await (keeper := bench.new_owner())._load(), 3)
+    assert await keeper._publish(first, await first.stepper.snapshot())
+    next_night(bench)
+    second = await keeper._load()
+    assert second.replica.optimizer.steps == 3 and second.merge.optimizer is first.merge.optimizer
 
 
-async def test_a_lone_devices_steps_do_the_same_under_a_new_owner():
-    """It must know how many passes are usual, and what the fleet's gradients were like."""
-    bench, moves = Bench(), []
-    earlier = await bench.trained_draft()
-    gradient = bench.gradient(earlier)
-    for replica in earlier.replica, (await bench.new_owner()._load()).replica:
-        before = flatten(replica.published())
-        replica.add_slow_step(gradient, 64, 1)
-        moves.append(flatten(replica.published()) - before)
-    assert np.std(moves[1] - moves[0]) < 0.05 * np.std(moves[0])
+def test_a_lead_of_release_0_1_0_is_read_and_a_later_format_is_refused():
+    lead, counts = np.arange(64, dtype=np.float32), {"recent_tokens": 9.0, "usual_tokens": 3.0, "earlier_tokens": 1.0}
+    stride = counts | {"lead": encode_flat(lead, exact=False), "is_at_mean": 1.0, "tail": 0.7, "momentum": b""}
+    night, checkpoint = saved_replica.unpack(msgspec.msgpack.encode([["c1", 4], 7, stride, b"correlations", b"merge"]))
+    assert (night, checkpoint[:3]) == (("c1", 4), (9, 3, 1)) and checkpoint.lead == pytest.approx(lead, rel=0.01)
+    with pytest.raises(UserError, match="format 3"):
+        saved_replica.unpack(msgspec.msgpack.encode([3, "anything"]))
 
 
 async def test_steps_that_were_never_published_are_not_in_the_next_replica():
@@ -228,20 +207,3 @@ async def test_a_backlog_of_updates_holds_up_neither_versions_nor_intake(monkeyp
     async with bench.intake.admit("ann", HAND_IN):
         await stacking
     assert draft.weights and clock.now < 2
-
-
-async def test_a_new_owner_knows_the_correlations_of_a_lesson_that_has_just_begun():
-    """Its gradients are large where earlier ones had next to nothing, and the roots have yet to be refreshed."""
-    bench, moves = Bench(), []
-    earlier = await (keeper := bench.new_owner())._load()
-    size = len(earlier.replica.parameters)
-    old, new = (bench.random.standard_normal((2, size), np.float32) for _ in range(2))
-    for lesson, steps in (old, 300), (new, 3):
-        bench.gradient = lambda _, lesson=lesson: bench.random.standard_normal(2, np.float32) @ lesson
-        await bench.train(earlier, steps)
-        assert await keeper._publish(earlier, await earlier.stepper.snapshot())
-    gradient = bench.random.standard_normal(size, np.float32)
-    for replica in earlier.replica, (await bench.new_owner()._load()).replica:
-        replica.optimizer.settle()
-        moves.append(replica.optimizer.direction(gradient))
-    assert np.std(moves[1] - moves[0]) < 0.01 * np.std(moves[0])

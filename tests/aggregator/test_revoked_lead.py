@@ -15,7 +15,7 @@ async def draft_after_revoking_ann():
 
 
 async def test_no_momentum_carries_a_revoked_devices_passes_on():
-    assert not (await draft_after_revoking_ann()).replica.stride.momentum.any()
+    assert not (await draft_after_revoking_ann()).replica._momentum.any()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lead is one sum, of its passes and honest ones")

@@ -58,11 +58,11 @@ async def test_each_snapshot_names_exactly_the_passes_that_have_moved_the_weight
     applied, lanes_used = np.zeros_like(replica.parameters), set()
     for method in Replica.step, Replica.add_slow_step:
 
-        def spy(replica, gradient, tokens, passes, method=method, **slow):
-            assert (tokens, passes) == (32 * passes, round(gradient.sum()))
+        def spy(replica, gradient, tokens, method=method, **slow):
+            assert tokens == 32 * round(gradient.sum())
             applied[:] += gradient
             lanes_used.add(method)
-            method(replica, gradient, tokens, passes, **slow)
+            method(replica, gradient, tokens, **slow)
 
         monkeypatch.setattr(Replica, method.__name__, spy)
     workers, members = FlakyWorkers(replica, legs[0]), [Member("split", f"s{index}", "", 1) for index in range(2)]
@@ -88,7 +88,7 @@ async def test_a_pass_that_is_worth_a_fraction_of_a_token_counts_for_just_that()
         while len(workers.delivered.get(leg, [])) < 10:
             await asyncio.sleep(0.01)
         snapshot = await stepper.snapshot()
-    assert snapshot.stride.recent_tokens == pytest.approx(0.32 * len(snapshot.legs[0].steps))
+    assert snapshot.checkpoint.recent_tokens == pytest.approx(0.32 * len(snapshot.legs[0].steps))
     assert (replica.parameters != before).any()
 
 
@@ -113,9 +113,9 @@ async def test_a_slow_gradient_is_stepped_on_by_the_replica_that_made_it_unless_
         turnarounds_s = {each.leg: 1.0 if each.leg == slow_leg else 0.01 for each in legs}
         return [Sum(gradient, [CountedPass(each.leg, 8) for each in legs], turnarounds_s, 1)]
 
-    def spy(replica, gradient, tokens, passes, slow=None):
+    def spy(replica, gradient, tokens, slow=None):
         met.append(encode_flat((slow or replica).parameters, False) == sent[1])
-        add_slow_step(replica, gradient, tokens, passes, *filter(None, [slow]))
+        add_slow_step(replica, gradient, tokens, *filter(None, [slow]))
 
     monkeypatch.setattr(Replica, "add_slow_step", spy)
     monkeypatch.setattr(lanes, "MOST_AGE", most_age)
@@ -157,33 +157,16 @@ async def test_a_stopped_stepper_frees_its_replica_without_the_garbage_collector
     assert remaining() is None
 
 
-async def test_a_replica_is_told_who_is_at_work_and_when_a_step_is_of_newcomers(monkeypatch):
-    script, replica = Script("ann", "waiting", "done", "gone"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
-    for name, total in ("ann", 1000), ("waiting", 100), ("done", 0), ("gone", 100):
-        script.report_backlog(name, total)
-    script.state.devices["gone"].lost_legs = 1
-    script.assign("ann")
-    monkeypatch.setattr(replica, "expect_newcomers", told := Mock())
-    workers, members = FlakyWorkers(replica, 0), [Member("split", "s0", "", 1)]
-    stepper = Stepper(script.state, "c1", 1, replica, Workers(Mock(alive=lambda: members), workers))
-    async with running(stepper.run()):
-        while replica.optimizer.steps < 3:
-            await asyncio.sleep(0.01)
-    assert replica.devices_at_work == 2 and told.call_count == 1
-
-
-@pytest.mark.parametrize("devices_left", [40, 1])
-async def test_the_recorded_lead_is_all_that_a_version_leaves_out_whatever_the_replica_says(devices_left, monkeypatch):
+async def test_the_recorded_lead_is_all_that_a_version_leaves_out_whatever_the_replica_says(monkeypatch):
     replica = Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
     gradient = np.random.default_rng(0).standard_normal(len(replica.parameters), np.float32)
     stepper = Stepper(Script("ann").state, "c1", 1, replica, Workers(Mock(), Mock()))
-    replica.devices_at_work = 40
     for _ in range(20):
-        replica.step(gradient, 400, 40)
-    stale, replica.devices_at_work = replica.published(), devices_left
-    replica.step(gradient, 10, 1)
+        replica.step(gradient, 400)
+    stale = replica.published()
+    replica.step(gradient, 10)
     sound = (await stepper.snapshot()).lead.after
-    assert sound == pytest.approx(flat_probe(replica.stride.lead), abs=1e-5) and max(sound) > 1e-3
+    assert sound == pytest.approx(flat_probe(replica.checkpoint().lead), abs=1e-5) and max(sound) > 1e-3
     left_out = flat_probe(flatten(replica.published()) - flatten(stale))
     monkeypatch.setattr(replica, "published", lambda: stale)
     assert (await stepper.snapshot()).lead.after == pytest.approx(sound + left_out, abs=1e-5)

@@ -97,7 +97,7 @@ def assert_matches_peft(folder, cut=1, ranks=(4,), version_rank=16, make_version
         gradient = server.take_sum()
         assert error(gradient, sum(upper)) < BOUND
         lower.append(own)
-        replica.step(gradient, sum(each.layout.answer_positions for each in passes), len(passes))
+        replica.step(gradient, sum(each.layout.answer_positions for each in passes))
         server.load(encode_flat(replica.parameters, exact=True))
         reference.load(unflatten(replica.parameters, replica.published()))
     for device, rank, gradients in zip(devices, ranks, zip(*lower, strict=True), strict=True):

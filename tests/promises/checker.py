@@ -24,7 +24,6 @@ CHECKS = (
     merges.versions_follow_their_updates,
     merges.steps_follow_their_sums,
     merges.steps_enter_their_versions,
-    merges.replicas_know_the_usual_step,
     merges.updates_move_their_versions,
     safety.versions_forward,
     safety.holds_hold,

@@ -3,12 +3,10 @@
 import math
 from dataclasses import dataclass
 
-import msgspec
 import numpy as np
 
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack
 from fleettune.model.arrays import Adapter, Factors
-from fleettune.model.codec import decode_flat, encode_flat
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import Muon, flatten, unflatten
 from fleettune.model.probe import SIZE, probe
@@ -61,7 +59,7 @@ class Merge:
     def __init__(self, config: ModelConfig, lower_layers: Adapter) -> None:
         self.version = lower_layers
         """The lower layers as last published."""
-        self._config, self._optimizer = config, Muon(lower_layers)
+        self._config, self.optimizer = config, Muon(lower_layers)
         self._parameters = flatten(lower_layers)
         self._gradient, self._momentum = np.zeros_like(self._parameters), np.zeros_like(self._parameters)
         self._stack: list[Adapter] = []
@@ -94,16 +92,6 @@ class Merge:
         self._sum_probe, self._summed_size = np.zeros(SIZE), 0.0
         return Merged(packed, arithmetic)
 
-    def save(self) -> bytes:
-        """Its optimizer, which holds most of the effect of the latest updates."""
-        momentum = encode_flat(self._momentum, exact=False)
-        return msgspec.msgpack.encode((self._stepped_tokens, momentum, self._optimizer.save_latest()))
-
-    def load(self, saved: bytes) -> None:
-        self._stepped_tokens, momentum, optimizer = msgspec.msgpack.decode(saved)
-        self._momentum += decode_flat(momentum, exact=False)
-        self._optimizer.load_latest(optimizer)
-
     def _recompress(self) -> None:
         """Keeps the part of the stack's product that the version's rank can follow, and never multiplies it out."""
         if not self._stack:
@@ -121,10 +109,10 @@ class Merge:
         """Its length goes by the updates' own tokens, so it matters little when, or how often, this is called."""
         tokens, self._stacked_tokens = self._stacked_tokens, 0.0
         self._stepped_tokens += tokens
-        self._optimizer.observe(self._gradient)
+        self.optimizer.observe(self._gradient)
         self._momentum *= min(math.exp(-tokens / (MEMORY * self._stepped_tokens)), MOST_MOMENTUM)
         self._momentum += self._gradient
-        step = min(SPEED * rate * tokens, LONGEST_STEP) * self._optimizer.direction(self._momentum)
+        step = min(SPEED * rate * tokens, LONGEST_STEP) * self.optimizer.direction(self._momentum)
         self._parameters -= step
         own, whole = (float(np.sum(step * each, dtype=np.float64)) for each in (self._gradient, self._momentum))
         self._gradient[:] = 0

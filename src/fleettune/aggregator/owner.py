@@ -22,8 +22,9 @@ from fleettune.ledger import records
 from fleettune.ledger.state import Saved, State
 from fleettune.model.adapter import VERSION_CODEC, of_layers, pack, unpack
 from fleettune.model.heap import return_freed_memory
+from fleettune.model.muon import Muon
 from fleettune.model.probe import probe
-from fleettune.model.replica import HARMLESS_TAIL, Replica
+from fleettune.model.replica import Replica
 from fleettune.store.context import Context, running
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -70,8 +71,6 @@ class Draft:
     upper_probe: np.ndarray
     """The probe of the parent's layers above the cut."""
     night: saved_replica.Night
-    usual_passes: float
-    """As of the parent."""
     weights: dict[int, float] = field(default_factory=dict)
     """The weight of each update stacked so far."""
 
@@ -91,6 +90,8 @@ class Owner:
         self._name, self._cluster, self._term = name, ledger.state.clusters[name], term
         self._upper = range(context.recipe.cut, context.base.config.layers)
         self._unreadable_until: dict[int, float] = {}
+        self._optimizers: dict[int, tuple[Muon, Muon]] = {}
+        """The replica's and the merge's, by the head's lineage. They outlast a round, and are never stored."""
 
     async def run(self) -> None:
         """Ends with its term, whether or not it is cancelled."""
@@ -133,19 +134,21 @@ class Owner:
             await draft.stepper.end_legs(night)
 
     async def _load(self) -> Draft:
-        """Always from the store, so that an owner which has just started knows all that one which stayed up does."""
+        """The weights always come from the store, so that no step outlives a version that was not published."""
         context, head, state = self._context, self._cluster.head, self._ledger.state
         config, recipe, number = context.base.config, context.recipe, state.number
         night = saved_replica.Night(self._name, state.round.number)
         version = await read_version(context.store, config, recipe, head)
         replica = await asyncio.to_thread(Replica, config, version, recipe.cut, head.tokens, recipe.rate)
         merge = await asyncio.to_thread(Merge, config, of_layers(version, range(recipe.cut)))
-        await saved_replica.resume(replica, merge, context.store, head, night)
+        await saved_replica.resume(replica, context.store, head, night)
+        replica.optimizer, merge.optimizer = self._optimizers.get(head.lineage, (replica.optimizer, merge.optimizer))
+        self._optimizers = {head.lineage: (replica.optimizer, merge.optimizer)}
 
         def prepare() -> Draft:
             stepper = Stepper(state, self._name, number, replica, self._workers)
             upper_probe = probe(of_layers(version, self._upper))
-            return Draft(head.generation, merge, replica, stepper, upper_probe, night, replica.stride.usual_passes)
+            return Draft(head.generation, merge, replica, stepper, upper_probe, night)
 
         return await asyncio.to_thread(prepare)
 
@@ -189,13 +192,13 @@ class Owner:
         """Insists until the ledger has judged this very version, so that no step is stored and then taken again."""
         halves, arithmetic, replica = await asyncio.to_thread(self._assemble, draft, snapshot)
         label, rank = Label(VERSION + self._name, draft.parent + 1), self._context.recipe.version_rank
-        weights, lead, optimizer, verdict = "", "", "", None
+        weights, lead, verdict = "", "", None
         while self._cluster.head.generation == draft.parent and verdict is None:
             try:
                 if not weights:
-                    weights, lead, optimizer = await self._write(label, halves, draft, snapshot)
+                    weights, lead = await self._write(label, halves, draft, snapshot)
                 parts = self._name, self._term, draft.parent, weights, rank, draft.weights, arithmetic, replica
-                verdict = await self._ledger.propose(records.Publish(*parts, lead, optimizer))
+                verdict = await self._ledger.propose(records.Publish(*parts, lead))
             except StoreUnavailable as error:
                 log.warning("cluster %s: a version is not stored yet: %s", self._name, error)
                 draft.stepper.is_refused = True
@@ -211,18 +214,10 @@ class Owner:
 
     async def _write(
         self, label: Label, halves: tuple[bytes, bytes], draft: Draft, snapshot: Snapshot
-    ) -> tuple[str, str, str]:
-        """The keys of the weights, the lead and the optimizer, which is the parent's unless it has changed."""
-        store, parent = self._context.store, self._cluster.head
-
-        async def put(data: bytes) -> str:
-            return await store.blobs.put(str(label), data) if data else parent.optimizer
-
-        saved = draft.night, parent.lineage, snapshot.stride, snapshot.correlations, draft.merge
-        lead = await asyncio.to_thread(saved_replica.pack, *saved)
-        writes = write_version(store, label, *halves), put(lead), put(snapshot.optimizer)
-        weights_key, lead_key, optimizer_key = await asyncio.gather(*writes)
-        return weights_key, lead_key, optimizer_key
+    ) -> tuple[str, str]:
+        """The keys of the weights and of the lead."""
+        store, lead = self._context.store, await asyncio.to_thread(saved_replica.pack, draft.night, snapshot.checkpoint)
+        return await asyncio.gather(write_version(store, label, *halves), store.blobs.put(str(label), lead))
 
     def _assemble(
         self, draft: Draft, snapshot: Snapshot
@@ -236,7 +231,5 @@ class Owner:
         probes = sums.sum.tolist(), sums.step.tolist(), whole.tolist()
         arithmetic = records.Arithmetic(*probes, *tolerances, snapshot.rate, sums.distance, sums.along)
         steps = snapshot.legs, snapshot.tokens, change, snapshot.lead, snapshot.slow_steps
-        usual, draft.usual_passes = draft.usual_passes, float(snapshot.stride.usual_passes)
-        is_in_tail = snapshot.stride.tail > HARMLESS_TAIL
-        replica = records.ReplicaUpdate(draft.stepper.id, *steps, (usual, draft.usual_passes), is_in_tail)
+        replica = records.ReplicaUpdate(draft.stepper.id, *steps)
         return (merged.version, upper), arithmetic, replica if snapshot.legs else None

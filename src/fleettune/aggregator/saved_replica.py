@@ -1,7 +1,6 @@
-"""What the store keeps of an owner's work beside its version, so that any aggregator goes on where that one stopped.
+"""A version's `lead` blob, from which any aggregator goes on at the weights where the last owner stopped.
 
-A version's `lead` blob has all that changes with each step or merge. The replica's settled correlations change seldom,
-so versions share an `optimizer` blob until they do.
+It has no optimizer state. That is learnt again in a few dozen steps: see journal/versions-without-the-optimizer.md.
 """
 
 import asyncio
@@ -10,11 +9,14 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from fleettune.aggregator.merge import Merge
+from fleettune.errors import UserError
 from fleettune.ledger.state import Version
 from fleettune.model.codec import decode_flat, encode_flat
-from fleettune.model.replica import Replica, Stride
+from fleettune.model.replica import Checkpoint, Replica
 from fleettune.store.client import Store
+
+FORMAT = 2
+"""Release 0.1.0's blobs have no number: they begin with their night."""
 
 
 class Night(NamedTuple):
@@ -22,42 +24,26 @@ class Night(NamedTuple):
     round: int
 
 
-class _Saved(msgspec.Struct, array_like=True):
-    night: Night
-    lineage: int
-    stride: dict[str, float | bytes]
-    correlations: bytes
-    merge: bytes
+def pack(night: Night, checkpoint: Checkpoint) -> bytes:
+    *counts, lead = checkpoint
+    values = *map(float, counts), encode_flat(np.asarray(lead), exact=False)
+    return msgspec.msgpack.encode((FORMAT, night, dict(zip(Checkpoint._fields, values, strict=True))))
 
 
-def pack(night: Night, lineage: int, stride: Stride, correlations: bytes, merge: Merge) -> bytes:
-    packed: dict = {
-        name: encode_flat(value, exact=False) if isinstance(value, np.ndarray) else float(value)
-        for name, value in stride._asdict().items()
-    }
-    return msgspec.msgpack.encode(_Saved(night, lineage, packed, correlations, merge.save()))
+def unpack(data: bytes) -> tuple[Night, Checkpoint]:
+    """Raises `UserError` at a blob that a later release wrote."""
+    match msgspec.msgpack.decode(data):
+        case [int(number), *_] if number > FORMAT:
+            raise UserError(f"A version's lead has format {number} and this release reads {FORMAT}: upgrade it.")
+        case [int(), night, fields] | [night, _, fields, _, _]:
+            fields["lead"] = decode_flat(fields["lead"], exact=False)
+    return Night(*night), Checkpoint(*(fields[name] for name in Checkpoint._fields))
 
 
-async def resume(replica: Replica, merge: Merge, store: Store, version: Version, night: Night) -> None:
-    """Gives a replica and a merge that were made from a version's weights all else that was saved with them."""
-    if version.optimizer:
-        await asyncio.to_thread(replica.optimizer.load, await store.blobs.get(version.optimizer))
+async def resume(replica: Replica, store: Store, version: Version, night: Night) -> None:
+    """Gives a replica that was made from a version's weights their lead, and begins `night` if it is a new one."""
     if version.lead:
-        await asyncio.to_thread(_unpack, await store.blobs.get(version.lead), replica, merge, version.lineage, night)
-
-
-def _unpack(data: bytes, replica: Replica, merge: Merge, lineage: int, night: Night) -> None:
-    """No momentum passes to a new lineage, as it may hold a revoked device's work, or to a new night."""
-    saved = msgspec.msgpack.decode(data, type=_Saved)
-    stride: dict = {
-        name: decode_flat(value, exact=False) if isinstance(value, bytes) else value
-        for name, value in saved.stride.items()
-    }
-    if (saved.night, saved.lineage) == (night, lineage):
-        merge.load(saved.merge)
-    else:
-        del stride["momentum"]
-    replica.resume(**stride)
-    replica.optimizer.load_latest(saved.correlations)
-    if saved.night != night:
-        replica.begin_night()
+        saved_in, checkpoint = await asyncio.to_thread(unpack, await store.blobs.get(version.lead))
+        await asyncio.to_thread(replica.resume, checkpoint)
+        if saved_in != night:
+            replica.begin_night()

@@ -26,7 +26,7 @@ from fleettune.model.codec import Codec, encode_flat
 from fleettune.model.heap import return_freed_memory
 from fleettune.model.muon import flatten
 from fleettune.model.probe import flat_probe
-from fleettune.model.replica import MIXED_PASSES, Replica, Stride
+from fleettune.model.replica import Checkpoint, Replica
 from fleettune.store.context import running
 from fleettune.store.presence import Roster
 from fleettune.wire import steps
@@ -35,6 +35,7 @@ from fleettune.wire.tree import Tree
 
 IDLE_S = 0.05
 ROLL_CALL_S = 3.0
+MIXED_PASSES = 16
 
 
 class Workers(NamedTuple):
@@ -92,11 +93,7 @@ class Snapshot(NamedTuple):
     legs: list[LegSteps]
     tokens: int
     rate: float
-    stride: Stride
-    correlations: bytes
-    """The optimizer's latest."""
-    optimizer: bytes
-    """Its settled ones. Empty if those that were last saved will do."""
+    checkpoint: Checkpoint
     lead: Lead
     slow_steps: list[SlowStep]
 
@@ -116,7 +113,7 @@ class Stepper:
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
         self._slow_steps: list[SlowStep] = []
         self._had_gradient = False
-        self._lead, self._saved = _lead_probe(replica, replica.published()), replica.optimizer.settling
+        self._lead = _lead_probe(replica, replica.published())
         self._pulls: dict[str, float] = {}
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
         self._turnarounds_s: dict[str, float] = {}
@@ -146,15 +143,20 @@ class Stepper:
 
     def _take_snapshot(self) -> Snapshot:
         replica, legs, slow_steps = self._replica, [*map(_leg_steps, self._unstored.items())], self._slow_steps
-        published, stride, settled = replica.published(), replica.stride, b""
-        if replica.optimizer.settling is not self._saved:
-            settled, self._saved = replica.optimizer.save(), replica.optimizer.settling
+        published = replica.published()
         moves = math.exp(-replica.faded), replica.travelled, self._had_gradient
         lead = Lead(self._lead, _lead_probe(replica, published), *moves)
         self._unstored, self._slow_steps, self._lead, self._had_gradient = defaultdict(list), [], lead.after, False
         replica.faded = replica.travelled = 0.0
-        saved = stride, replica.optimizer.save_latest(), settled
-        return Snapshot(published, legs, round(replica.tokens), replica.rate, *saved, lead, slow_steps)
+        return Snapshot(
+            upper_layers=published,
+            legs=legs,
+            tokens=round(replica.tokens),
+            rate=replica.rate,
+            checkpoint=replica.checkpoint(),
+            lead=lead,
+            slow_steps=slow_steps,
+        )
 
     async def _run_usual_lane(self) -> NoReturn:
         """Adds up passes at the same weights until it has a mixture, or one for each leg, and then steps."""
@@ -168,13 +170,12 @@ class Stepper:
                 give_up_at = started + 2 * lanes.patience_s(0, self._usual_s)
                 while 0 < len(gathered.passes) < min(MIXED_PASSES, len(lane.legs)) and time.monotonic() < give_up_at:
                     waited_s += await self._gather(lane, gathered)
-                await self._apply(lane, gathered)
+                await self._move(self._replica.step, gathered)
             if gathered.passes:
                 self._overheads_s.append(time.monotonic() - started - waited_s)
             if started > judge_at:  # this sorts the cluster's devices, so it gets a hundredth of the time
                 began, self._usual_s = time.monotonic(), lanes.usual_turnaround_s(self._turnarounds_s.values())
                 self._straggling_s = lanes.straggling_s(self._turnarounds_s.values(), self._usual_s)
-                self._replica.devices_at_work = self._devices_at_work()
                 judge_at = began + 100 * (time.monotonic() - began)
 
     async def _run_slow_lane(self, lane: Lane) -> NoReturn:
@@ -211,14 +212,6 @@ class Stepper:
         if workers := self._workers_of(Lane(0, going_on)):
             roll_call = Step(self._cluster, self.id, 0, 0, 0, b"", False, 0, 0, is_roll_call=True, is_last=is_last)
             await self._workers.tree.gather(roll_call, workers)
-
-    def _devices_at_work(self) -> int:
-        """One that has lost its leg and not come back may never do so."""
-        return sum(
-            device.cluster == self._cluster and (device.leg in self._state.legs or not device.lost_legs)
-            for device in self._state.devices.values()
-            if device.remaining
-        )
 
     def _admit_new_legs(self) -> None:
         """The ledger keeps its legs in the order of their numbers."""
@@ -308,14 +301,9 @@ class Stepper:
             self._slow_steps.append(SlowStep(gathered.passes[0][2], fork.weights, self._weights))
             await self._move(partial(self._replica.add_slow_step, slow=fork.replica), gathered)
 
-    async def _apply(self, lane: Lane, gathered: Gathered) -> None:
-        if gathered.passes and not any(self._pulls[each.leg.assignment.device] for each, _, _ in gathered.passes):
-            await asyncio.to_thread(self._replica.expect_newcomers, len(gathered.passes))
-        await self._move(self._replica.step, gathered)
-
-    async def _move(self, step: Callable[[Floats, float, int], None], gathered: Gathered) -> None:
+    async def _move(self, step: Callable[[Floats, float], None], gathered: Gathered) -> None:
         def move(gradient: Floats) -> bytes:
-            step(gradient, sum(each.tokens_for(counted) for each, counted, _ in gathered.passes), len(gathered.passes))
+            step(gradient, sum(each.tokens_for(counted) for each, counted, _ in gathered.passes))
             return encode_flat(self._replica.parameters, self._is_exact)
 
         for each, counted, number in gathered.passes:
@@ -329,8 +317,7 @@ class Stepper:
 
 def _lead_probe(replica: Replica, published: Adapter) -> list[float]:
     """From the weights themselves, so that an audit sees all that a version leaves out, whatever the replica says."""
-    stride = replica.stride
-    return flat_probe(replica.parameters - flatten(published) + stride.is_at_mean * stride.lead).tolist()
+    return flat_probe(replica.parameters - flatten(published)).tolist()
 
 
 def _leg_steps(unstored: tuple[SteppingLeg, list[tuple[CountedPass, int]]]) -> LegSteps:

@@ -267,7 +267,6 @@ class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
     """The probe of what they changed in the layers above the cut."""
     lead: Lead | None = None
     slow_steps: list[SlowStep] = []
-    usual_passes: tuple[float, float] | None = None
     is_in_tail: bool = False
     """Whether a few devices have taken it some way alone: see `tails.py`."""
 
@@ -312,7 +311,6 @@ class Publish(Record, frozen=True):
     arithmetic: Arithmetic
     replica: ReplicaUpdate | None = None
     lead: str = ""
-    optimizer: str = ""
 
 
 class Republish(Record, frozen=True):

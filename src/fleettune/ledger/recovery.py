@@ -58,10 +58,10 @@ def do_without(state: State, missing: set[str]) -> None:
 
 
 def _keep_bare_weights(cluster: Cluster, missing: set[str]) -> None:
-    """A version is of use without its lead or its optimizer, and one optimizer may be that of every kept version."""
+    """A version is of use without its lead."""
 
     def bare(version: Version) -> Version:
-        return replace(version, **{part: "" for part in ("lead", "optimizer") if getattr(version, part) in missing})
+        return replace(version, lead="") if version.lead in missing else version
 
     cluster.head, cluster.released = bare(cluster.head), bare(cluster.released)
     cluster.kept = {night: bare(kept) for night, kept in cluster.kept.items()}

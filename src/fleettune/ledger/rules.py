@@ -270,7 +270,7 @@ def _publish(state: State, record: r.Publish) -> Verdict:
         for each in replica.legs:
             allowance.count_stored(state, record.cluster, each)
     version = record.parent + 1, record.weights, record.rank, cluster.head.lineage, tokens
-    cluster.head = Version(state.number, *version, record.lead, record.optimizer)
+    cluster.head = Version(state.number, *version, record.lead)
     cluster.kept[state.round.number] = cluster.head
     return None
 

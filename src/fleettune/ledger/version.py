@@ -15,10 +15,8 @@ class Version(Struct, frozen=True, gc=False):
     tokens: int = 0
     """The scored tokens behind these weights, from all nights. The learning rate falls with them."""
     lead: str = ""
-    """A blob: what the replica's weights had over these, which later versions take in, and both optimizers' state."""
-    optimizer: str = ""
-    """A blob: the settled correlations of the replica's optimizer."""
+    """A blob: what the replica's weights had over these, which later versions take in."""
 
     @property
     def blobs(self) -> set[str]:
-        return {self.weights, self.lead, self.optimizer} - {""}
+        return {self.weights, self.lead} - {""}

@@ -8,7 +8,6 @@ import math
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import PROJECTIONS, ModelConfig
-from fleettune.model.muon import block_widths
 from fleettune.model.weights import TILE, is_kept
 
 _FLOAT = 4
@@ -56,17 +55,8 @@ def version_bytes(config: ModelConfig, rank: int) -> int:
 
 
 def stored_bytes(config: ModelConfig, cut: int, rank: int) -> tuple[int, int]:
-    """What the store is given with each version, and the settled correlations, which several may share."""
-    widths = [width for projection in PROJECTIONS for width in config.shape(projection)]
-
-    def correlations(layers: int, bytes_each: int) -> int:
-        blocks = block_widths(layers, widths)
-        return layers * sum(2 * _FLOAT * rank**2 + bytes_each * width * (blocks[width] + 1) // 2 for width in widths)
-
-    lower, whole = packed_size(config, range(cut), rank, VERSION_CODEC), version_bytes(config, rank)
-    lead_and_momenta = 2 * (whole - lower) + lower
-    latest = correlations(cut, 4) + correlations(config.layers - cut, 4)
-    return whole + lower + lead_and_momenta + latest, 2 * correlations(config.layers - cut, 2)
+    """What the store is given with each version: the weights, their lower layers again, and the upper ones' lead."""
+    return 2 * version_bytes(config, rank), 0
 
 
 def device_flops(config: ModelConfig, cut: int, rank: int, skips: float = 0) -> float:

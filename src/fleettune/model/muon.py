@@ -4,15 +4,11 @@ A factor has only `rank` rows, so orthogonalizing it needs only their small Gram
 blocks, and a few blocks are refreshed in each step, so that no step takes much longer than another.
 """
 
-from collections.abc import Callable
 from copy import copy
-from typing import NamedTuple
 
-import msgspec
 import numpy as np
 
 from fleettune.model.arrays import Adapter, Factors, Floats
-from fleettune.model.codec import Codec, decode, encode
 from fleettune.progress import note_progress
 
 BLOCK, SMALL_BLOCK, MANY_COLUMNS = 128, 32, 1 << 15
@@ -21,9 +17,6 @@ REFRESH_STEPS = 20
 DECAY = 0.98
 FLOOR = 1e-3
 """Added to each variance, as a share of their mean, so that a direction with next to no gradient is not blown up."""
-CAUTIOUS_FLOOR = 0.06
-SETTLING_STEPS, SETTLING_SHARE = 25, 0.25
-"""Correlations are settled once they are so many steps old, or in a young optimizer that share of its age."""
 NEWTON_SCHULZ = 3.4445, -4.7750, 2.0315
 ITERATIONS = 5
 
@@ -39,19 +32,6 @@ def unflatten(flat: Floats, like: Adapter) -> Adapter:
     return {key: Factors(*(next(parts).reshape(x.shape) for x in factors)) for key, factors in like.items()}
 
 
-def block_widths(layers: int, widths: list[int]) -> dict[int, int]:
-    """The block for each of the widths that a layer's factors have."""
-    widest = SMALL_BLOCK if layers * sum(widths) > MANY_COLUMNS else BLOCK
-    return {width: max(size for size in range(1, widest + 1) if width % size == 0) for width in widths}
-
-
-class Correlations(NamedTuple):
-    """What an optimizer had learnt after so many steps."""
-
-    steps: int
-    factors: list["_Whitener"]
-
-
 class Muon:
     """Turns gradients into directions in which each factor's values have a root mean square of one."""
 
@@ -60,83 +40,31 @@ class Muon:
         self._layers = len({layer for layer, _ in adapter})
         shapes = [x.shape for factors in list(adapter.values())[: len(adapter) // self._layers] for x in factors]
         self._rank, self._ends = shapes[0][0], np.cumsum([rank * width for rank, width in shapes])[:-1]
-        blocks = block_widths(self._layers, [width for _, width in shapes])
+        widest = SMALL_BLOCK if self._layers * sum(width for _, width in shapes) > MANY_COLUMNS else BLOCK
+        blocks = {width: max(size for size in range(1, widest + 1) if width % size == 0) for _, width in shapes}
         self._factors = [_Whitener(self._layers, rank, width, blocks[width]) for rank, width in shapes]
         self.steps = 0
-        self.settled = self.settling = self._frozen()
-        self._observed = self._settles_at = 0.0
 
-    def observe(self, gradient: Floats, weight: float = 1.0) -> None:
+    def observe(self, gradient: Floats) -> None:
         """Learns the gradients' correlations."""
         self.steps += 1
-        blend = weight * max(1 - DECAY, 1 / (self.steps + 1))
+        blend = max(1 - DECAY, 1 / (self.steps + 1))
         for index, (factor, gradient_LRW) in enumerate(zip(self._factors, self._split(gradient), strict=True)):
             factor.observe(gradient_LRW, blend)
             turn = (self.steps + index * self._layers) % REFRESH_STEPS
             factor.refresh(slice(turn, None, REFRESH_STEPS))
-        self._observed += weight
-        if self._observed >= self._settles_at:
-            self.settled, self.settling = self.settling, self._frozen()
-            self._settles_at = self._observed + min(SETTLING_STEPS, max(SETTLING_SHARE * self._observed, 1.0))
-
-    def settle(self) -> None:
-        """Takes all that has been observed for settled."""
-        for factor in self._factors:
-            factor.refresh(slice(None))
-        self.settled = self.settling = self._frozen()
-
-    def novelty(self, gradient: Floats) -> float:
-        """The gradient's mean square once the settled correlations are taken out: about one, if it is like theirs."""
-        parts = zip(self.settled.factors, self._split(gradient), strict=True)
-        return float(np.mean([factor.novelty(gradient_LRW) for factor, gradient_LRW in parts]))
 
     def direction(self, gradient: Floats) -> Floats:
-        return self._by_factor([factor.direction for factor in self._factors], gradient)
-
-    def cautious_direction(self, gradient: Floats) -> Floats:
-        """Keeps out of the directions in which earlier gradients were large: there, their losses would change.
-
-        It goes by the settled correlations. The latest may hold a newcomer's gradients, and would keep it out of those.
-        """
-        return self._by_factor([factor.cautious_direction for factor in self.settled.factors], gradient)
+        direction = np.empty_like(gradient)
+        for factor, x_LRW, out_LRW in zip(self._factors, self._split(gradient), self._split(direction), strict=True):
+            out_LRW[:] = factor.direction(x_LRW)
+        return direction
 
     def copy(self) -> "Muon":
         """One that gives the directions that this gives now. It cannot observe."""
         frozen = copy(self)
-        frozen._factors = self._frozen().factors
+        frozen._factors = [factor.copy() for factor in self._factors]
         return frozen
-
-    def save(self) -> bytes:
-        """The settled correlations and the next to be so, which change seldom."""
-        both = self.settled, self.settling
-        return msgspec.msgpack.encode([(each.steps, [factor.save() for factor in each.factors]) for each in both])
-
-    def load(self, saved: bytes) -> None:
-        frozen = []
-        for self.steps, factors in msgspec.msgpack.decode(saved):
-            for factor, parts in zip(self._factors, factors, strict=True):
-                factor.load(*parts)
-            frozen.append(self._frozen())
-        self.settled, self.settling = frozen
-
-    def save_latest(self) -> bytes:
-        """All that `save` leaves out. It changes with each step."""
-        factors = [factor.save_latest() for factor in self._factors]
-        return msgspec.msgpack.encode((self.steps, self._observed, self._settles_at, factors))
-
-    def load_latest(self, saved: bytes) -> None:
-        self.steps, self._observed, self._settles_at, factors = msgspec.msgpack.decode(saved)
-        for factor, parts in zip(self._factors, factors, strict=True):
-            factor.load(*parts)
-
-    def _frozen(self) -> Correlations:
-        return Correlations(self.steps, [factor.copy() for factor in self._factors])
-
-    def _by_factor(self, turns: list[Callable[[Floats], Floats]], gradient: Floats) -> Floats:
-        direction = np.empty_like(gradient)
-        for turn, x_LRW, out_LRW in zip(turns, self._split(gradient), self._split(direction), strict=True):
-            out_LRW[:] = turn(x_LRW)
-        return direction
 
     def _split(self, flat: Floats) -> list[Floats]:
         parts = np.split(flat.reshape(self._layers, -1), self._ends, axis=1)
@@ -173,50 +101,11 @@ class _Whitener:
         turn_LRR = _orthogonalizer(root_LRR @ (white_LRW @ gradient_LRW.mT) @ root_LRR)
         return _normalized(root_LRR @ turn_LRR @ root_LRR @ white_LRW)
 
-    def novelty(self, gradient_LRW: Floats) -> float:
-        root_LRR = self._row_root_LRR
-        return float(np.mean((root_LRR @ root_LRR @ self._whiten_columns(_normalized(gradient_LRW))) ** 2))
-
-    def cautious_direction(self, gradient_LRW: Floats) -> Floats:
-        """Divides by higher powers of the covariances than a usual direction does. The powers were found by trial."""
-        floor_L11 = CAUTIOUS_FLOOR * self._rows_LRR.diagonal(axis1=1, axis2=2).mean(1)[:, None, None] + 1e-6
-        inverse_LRR = np.linalg.inv(self._rows_LRR / floor_L11 + np.eye(self._rows_LRR.shape[1], dtype=np.float32))
-        white_LRW = self._whiten_columns(self._whiten_columns(_normalized(gradient_LRW)))
-        return _normalized(inverse_LRR @ inverse_LRR @ white_LRW)
-
     def copy(self) -> "_Whitener":
         frozen = copy(self)
-        frozen._rows_LRR, frozen._row_root_LRR = self._rows_LRR.copy(), self._row_root_LRR.copy()
-        frozen._column_root_LNBB = self._column_root_LNBB.copy()
-        del frozen._columns_LNBB
+        frozen._row_root_LRR, frozen._column_root_LNBB = self._row_root_LRR.copy(), self._column_root_LNBB.copy()
+        del frozen._rows_LRR, frozen._columns_LNBB
         return frozen
-
-    def save(self) -> list[bytes]:
-        """The columns' root, unlike their covariance, survives 16 bits."""
-        rows = encode(np.stack([self._rows_LRR, self._row_root_LRR]), Codec.EXACT)
-        return [rows, encode(self._triangle(self._column_root_LNBB), Codec.HALF)]
-
-    def save_latest(self) -> list[bytes]:
-        """With the columns' covariance, whitened by the saved root. After a new lesson, 8 bits would not hold it."""
-        rows, root = self.save()
-        root_LNBB = self._symmetric(root)
-        return [rows, root, encode(self._triangle(root_LNBB @ self._columns_LNBB @ root_LNBB), Codec.HALF)]
-
-    def load(self, rows: bytes, root: bytes, white: bytes = b"") -> None:
-        self._rows_LRR, self._row_root_LRR = decode(rows, (2, *self._rows_LRR.shape), Codec.EXACT)
-        self._column_root_LNBB = self._symmetric(root)
-        white_LNBB = self._symmetric(white) if white else np.eye(self._block, dtype=np.float32)
-        inverse_LNBB = np.linalg.inv(self._column_root_LNBB)
-        self._columns_LNBB = inverse_LNBB @ white_LNBB @ inverse_LNBB
-
-    def _triangle(self, symmetric_LNBB: Floats) -> Floats:
-        rows, columns = np.triu_indices(self._block)
-        return symmetric_LNBB.reshape(*symmetric_LNBB.shape[:2], -1).take(rows * self._block + columns, axis=2)
-
-    def _symmetric(self, triangle: bytes) -> Floats:
-        (rows, columns), places_BB = np.triu_indices(self._block), np.empty((self._block, self._block), np.intp)
-        places_BB[rows, columns] = places_BB[columns, rows] = np.arange(len(rows))
-        return decode(triangle, (*self._column_root_LNBB.shape[:2], len(rows)), Codec.HALF).take(places_BB, axis=2)
 
     def _whiten_columns(self, x_LRW: Floats) -> Floats:
         white_LRW = np.empty(x_LRW.shape, np.float32)

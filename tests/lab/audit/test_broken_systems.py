@@ -93,10 +93,9 @@ def test_a_broken_replica_is_caught_by_both(hesitant, tmp_path, monkeypatch, cas
 
 
 def test_a_new_replica_that_forgets_is_caught_by_both(hesitant, tmp_path, monkeypatch):
-    audits = caught(hesitant, tmp_path / "run", monkeypatch, "forget_the_lead_and_the_usual_step", {1})
+    audits = caught(hesitant, tmp_path / "run", monkeypatch, "forget_the_lead", {1})
     checkers = checker.breaches(Record(hesitant, tmp_path / "run"))
     assert "does not go on from the weights" in str(audits) and "has dropped what" in str(checkers)
-    assert "how many passes are usual" in str(audits) and "how many passes are usual" in str(checkers)
 
 
 def caught(workload, run, monkeypatch, sabotage, promises):

@@ -7,7 +7,6 @@ import pytest
 from click.testing import CliRunner
 
 from fleettune.aggregator import saved_replica
-from fleettune.aggregator.merge import Merge
 from fleettune.cli import main
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack
 from fleettune.model.base import SMALL_MODEL
@@ -88,11 +87,10 @@ def test_it_counts_a_version_with_all_that_is_stored_beside_it():
     config, rank, cut = ModelConfig.load(SMALL_MODEL), Recipe.version_rank, Recipe.cut
     lower = of_layers(version := initial_adapter(config, rank), range(cut))
     replica, night = Replica(config, version, cut, 0, 1.0), saved_replica.Night("c1", 1)
-    lead = saved_replica.pack(night, 0, replica.stride, replica.optimizer.save_latest(), Merge(config, lower))
+    lead = saved_replica.pack(night, replica.checkpoint())
     written = len(pack(version, VERSION_CODEC) + pack(lower, VERSION_CODEC) + lead)
-    kept = written + len(replica.optimizer.save())
 
     why = plan("--tasks", 1000)["limits"]["store"]["why"]
     _, a_night, quota = (1e9 * float(each.replace(",", "")) for each in re.findall(r"([\d,.]+) GB", why))
     assert a_night == pytest.approx(1000 * 32 * written, rel=0.05)
-    assert quota == pytest.approx(1000 * 16 * kept, rel=0.05)
+    assert quota == pytest.approx(1000 * 16 * written, rel=0.05)

@@ -63,11 +63,11 @@ async def test_a_restore_does_not_go_on_past_an_entry_that_is_not_its_own(tmp_pa
 
 class NightWithLostParts(Night):
     def write(self, record, at=0.0):
-        lost = {"lead": f"version-c1.1.{'a' * 64}", "optimizer": f"version-c1.1.{'b' * 64}"}
+        lost = {"lead": f"version-c1.1.{'a' * 64}"}
         return super().write(replace(record, **lost) if isinstance(record, r.Publish) else record, at)
 
 
-async def test_weights_are_backed_up_and_restored_though_their_lead_and_optimizer_are_lost(tmp_path, monkeypatch):
+async def test_weights_are_backed_up_and_restored_though_their_lead_is_lost(tmp_path, monkeypatch):
     monkeypatch.setattr(recovery, "LOST_AFTER_S", 0)
     async with running_trio(tmp_path / "old") as trio:
         weights = await (night := NightWithLostParts(store := await trio.connect())).new_version()

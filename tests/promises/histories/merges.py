@@ -106,18 +106,6 @@ def steps_enter_their_versions(record: Record) -> Breaches:
         leads[line["cluster"], line["version"]] = lead
 
 
-def replicas_know_the_usual_step(record: Record) -> Breaches:
-    """1n."""
-    told, known = {line["update"]: line["usual_passes"] for line in record.replica_updates()}, {}
-    for line in record.lines("version"):
-        passes = known.get(tuple(line["origin"] or ()), 1)
-        for update in told.keys() & line["updates"]:
-            if told[update][0] != passes:
-                yield f"{update} has forgotten how many passes are usual"
-            passes = told[update][1]
-        known[line["cluster"], line["version"]] = passes
-
-
 def updates_move_their_versions(record: Record) -> Breaches:
     """1h. A tenth of the rate for each token, up to a limit. An example has a token, and half of the factors move."""
     saved, stored = record.by("update", "update"), record.stored_steps()

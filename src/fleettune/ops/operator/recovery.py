@@ -39,7 +39,7 @@ class Contents:
     """Acknowledged before that time, but unreadable; each with its device."""
     lost_versions: list[int]
     bare_versions: list[int]
-    """It has their weights, but not their lead or their optimizer."""
+    """It has their weights, but not their lead."""
     enroll_again: list[str] = field(default_factory=list)
     """After a restore: the devices that it shut out, since their keys may have been replaced."""
 

@@ -140,8 +140,6 @@ class ReplicaUpdate(Line, tag="update"):
     probe: bytes
     lead: Lead | None = None
     slow_steps: list[SlowStep] = []
-    usual_passes: tuple[float, float] | None = None
-    """The passes in its usual step, before these steps and after them. A step of far fewer is cautious."""
 
 
 class Refusal(Line):

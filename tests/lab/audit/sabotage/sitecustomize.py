@@ -110,14 +110,14 @@ def _begin_again_three_times():
         return await sound(owner, *arguments) and owner._cluster.head.generation not in (2, 4, 6)
 
 
-def forget_the_lead_and_the_usual_step():
+def forget_the_lead():
     from fleettune.model.replica import Replica
 
     _begin_again_three_times()
 
     @wraps(Replica, "resume")
-    def _(sound, replica, **stride):
-        return sound(replica, **stride | {"lead": 0.0, "usual_passes": 1.0})
+    def _(sound, replica, checkpoint):
+        return sound(replica, checkpoint._replace(lead=0.0))
 
 
 def merge_as_if_for_one_token():

@@ -41,7 +41,6 @@ def check_run(evidence: Evidence) -> Findings:
     yield from pulls.check_run(evidence)
     yield from arithmetic.check_run(evidence)
     yield from shares.check_run(evidence)
-    yield from shares.check_usual_steps(evidence)
 
 
 def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> Findings:

@@ -51,19 +51,6 @@ def _check_steps(line: lines.Version, update: lines.ReplicaUpdate, inherited: np
     yield Checked("shares of steps in their versions", 1)
 
 
-def check_usual_steps(evidence: Evidence) -> Findings:
-    """A replica that has forgotten how many passes are usual takes one device for the whole fleet."""
-    usual: dict[tuple[str, int] | None, float | None] = {}
-    for line in evidence.ledger.of(lines.Version):
-        passes = usual.get(line.origin)
-        for update in filter(None, map(evidence.replica_updates.get, line.updates)):
-            before, after = update.usual_passes or (None, None)
-            if passes not in (None, before):
-                yield Breach(f"{update.update} has forgotten how many passes are usual", [line, update])
-            passes = after
-        usual[line.cluster, line.version] = passes
-
-
 def _check_devices_layers(evidence: Evidence, line: lines.Version, sums: lines.Arithmetic) -> Findings:
     """An example has at least one token."""
     pull = 0.0

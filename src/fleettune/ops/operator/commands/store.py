@@ -126,4 +126,4 @@ def _say_what_is_missing(contents: "Contents") -> None:
     for version in contents.lost_versions:
         click.echo(f"Not in the backup: version {version}.")
     for version in contents.bare_versions:
-        click.echo(f"Not in the backup: the lead or the optimizer of version {version}. Its weights are there.")
+        click.echo(f"Not in the backup: the lead of version {version}. Its weights are there.")
