@@ -36,7 +36,8 @@ CONVERSATIONS = [
 
 def compare(template: str, messages: list[dict]) -> dict[str, bool]:
     def ours(template: str) -> tuple[str, list[tuple[int, int]]]:
-        return ChatTemplate({"chat_template": template, **TOKENS}).render(messages, 0, {"tools": None})
+        answers = [index for index, turn in enumerate(messages) if turn["role"] == "assistant"]
+        return ChatTemplate({"chat_template": template, **TOKENS}).render(messages, answers, {"tools": None})
 
     is_marked = "endgeneration" in template
     try:

@@ -24,7 +24,7 @@ from fleettune.lab.emulator.sizing import free_ports
 from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
 from fleettune.model.recipe import Recipe
-from fleettune.model.tokens import DEFAULT_LIMIT
+from fleettune.model.tokens import SMALL_MODEL_LIMIT
 from fleettune.ops.capacity.device_kinds import MEMORY_MB
 from tests.support.site import FLEETTUNE, Site, until
 
@@ -83,7 +83,7 @@ def scanners_night(site: Site) -> dict:
 
 def fill_passes(site: Site, batch: int, window_s: int) -> None:
     for kind in MEMORY_MB:
-        longest = [(words(DEFAULT_LIMIT // 2 - 4), words(4)) for _ in range(len(MEMORY_MB) * batch**2)]
+        longest = [(words(SMALL_MODEL_LIMIT // 2 - 4), words(4)) for _ in range(len(MEMORY_MB) * batch**2)]
         site.write(f"{kind}/day.jsonl", longest)
     run_round(site, 3, window_s)
 
@@ -119,7 +119,7 @@ def main(folder: Path, window: int, examples: int) -> None:
         site.edit(f"\nsplit = {site.deployment.machines[0].split}\n", f"\nsplit = {len(MEMORY_MB)}\n")
         try:
             site.up()
-            planner, at_rest = Planner(config, Recipe(), DEFAULT_LIMIT, Codec.INT8), join(site)
+            planner, at_rest = Planner(config, Recipe(), SMALL_MODEL_LIMIT, Codec.INT8), join(site)
             train_scanner(site, examples)
             fill_passes(site, planner.recipe.batch, window)
             results = {"a_scanners_night": scanners_night(site)}

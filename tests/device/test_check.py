@@ -9,19 +9,20 @@ from click.testing import CliRunner
 from fleettune.cli import main
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.files import MAX_DOCUMENT_BYTES
 from fleettune.device.examples.inventory import Inventory
-from fleettune.device.examples.sources import MAX_DOCUMENT_BYTES, folder_sources, with_tasks
+from fleettune.device.examples.sources import folder_sources, with_tasks
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.shapes import parse_example
 
 USER = {"role": "user", "content": "Wet?"}
 PAIR = {"prompt": "Wet?", "completion": "yes"}
 FAULTS = [
-    b"",
+    {"text": "", "label": "wet"},
     b"{nope",
     b"\xff{}",
     b'["a", "b"]',
-    {"question": "Wet?", "answer": "yes"},
+    {"note": "Wet?", "verdict": "yes"},
     {"prompt": "Wet?"},
     {"completion": "yes"},
     {"prompt": 7, "completion": "yes"},

@@ -7,8 +7,9 @@ import os
 from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.files import MAX_LINE_BYTES
 from fleettune.device.examples.inventory import Inventory
-from fleettune.device.examples.sources import MAX_LINE_BYTES, Source, folder_sources
+from fleettune.device.examples.sources import Source, folder_sources
 from fleettune.model.base import SMALL_MODEL
 
 
@@ -35,7 +36,7 @@ def test_bad_lines_are_counted_and_the_rest_is_kept(tmp_path):
     backlog = read(
         tmp_path, line("first", "one"), *broken, *skipped, line("word " * 9999, "long"), line("last", "two")[:-1]
     )
-    assert +backlog.counts == {"usable": 3, "broken": 7, "skipped": 3, "trimmed": 1}
+    assert +backlog.counts == {"usable": 3, "broken": 6, "skipped": 3, "trimmed": 1}
     assert backlog.examples[1][0].tolist() == encoder(SMALL_MODEL, 192).encode("word " * 9999, "long").ids
 
 

@@ -63,11 +63,18 @@ def test_a_conversation_is_searched_down_to_the_arguments_of_its_calls():
     assert int(re.sub(r"\D", "", asked["content"])) == number != 5550134
 
 
-def test_so_is_a_speaker_that_is_none_of_the_usual_roles():
-    turns = [{"from": "415-555-0134", "value": "Ring 415-555-0134, user"}, {"from": "gpt", "value": "ok"}]
+def test_a_speakers_name_is_replaced_and_a_role_is_not():
+    turns = [{"from": "human", "name": "415-555-0134", "value": "Ring 415-555-0134"}, {"from": "gpt", "value": "ok"}]
     example = Replacer(["phone", "(?:user|assistant)"], KEY).replace(parse_example({"conversations": turns}))
     asked, answered = example["messages"]
-    assert asked["role"] in asked["content"] and "0134" not in asked["role"] and answered["role"] == "assistant"
+    assert asked["name"] in asked["content"] and "0134" not in asked["name"]
+    assert (asked["role"], answered["role"]) == ("user", "assistant")
+
+
+@pytest.mark.parametrize("rule", ["e-mail", "credit-card", "Phone", "phone|email", "[phone]", "phone; card", "email*"])
+def test_a_misspelt_kind_is_not_taken_for_a_pattern(rule):
+    with pytest.raises(UserError, match="no kind of secret"):
+        Replacer([rule])
 
 
 def test_a_rule_that_is_given_twice_is_no_new_rule():

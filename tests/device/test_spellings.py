@@ -76,6 +76,7 @@ def test_a_number_is_hidden_in_any_spelling_and_the_text_around_it_stays(before,
 @generated
 @given(prose, prose)
 def test_a_text_without_secrets_stays(one, other):
+    one += "?"  # an empty question is no example
     assert through_a_call(one, json.dumps({"note": other})) == (one, json.dumps({"note": other}))
 
 

@@ -98,7 +98,7 @@ def test_a_turn_s_null_fields_are_not_shown_to_the_template(tmp_path):
 def test_a_question_is_put_as_a_user_s_turn_and_the_answer_ends_with_the_template_s_token(tmp_path):
     encoder = Encoder(folder := model(tmp_path / "model", HEADERS.replace("eos_token", "bos_token")))
     assert encoder.prompt("Wet?") == theirs(folder, say("Wet?"), add_generation_prompt=True)[0]
-    assert encoder.prompt("Wet?", plain=True) == Encoder(SMALL_MODEL).prompt("Wet?")
+    assert encoder.prompt("Wet?", plain=True) == AutoTokenizer.from_pretrained(folder)("Wet?\n")["input_ids"]
     assert encoder.end_ids() == Encoder(SMALL_MODEL).end_ids() | {encoder.prompt("")[0]}
 
 
@@ -114,28 +114,33 @@ def test_a_tokenizer_is_the_same_however_its_merges_are_written(tmp_path, odd, p
         assert load_tokenizer(tmp_path / "tokenizer.json").to_str() == tokenizer.to_str()
 
 
-def test_text_has_the_start_and_end_tokens_and_a_plain_pair_has_no_start(tmp_path):
+def test_text_and_a_plain_pair_have_the_start_and_end_tokens_once(tmp_path):
     folder = model(tmp_path / "model", None)
     ids = AutoTokenizer.from_pretrained(folder)("A box fell.<|endoftext|>")["input_ids"]
     assert ours(folder, {"text": "A box fell."}) == (ids, [0] + [1] * (len(ids) - 1))
-    assert ours(folder, {"text": "A box fell.<|endoftext|>"})[0] == ids
+    assert ours(folder, {"text": "<s>A box fell.<|endoftext|>"})[0] == ids
     assert ours(folder, {"text": "A box fell."}, limit=3) == (ids[:3], [0, 1, 1])
-    assert ours(folder, ("A box", "fell")) == ours(SMALL_MODEL, ("A box", "fell"))
+    bare, mask = ours(SMALL_MODEL, ("A box", "fell"))
+    for pair in ("A box", "fell"), ("<s>A box", "fell<|endoftext|>"):
+        assert ours(folder, pair) == (ids[:1] + bare, [0, *mask])
+    assert Encoder(folder, bare_pairs=True).encode("A box", "fell").ids == bare
     with pytest.raises(Unusable, match="no chat template"):
         ours(folder, {"messages": CHAT})
 
 
-def test_a_long_conversation_keeps_its_start_token_and_its_end(tmp_path):
+def test_a_long_conversation_keeps_the_start_and_the_end_of_its_prompt(tmp_path):
     folder = model(tmp_path / "model", HEADERS)
     for messages in (CHAT, say("word " * 9999, "Yes", "So?", "Go on")):
         ids, mask = theirs(folder, messages)
-        assert ours(folder, {"messages": messages}, limit=30) == (ids[:1] + ids[-29:], [0, *mask[-29:]])
+        head = (30 - mask[::-1].index(0)) // 2
+        kept, scored = ours(folder, {"messages": messages}, limit=30)
+        assert (kept, scored) == (ids[:head] + ids[head - 30 :], [0] * head + mask[head - 30 :])
         assert Encoder(folder, 30).encode_example(example_of({"messages": messages})).trimmed
     for answer in ("word " * 40, "word " * 9999):
         with pytest.raises(Unusable, match="too long"):
             ours(folder, {"messages": say("Why?", answer)}, limit=30)
     with pytest.raises(Unusable, match="refuses"):
-        ours(folder, {"messages": [{"role": "critic", "content": "Hm"}, *CHAT]})
+        ours(folder, {"messages": [{"role": "tool", "content": "Hm"}, *CHAT]})
 
 
 @pytest.mark.parametrize(

@@ -39,7 +39,7 @@ def test_a_mark_on_a_line_is_honoured_in_every_shape(shape, mark):
 @pytest.mark.parametrize("turns", [[ASKED, ANSWERED], SHARED])
 @pytest.mark.parametrize("mark", [{"weight": 0}, {"weight": 0.5}, {"label": False}, {"train": False}])
 def test_a_mark_on_a_turn_is_honoured_in_every_shape(turns, mark):
-    with pytest.raises(Broken, match=next(iter(mark))):
+    with pytest.raises(Broken, match=r"weight.*not 1" if mark == {"weight": 0.5} else "not to be learnt"):
         parse_example({"messages": [turns[0], turns[1] | mark]})
     assert parse_example({"messages": [turns[0] | mark, turns[1] | {"weight": 1}]})
     assert parse_example({"prompt": [turns[0], turns[1] | mark, turns[0]], "completion": turns[1:]})
@@ -125,7 +125,7 @@ def test_other_spellings_of_a_line_s_mark_are_honoured_and_a_parcel_s_details_ar
     [
         {"content": [{"type": "text", "text": "Yes. ", "train": False}, {"type": "text", "text": "No"}]},
         {"train_detail": [{"begin_offset": 0, "end_offset": 1, "train": False}]},
-        {"loss_mask": 0},
+        {"loss_mask": [0, 1]},
     ],
 )
 def test_a_mark_on_a_part_of_a_turn_is_honoured(marked):

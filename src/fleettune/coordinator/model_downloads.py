@@ -5,7 +5,8 @@ from collections.abc import Awaitable, Callable
 
 from fleettune.model.base import BaseModel
 from fleettune.model.parts import parts_of
-from fleettune.model.tokenizer_settings import open_tokenizer
+from fleettune.model.tokenizer_settings import BARE_PAIRS, open_tokenizer
+from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import PIECE_BYTES
 from fleettune.wire.refusals import Reason, Refused, TryAgain
@@ -15,7 +16,8 @@ MAX_WAITING = 1024
 
 
 class ModelDownloads:
-    def __init__(self, base: BaseModel, check_enrolled: Callable[[str], Awaitable[object]]) -> None:
+    def __init__(self, base: BaseModel, ledger: Ledger, check_enrolled: Callable[[str], Awaitable[object]]) -> None:
+        self._ledger = ledger
         self._parts = parts_of(base.folder)
         self._chat = open_tokenizer(base.folder)[1]
         self._check_enrolled = check_enrolled
@@ -24,8 +26,9 @@ class ModelDownloads:
 
     async def catalogue(self, device: str, request: pb.CatalogueRequest) -> pb.CatalogueReply:
         await self._check_enrolled(device)
+        chat = self._chat | ({BARE_PAIRS: "yes"} if self._ledger.state.bare_pairs else {})
         return pb.CatalogueReply(
-            sizes=[part.size for part in self._parts], hashes=[p.sha256 for p in self._parts], chat=self._chat
+            sizes=[part.size for part in self._parts], hashes=[p.sha256 for p in self._parts], chat=chat
         )
 
     async def fetch(self, device: str, request: pb.FetchRequest) -> pb.FetchReply:

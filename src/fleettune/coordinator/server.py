@@ -60,7 +60,7 @@ async def run(context: Context, settings: Settings) -> None:
                 unreached=sorted(scheduler.vacancies.unreached)[:MOST_NAMED],
             )
 
-        downloads, joining = ModelDownloads(context.base, catch_up.enrolled), context.joining
+        downloads, joining = ModelDownloads(context.base, ledger, catch_up.enrolled), context.joining
         adapters = AdapterDownloads(store, ledger, catch_up.enrolled)
 
         async def hello(name: str, request: pb.HelloRequest) -> pb.HelloReply:

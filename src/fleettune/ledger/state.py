@@ -221,6 +221,8 @@ class State(Struct):
     """The identity of the store in which this ledger began, once a restore has moved it to another."""
     era: int = 0
     """The number of the latest restore or rebase. What devices were told before it may no longer hold."""
+    bare_pairs: bool = False
+    """Whether plain pairs have no start token, as the adapters of a deployment that 0.1.0 began have learnt them."""
     commands: dict[int, float] = {}
     """The nonce of each recent command of the operator's, and when it landed."""
 

@@ -1,5 +1,6 @@
 """The frozen model in a Hugging Face folder. Only what is asked for is read, so the folder may hold just a part."""
 
+import filecmp
 import json
 from functools import cached_property
 from pathlib import Path
@@ -9,10 +10,18 @@ import numpy as np
 from fleettune.errors import UserError
 from fleettune.model.arrays import Floats, Indices
 from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
-from fleettune.model.tokens import Encoder
+from fleettune.model.tokens import DEFAULT_LIMIT, SMALL_MODEL_LIMIT, Encoder
 from fleettune.model.weights import Weight, read_index
 
 SMALL_MODEL = Path(__file__).parent / "small"
+
+
+def default_limit(folder: Path | str) -> int:
+    """The token limit of a deployment that sets none. The small model has only ever seen short texts."""
+    is_small_model = Path(folder).joinpath("config.json").is_file() and filecmp.cmp(
+        Path(folder) / "config.json", SMALL_MODEL / "config.json", shallow=False
+    )
+    return SMALL_MODEL_LIMIT if is_small_model else DEFAULT_LIMIT
 
 
 class BaseModel:

@@ -47,18 +47,22 @@ class ChatTemplate:
         """The text that the assistant's next turn would follow."""
         return _unmarked(self._render(messages, options, add_generation_prompt=True))
 
-    def render(self, messages: Sequence[Message], first: int, options: Mapping[str, Any]) -> tuple[str, list[Span]]:
-        """The text, and where in it the assistant's turns lie, from the message `first` on."""
+    def render(
+        self, messages: Sequence[Message], turns: list[int], options: Mapping[str, Any]
+    ) -> tuple[str, list[Span]]:
+        """The text, and where in it the assistant's messages with the indices `turns` lie."""
         text = _unmarked(marked := self._render(messages, options))
-        turns = [index for index, message in enumerate(messages) if message["role"] == "assistant" and index >= first]
+        answers = [index for index, message in enumerate(messages) if message["role"] == "assistant"]
         self._check_all_is_written(messages, turns if text == marked else [], options)
         if text == marked:
             return text, [self._find_turn(text, messages, index, options) for index in turns]
         edges = [mark.start() - count for count, mark in enumerate(re.finditer(f"[{_OPEN}{_CLOSE}]", marked))]
         spans = list(zip(edges[::2], edges[1::2], strict=True))
-        if len(spans) == sum(message["role"] == "assistant" for message in messages):
-            return text, spans[-len(turns) :]
-        start = _shared(text, self.prompt(messages[:first], options)) if first else 0
+        if len(spans) == len(answers):
+            return text, [spans[answers.index(index)] for index in turns]
+        if turns != answers[-len(turns) :]:
+            raise LostTurn
+        start = _shared(text, self.prompt(messages[: turns[0]], options)) if turns != answers else 0
         return text, [(max(start, begin), end) for begin, end in spans if end > start]
 
     def _check_all_is_written(

@@ -78,7 +78,7 @@ class ModelConfig:
             raise UserError(f"{path} has no {error}: add it, or download the model again.") from error
         except Unsupported as error:
             families = ", ".join(ARCHITECTURES)
-            raise UserError(f"{path} asks for {error}: use a plain {families} model.") from error
+            raise UserError(f"{path} asks for {error}: use a plain {families} model{error.way_out}.") from error
         except (ValueError, TypeError, AttributeError, IndexError, ZeroDivisionError) as error:
             raise UserError(f"{path} is not a valid model configuration ({error}): download it again.") from error
 

@@ -55,6 +55,9 @@ def export_peft(
 def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
     """Reads any plain LoRA adapter of this model, with its scale in its factors. What it leaves alone is zero."""
     folder, adapter = Path(folder), {}
+    if (folder / "adapter_model.bin").exists() and not (folder / "adapter_model.safetensors").exists():
+        fix = "load it with PEFT, and save it as safetensors with `save_pretrained`"
+        raise UserError(f"{folder} has its weights in adapter_model.bin, which is a pickle and is not read: {fix}.")
     scale_at, tensors = _read_scale(folder), read_index(folder / "adapter_model.safetensors")
     for layer, projection in product(range(config.layers), PROJECTIONS):
         name, (outputs, inputs) = f"base_model.model.{module_name(layer, projection)}", config.shape(projection)

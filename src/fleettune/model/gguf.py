@@ -77,6 +77,8 @@ def as_folder(path: Path, cache: Path) -> Path:
 def _convert(path: Path, folder: Path) -> None:
     reader = gguf.GGUFReader(path)
     fields = {name: field.contents() for name, field in reader.fields.items()}
+    if fields.get("split.count", 1) > 1:
+        raise UserError(f"{path} is one part of a model: join the parts with `llama-gguf-split --merge`.")
     family = fields["general.architecture"]
     own = {name.removeprefix(f"{family}."): value for name, value in fields.items()}
     for what, found, known in (

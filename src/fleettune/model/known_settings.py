@@ -50,9 +50,16 @@ _USUAL_VALUES = {
 class Unsupported(Exception):
     """Names a feature that is not computed here."""
 
+    way_out = ""
+    """What else the user may do, to follow the advice to use another model."""
+
+
+class UnknownSetting(Unsupported):
+    way_out = ", or remove that setting if it changes nothing that is computed"
+
 
 def check_known(settings: Mapping[str, Any], known: Collection[str]) -> None:
     for name, value in settings.items():
         is_harmless = value is None or name.startswith("_") or name.endswith(("_token", "_token_id"))
         if not (is_harmless or name in known or value == _USUAL_VALUES.get(name)):
-            raise Unsupported(f"the setting {name!r}")
+            raise UnknownSetting(f"the setting {name!r}")

@@ -17,6 +17,8 @@ from fleettune.model.known_settings import Unsupported, check_known
 from fleettune.model.tokenizer_file import load_tokenizer
 
 SETTINGS_FILE = "tokenizer_config.json"
+BARE_PAIRS = "bare_pairs"
+"""Among a device's settings if its deployment trains plain pairs without a start token."""
 SPACE = "▁"
 _CHANGES = "changes_to_tokenizer_file"
 _AS_STORED = "TokenizersBackend"
@@ -54,7 +56,9 @@ def open_tokenizer(folder: Path) -> tuple[Tokenizer, dict[str, str]]:
         settings = (stored if _CHANGES in stored else _boiled_down(folder, stored, tokenizer)) | _templates(folder)
         return _changed(tokenizer, _Changes(*json.loads(settings[_CHANGES])), settings), settings
     except Unsupported as error:
-        raise UserError(f"The tokenizer in {folder} asks for {error}: use a model with a plain one.") from None
+        raise UserError(
+            f"The tokenizer in {folder} asks for {error}: use a model with a plain one{error.way_out}."
+        ) from None
     except (OSError, ValueError, LookupError, TypeError, AttributeError) as error:
         raise UserError(f"Cannot read the tokenizer's settings in {folder} ({error}): download them again.") from None
 

@@ -1,15 +1,17 @@
-"""Turns an example into tokens, and says which of them are scored. `docs/data.md` has the rules for each shape."""
+"""Turns an example into tokens, and says which of them are scored. `docs/formats.md` has the rules for each shape."""
 
+from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
 from fleettune.errors import UserError
 from fleettune.model.chat import ChatTemplate, LostTurn
 from fleettune.model.config import ModelConfig
-from fleettune.model.shapes import Example
-from fleettune.model.tokenizer_settings import open_tokenizer
+from fleettune.model.shapes import Broken, Example, texts_of, turns_of
+from fleettune.model.tokenizer_settings import BARE_PAIRS, open_tokenizer
 
-DEFAULT_LIMIT = 192
+DEFAULT_LIMIT = 1024
+SMALL_MODEL_LIMIT = 192
 MAX_TOKEN_CHARACTERS = 32
 """Text that is this many times longer than the token limit is cut before it is tokenized, to bound the memory."""
 
@@ -33,14 +35,19 @@ _TOO_LONG = "the answer is too long for the token limit"
 
 
 class Encoder:
-    def __init__(self, folder: Path | str, limit: int = DEFAULT_LIMIT) -> None:
+    def __init__(self, folder: Path | str, limit: int = SMALL_MODEL_LIMIT, bare_pairs: bool = False) -> None:
+        """`bare_pairs` is the ledger's `State.bare_pairs`. A device has it in the folder that it downloaded."""
         self.limit = limit
         self._longest = MAX_TOKEN_CHARACTERS * limit
         config = ModelConfig.load(folder)
         self._eos_id, self._vocab = config.eos_id, config.vocab
         self._tokenizer, settings = open_tokenizer(Path(folder))
         self._eos = settings.get("eos_token") or self._tokenizer.id_to_token(self._eos_id) or ""
-        self._start_id = self._tokenizer.token_to_id(settings.get("bos_token", ""))
+        self._bos_id = self._tokenizer.token_to_id(settings.get("bos_token", ""))
+        sample = self._tokenizer.encode("a")
+        self._start_ids = sample.ids[: len(list(takewhile(bool, sample.special_tokens_mask)))]
+        self.starts_pairs = not (bare_pairs or BARE_PAIRS in settings)
+        """Whether a plain pair has the start token, if the tokenizer adds one."""
         for index, token in self._tokenizer.get_added_tokens_decoder().items():
             if index >= config.vocab and (not token.special or token.content == self._eos):
                 raise UserError(f"{folder} has no embedding for its token {token.content!r}: remove it, or add one.")
@@ -57,31 +64,33 @@ class Encoder:
 
     def encode_or_explain(self, example: Example) -> Encoded:
         try:
-            if "messages" in example:
-                encoded = self._conversation(example)
+            if "text" in example:
+                encoded = self._text(example["text"])
             else:
-                encoded = self._text(example["text"]) if "text" in example else self._pair(example)
+                encoded = self._conversation(example) if self._is_chat(example) else self._pair(*texts_of(example))
+        except Broken as why:  # a replaced secret has spoilt a call's JSON
+            raise Unusable(str(why)) from None
         except (TypeError, UnicodeError):  # JSON can spell half a surrogate pair
             raise Unusable("the text is not valid Unicode") from None
         if max(encoded.ids) >= self._vocab:
             raise Unusable("it has a special token that the model lacks")
         return encoded
 
-    def _pair(self, example: Example) -> Encoded:
-        prompt, completion = example["prompt"], example["completion"]
+    def _is_chat(self, example: Example) -> bool:
+        return "messages" in example or ("is_request" in example and self.chat is not None)
+
+    def _pair(self, prompt: str, completion: str) -> Encoded:
         if len(completion) > self._longest:
             raise Unusable(_TOO_LONG)
-        prompt_ids, answer_ids = self._ids(prompt[-self._longest :] + "\n"), [*self._ids(completion), self._eos_id]
-        room = self.limit - len(answer_ids)
-        if room < 1 or not prompt_ids:
-            raise Unusable(_TOO_LONG)
-        return Encoded(
-            prompt_ids[-room:] + answer_ids, len(answer_ids), len(prompt_ids) > room or len(prompt) > self._longest
-        )
+        if is_cut := len(prompt) > 2 * self._longest:
+            prompt = prompt[: self._longest] + prompt[-self._longest :]
+        prompt_ids, answer_ids = self.prompt(prompt, plain=True), self._ids(completion)
+        answer_ids += [self._eos_id] * (answer_ids[-1:] != [self._eos_id])
+        return self._fit(prompt_ids + answer_ids, [0] * len(prompt_ids) + [1] * len(answer_ids), is_cut)
 
     def _text(self, text: str) -> Encoded:
         whole = text if text.endswith(self._eos) else text + self._eos
-        ids = self._tokenizer.encode(whole[: self._longest]).ids
+        ids = self._started(self._ids(whole[: self._longest]))
         if len(ids) < 2:
             raise Unusable("there is nothing to score")
         kept = ids[: self.limit]
@@ -90,55 +99,67 @@ class Encoder:
     def _conversation(self, example: Example) -> Encoded:
         if self.chat is None:
             raise Unusable("the model has no chat template (put a chat_template.jinja in the servers' model folder)")
+        messages, scored = turns_of(example)
         try:
-            text, spans = self.chat.render(example["messages"], example["prompt_turns"], example["options"])
+            text, spans = self.chat.render(messages, scored, example.get("options", {"tools": None}))
         except LostTurn:
             raise Unusable("the model's chat template leaves out a turn, or a call to a tool") from None
         except Exception as error:  # a template is a program, and may raise anything
             raise Unusable("the model's chat template refuses the conversation") from error
         if not spans:
             raise Unusable("there is nothing to score")
-        if (excess := max(0, spans[-1][1] - self._longest)) > spans[-1][0]:
+        if (tail := spans[-1][1] - self._longest) > spans[-1][0]:
             raise Unusable(_TOO_LONG)
-        tokens = self._tokenizer.encode(text[excess : spans[-1][1] + self._longest], add_special_tokens=False)
-        turns = [
-            next(
-                (turn for turn, (first, stop) in enumerate(spans, 1) if start + excess < stop and end + excess > first),
-                0,
+        end, ids, turns = spans[-1][1] + self._longest, list[int](), list[int]()
+        for begin, stop in [(0, self._longest), (tail, end)] if tail > self._longest else [(0, end)]:
+            tokens = self._tokenizer.encode(text[begin:stop], add_special_tokens=False)
+            ids += tokens.ids
+            turns += (
+                next((turn for turn, (a, b) in enumerate(spans, 1) if begin + start < b and begin + past > a), 0)
+                for start, past in tokens.offsets
             )
-            for start, end in tokens.offsets
-        ]
-        opening = self._ids(text[:MAX_TOKEN_CHARACTERS])[:1] if excess else tokens.ids[:1]
-        return self._fit(tokens.ids, turns, opening if opening == [self._start_id] else [], was_cut=excess > 0)
+        return self._fit(ids, turns, is_cut=tail > self._longest)
 
-    def _fit(self, ids: list[int], turns: list[int], start_ids: list[int], was_cut: bool) -> Encoded:
-        """`turns` has the number of each token's scored turn, or 0. The start token and the last turn must stay."""
+    def _fit(self, ids: list[int], turns: list[int], is_cut: bool) -> Encoded:
+        """`turns` has the number of each token's scored turn, or 0.
+
+        Over the limit, the last scored turn stays whole, and the start and the end of what precedes it share the rest.
+        """
         if not (last := max(turns, default=0)):
             raise Unusable("there is nothing to score")
-        if len(ids) > self.limit or was_cut:
+        if is_cut := is_cut or len(ids) > self.limit:
             stop = len(turns) - turns[::-1].index(last)
-            first = max(stop - self.limit + len(start_ids), 0 if was_cut else len(start_ids))
-            if first >= turns.index(last) and (was_cut or first > len(start_ids)):
+            ids, turns = ids[:stop], turns[:stop]
+        if (excess := len(ids) - self.limit) > 0:
+            if (room := turns.index(last) - excess) < 1 + (ids[0] == self._bos_id):
                 raise Unusable(_TOO_LONG)
-            ids, turns, was_cut = start_ids + ids[first:stop], [0] * len(start_ids) + turns[first:stop], True
+            gap = slice(room // 2, room // 2 + excess)
+            torn = set(turns[gap])
+            del ids[gap], turns[gap]
+            turns = [0 if turn in torn else turn for turn in turns]
         scored = [place for place, turn in enumerate(turns) if turn and place]
         if not scored:
             raise Unusable("there is nothing to score")
         answer = turns[scored[0] :]
-        return Encoded(ids, len(answer), was_cut, tuple(place for place, turn in enumerate(answer) if not turn))
+        return Encoded(ids, len(answer), is_cut, tuple(place for place, turn in enumerate(answer) if not turn))
 
     def prompt(self, text: str, plain: bool = False) -> list[int]:
         """Encodes a user's turn, or a plain pair's prompt, which is all that a model without a template has."""
         if plain or self.chat is None:
-            return self._ids(text + "\n")
+            ids = self._ids(text + "\n")
+            return self._started(ids) if self.starts_pairs else ids
         return self._ids(self.chat.prompt([{"role": "user", "content": text}], {}))
 
     def end_ids(self) -> set[int]:
         """The tokens that end an answer: the eos, and the one with which the template closes a turn."""
         turns = [{"role": "user", "content": "?"}, {"role": "assistant", "content": "!"}]
-        text = self.chat.render(turns, 0, {})[0] if self.chat else ""
+        text = self.chat.render(turns, [1], {})[0] if self.chat else ""
         added = self._tokenizer.get_added_tokens_decoder()
         return {self._eos_id, *[each for each in self._ids(text.rpartition("!")[2]) if each in added][:1]}
+
+    def _started(self, ids: list[int]) -> list[int]:
+        """With the start token, once, if the tokenizer adds one."""
+        return ids if ids[: len(self._start_ids)] == self._start_ids else self._start_ids + ids
 
     def decode(self, ids: list[int], special: bool = False) -> str:
         return self._tokenizer.decode(ids, skip_special_tokens=not special)

@@ -4,9 +4,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from fleettune.model.codec import BadTensor, Codec
-from fleettune.model.tokens import DEFAULT_LIMIT
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
+
+SHORT_EXAMPLE = 192
+"""A pass has room for a whole batch of examples that average half this many tokens."""
 
 
 def check_stamp(got: pb.Stamp, due: pb.Stamp) -> None:
@@ -28,7 +30,7 @@ def refusal_of(error: BadTensor) -> Refused:
 
 def max_positions(batch: int, token_limit: int) -> int:
     """The most in one step. Long examples make a smaller batch, so that memory is not sized for the rare worst case."""
-    return max(token_limit, batch * min(token_limit, DEFAULT_LIMIT) // 2)
+    return max(token_limit, batch * min(token_limit, SHORT_EXAMPLE) // 2)
 
 
 def trains_own_layers(ticket: pb.Ticket, step: int) -> bool:

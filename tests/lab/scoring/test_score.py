@@ -21,7 +21,7 @@ from fleettune.lab.scoring.truth import Example, Truth, encoded
 from fleettune.lab.scoring.whole_model import Corpus
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.export import export_peft
-from fleettune.model.tokens import DEFAULT_LIMIT, Encoder
+from fleettune.model.tokens import SMALL_MODEL_LIMIT, Encoder
 
 OPPOSITES = {"up": "down", "hot": "cold", "old": "new", "day": "night"}
 FILLER = ["the", "a", "very", "quite", "is", "was", "so", "now"]
@@ -134,7 +134,7 @@ def test_a_night_that_learns_from_a_quarter_of_its_examples_has_that_efficiency(
     options = "--devices 3 --examples 300 --tasks route --instruction none --heldout 100"
     assert CliRunner().invoke(main, ["workload", str(workload), *options.split()]).exit_code == 0
     base = BaseModel(SMALL_MODEL)
-    references = References(workload, base, DEFAULT_LIMIT, pooled.Method(), tmp_path / "other cache", print)
+    references = References(workload, base, SMALL_MODEL_LIMIT, pooled.Method(), tmp_path / "other cache", print)
     quarter, total = references.point("route", 2), references.examples("route")
     devices = {f"k0000{row}": {"cluster": home, "examples_merged": total // 3} for row, home in enumerate("aab")}
     export_peft(pooled.new_adapter(base.config, pooled.Method()), base.config, run / "adapters/night-1/a")

@@ -10,10 +10,9 @@ from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import device_bytes
 from fleettune.model.prediction import prediction_size
 from fleettune.model.recipe import Recipe
-from fleettune.model.tokens import DEFAULT_LIMIT
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
-from fleettune.wire.tensors import max_positions
+from fleettune.wire.tensors import SHORT_EXAMPLE, max_positions
 
 LIMIT_STEP = 64
 LEAST_RANK = 4
@@ -55,7 +54,7 @@ class Planner:
         return plan
 
     def limit_within(self, memory_bytes: int) -> int:
-        """The token limit, or as much of it as can be trained in that memory, if that is the default or more."""
+        """The token limit, or as much of it as can be trained in that memory, if that is `SHORT_EXAMPLE` or more."""
         return _limit_within(self, memory_bytes)
 
     def bytes_for(self, size: PlanSize) -> int:
@@ -64,7 +63,7 @@ class Planner:
 
     def _fitted_to(self, backlog: pb.Backlog) -> "Planner":
         """One whose token limit is the device's longest example, so that a high limit costs short ones no memory."""
-        longest = max(DEFAULT_LIMIT, -(-backlog.longest // LIMIT_STEP) * LIMIT_STEP)
+        longest = max(SHORT_EXAMPLE, -(-backlog.longest // LIMIT_STEP) * LIMIT_STEP)
         return self if longest >= self.token_limit else replace(self, token_limit=longest)
 
     def _bytes_an_example(self, backlog: pb.Backlog) -> float:
@@ -81,7 +80,7 @@ def smallest_plan_bytes(config: ModelConfig, recipe: Recipe, token_limit: int) -
 
 @lru_cache(1024)
 def _limit_within(planner: Planner, memory_bytes: int) -> int:
-    lower = range((planner.token_limit - 1) // LIMIT_STEP * LIMIT_STEP, DEFAULT_LIMIT - 1, -LIMIT_STEP)
+    lower = range((planner.token_limit - 1) // LIMIT_STEP * LIMIT_STEP, SHORT_EXAMPLE - 1, -LIMIT_STEP)
     fitting = (
         x
         for x in (planner.token_limit, *lower)

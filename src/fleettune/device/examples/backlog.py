@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.examples.files import spelt, why_unreadable
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.held_back import how_many
 from fleettune.device.examples.inventory import Inventory
@@ -26,7 +27,7 @@ from fleettune.device.examples.lines import (
     new_lines,
 )
 from fleettune.device.examples.replacing import Replacer
-from fleettune.device.examples.sources import Source, spelt, why_unreadable
+from fleettune.device.examples.sources import Source
 from fleettune.model.shapes import Broken, Example, example_of, parse_example
 from fleettune.model.tokens import Encoder, Unusable
 from fleettune.wire import fleet_pb2 as pb

@@ -1,19 +1,18 @@
 """What a device would make of some files, for `fleettune check`."""
 
 import json
-from array import array
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import groupby
+from pathlib import Path
 from typing import Any
 
+from fleettune.device.examples.files import read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
-from fleettune.device.examples.lines import Status, digest_of, new_lines
-from fleettune.device.examples.matching import match
 from fleettune.device.examples.replacing import KINDS, Replacer
-from fleettune.device.examples.sources import Source, why_unreadable
-from fleettune.model.shapes import Broken, Example, example_of, parse_example
+from fleettune.model.fields import Fields
+from fleettune.model.shapes import Broken, parse_example, unused_fields
 from fleettune.model.tokens import Encoded, Encoder, Unusable
 
 SCORED = "⟦{}⟧"
@@ -32,7 +31,6 @@ class Preview:
     """The first examples by their places, with the scored tokens marked."""
     broken: Findings = field(default_factory=Findings)
     skipped: Findings = field(default_factory=Findings)
-    unsure: Findings = field(default_factory=Findings)
     cut: Findings = field(default_factory=Findings)
     replaced: Findings = field(default_factory=Findings)
     exposed: Findings = field(default_factory=Findings)
@@ -40,30 +38,19 @@ class Preview:
     unused_fields: Counter[str] = field(default_factory=Counter)
     unreadable: list[str] = field(default_factory=list)
 
-    def read(self, sources: Iterable[Source]) -> None:
-        readable, files = [], []
-        for source in sources:
-            try:
-                # A device trains none of a file that it cannot read to its end.
-                files.append(new_lines(array("Q", map(digest_of, filter(None, map(example_of, source.read()))))))
-                readable.append(source)
-            except OSError as error:
-                self.unreadable.append(why_unreadable(source.name, error))
-        for source, lines in zip(readable, match(files, [], []).files, strict=True):
-            are_copies = iter(lines["status"] == Status.UNSURE)
-            try:
-                for line, record in enumerate(source.read(), 1):
-                    if example_of(record) and next(are_copies, False):
-                        self.unsure.add("it is in a copy of another file", source.name, line)
-                    else:
-                        self._add(record, source.name, line)
-            except OSError as error:
-                self.unreadable.append(why_unreadable(source.name, error))
+    def read(self, path: Path, name: str, fields: Fields) -> None:
+        try:
+            for _ in read_file(path, fields):  # a device takes none of a file that it cannot read to its end
+                pass
+            for line, record in read_file(path, fields):
+                self._add(record, name, line)
+        except OSError as error:
+            self.unreadable.append(why_unreadable(name, error))
 
     @property
     def is_sound(self) -> bool:
         """Whether there is something to train, and nothing would be left out."""
-        left_out = self.broken.total() + self.skipped.total() + self.unsure.total()
+        left_out = self.broken.total() + self.skipped.total()
         return bool(self.usable) and not (left_out or self.unreadable)
 
     def in_words(self) -> Iterator[str]:
@@ -74,7 +61,6 @@ class Preview:
         yield f"{self.usable:,} usable, with {self.tokens:,} tokens, of which {self.scored_tokens:,} are scored."
         yield from self.cut.in_words("cut because")
         yield from self.skipped.in_words("skipped because")
-        yield from self.unsure.in_words("left out as unsure, because")
         yield from self.broken.in_words("broken because")
         yield from (f"{why}." for why in self.unreadable)
         yield from self.replaced.in_words("with secrets that are replaced, found by")
@@ -104,27 +90,16 @@ class Preview:
         self.tokens += len(encoded.ids)
         self.scored_tokens += encoded.scored
         if encoded.trimmed:
-            lost = "end" if "text" in example else "beginning"
-            self.cut.add(f"it is over {self.encoder.limit} tokens, and loses its {lost}", source, line)
+            lost = "its end" if "text" in example else "the middle of its prompt"
+            self.cut.add(f"it is over {self.encoder.limit} tokens, and loses {lost}", source, line)
         replaced = self.replacer.find(example)
         for kind in sorted(set(replaced.values())):
             self.replaced.add(kind, source, line)
         for kind in sorted({kind for secret, kind in _KNOWN.find(example).items() if secret not in replaced}):
             self.exposed.add(kind, source, line)
-        if isinstance(record, Mapping):
-            self.unused_fields.update(_unused_fields(record, example))
+        self.unused_fields.update(unused_fields(record))
         if len(self.shown) < self.to_show:
             self.shown[f"{source}:{line}"] = _marked(encoded, self.encoder)
-
-
-def _unused_fields(record: Mapping[str, Any], example: Example) -> Iterator[str]:
-    """Those without which the example would be the same."""
-    for name in record.keys() - example.keys():
-        try:
-            if parse_example({key: value for key, value in record.items() if key != name}) == example:
-                yield name
-        except Broken:
-            continue
 
 
 def _marked(encoded: Encoded, encoder: Encoder) -> str:

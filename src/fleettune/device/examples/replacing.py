@@ -31,11 +31,11 @@ NEAR_MISSES = 20
 _TOO_MANY = "it has too many secrets to replace"
 LONG_NAME, LONG_NUMBER, SHORT_NUMBER = 6, 7, 4
 """A long secret is not part of another word or number by chance. A short number may be part of a date or a sum."""
-_FRAME = {"prompt", "completion", "text", "messages", "options", "tools", "role", "content", "tool_calls", "type"}
-_FRAME |= {"function", "name", "arguments", "id", "tool_call_id", "description", "parameters", "properties"}
+_FRAME = {"system", "prompt", "completion", "text", "messages", "options", "tools", "role", "content", "tool_calls"}
+_FRAME |= {"type", "function", "name", "arguments", "id", "tool_call_id", "description", "parameters", "properties"}
 """The keys that templates look for."""
-_ROLES = ("system", "developer", "user", "assistant", "tool", "function")
-"""Templates look for these too. Any other speaker may be somebody's name or number."""
+_NAMES = re.compile(r"[\w\s,;:/&-]*|(?i:[\W_]*+(?:(?:phone|e-?mail|card)s?[\W_]*+)+)")
+"""A rule of plain words, or of the kinds' names, was meant as a name. As a pattern it would find no secret."""
 
 
 class Replacer:
@@ -103,9 +103,10 @@ def _named_search(rule: Rule) -> tuple[str, _Search]:
         return name, partial(_by_function, rule, name)
     if isinstance(rule, str) and (kind := KINDS.get(rule)):
         return rule, lambda text: kind(text.plain)
-    if isinstance(rule, str) and re.fullmatch(r"[\w ,]*", rule):
+    if isinstance(rule, str) and _NAMES.fullmatch(rule):
         raise UserError(
-            f"There is no kind of secret named {rule!r}: choose from {', '.join(KINDS)}, or give a pattern."
+            f"There is no kind of secret named {rule!r}: choose from {', '.join(KINDS)}, or give a pattern. "
+            f"To replace those very words, write (?:{rule})."
         )
     try:
         pattern = re.compile(rule)
@@ -239,7 +240,7 @@ def _outline(text: str) -> str:
 
 
 def _content(example: Example) -> Example:
-    return {key: value for key, value in example.items() if key not in ("id", "prompt_turns")}
+    return {key: value for key, value in example.items() if key not in ("id", "prompt_turns", "unscored", "is_request")}
 
 
 def _texts(example: Example) -> list[str]:
@@ -264,9 +265,7 @@ def _mapped(value: Any, change: Callable[[str], str], is_argument: bool = False)
             frame = () if is_argument else _FRAME
             return {
                 key if key in frame else _mapped(key, change): (
-                    each
-                    if key == "role" and frame and each in _ROLES
-                    else _mapped(each, change, is_argument or key == "arguments")
+                    each if key == "role" and frame else _mapped(each, change, is_argument or key == "arguments")
                 )
                 for key, each in value.items()
             }

@@ -1,34 +1,24 @@
 """Where a device's examples come from: files of JSON, or any iterable."""
 
-import gzip
-import json
 import logging
 import os
 import re
-import stat
-import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from fnmatch import fnmatch
-from io import BufferedIOBase
 from pathlib import Path
 
-from fleettune.model.shapes import Broken
+from fleettune.device.examples.files import NO_FIELDS, ROTATED, is_other_format, is_table, read_file
+from fleettune.model.fields import Fields
 from fleettune.wire.identity import DEVICES_CA_FILE
 
 log = logging.getLogger(__name__)
 
-MAX_LINE_BYTES = 1 << 20
-MAX_DOCUMENT_BYTES = 8 << 20
-"""A file that is one JSON array has to be parsed whole, which takes several times its size."""
 MAX_FOLDER_NAMES = 8
 """A folder is listed under each of its names, since a task's pattern may match any. Links can give it very many."""
-_ROTATED = r"([.-][\d_.-]+)?"
-"""The endings that logrotate gives a name: day.jsonl.1, day.jsonl-20270105, day.jsonl.2.gz."""
-_JSON_FILE = re.compile(rf"(.*\.(?:jsonl?|ndjson)){_ROTATED}(\.gz)?", re.IGNORECASE)
-_OTHER_DATA_FILE = re.compile(rf".*\.(csv|tsv|parquet|arrow|xlsx|zip|tar|bz2|xz|zst){_ROTATED}(\.gz)?", re.IGNORECASE)
+_JSON_FILE = re.compile(rf"(.*\.(?:jsonl?|ndjson)){ROTATED}(\.gz)?", re.IGNORECASE)
 
 
 @dataclass(frozen=True)
@@ -45,11 +35,11 @@ class Source:
     """Whether its lines may have gone to another name since it was listed, as in a rotation."""
 
 
-def jsonl_source(path: Path, name: str = "") -> Source:
-    return Source(name or path.name, lambda: _read(path), has_moved=_watch(path))
+def jsonl_source(path: Path, name: str = "", fields: Fields = NO_FIELDS) -> Source:
+    return Source(name or path.name, lambda: _read(path, fields), has_moved=_watch(path))
 
 
-def folder_sources(folder: Path) -> list[Source]:
+def folder_sources(folder: Path, fields: Fields = NO_FIELDS) -> list[Source]:
     """A folder's data files at any depth, the oldest first, each once. Reading those of other formats fails."""
     paths = filter(is_data_file, files_in(folder))
     paths_of = defaultdict[object, list[Path]](list)
@@ -58,7 +48,7 @@ def folder_sources(folder: Path) -> list[Source]:
     if not paths_of:
         log.warning("%s has no .jsonl or .json file to train on.", folder)
     names = ([str(path.relative_to(folder)) for path in paths] for paths in paths_of.values())
-    return [replace(jsonl_source(folder / name, name), links=tuple(links)) for name, *links in names]
+    return [replace(jsonl_source(folder / name, name, fields), links=tuple(links)) for name, *links in names]
 
 
 def with_tasks(sources: Iterable[Source], tasks: Mapping[str, str]) -> list[Source]:
@@ -95,11 +85,7 @@ def files_in(folder: Path) -> list[Path]:
 
 
 def is_data_file(path: Path) -> bool:
-    return bool(_JSON_FILE.fullmatch(path.name) or _OTHER_DATA_FILE.fullmatch(path.name) or os.path.isdir(path))  # noqa: PTH112
-
-
-def why_unreadable(name: str, error: OSError) -> str:
-    return f"Cannot read {name} ({error.strerror or error})"
+    return bool(_JSON_FILE.fullmatch(path.name) or is_table(path) or is_other_format(path) or os.path.isdir(path))  # noqa: PTH112
 
 
 def _written_at(path: Path) -> int:
@@ -133,61 +119,7 @@ def _watch(path: Path) -> Callable[[], bool]:
     return has_moved
 
 
-def _read(path: Path) -> Iterator[object]:
-    """One record for each line, or for each item of a JSON array."""
-    if _OTHER_DATA_FILE.fullmatch(path.name):
-        raise OSError("devices read only JSON, so write it with one example on each line")
-    if not stat.S_ISREG(path.stat().st_mode) and not path.is_dir():
-        raise OSError("it is a pipe or a device, and not a file")
-    with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as file:
-        try:
-            records = _document(file)
-            file.seek(0)
-            yield from map(_object, _lines(file) if records is None else records)
-        except (EOFError, zlib.error) as error:
-            raise OSError(error) from None
-
-
-def _document(file: BufferedIOBase) -> list[object] | None:
-    """The records of a file that is one array of objects, or one object on several lines. None if it is JSON lines."""
-    start = file.read(256).decode("utf-8-sig", errors="ignore")
-    if not (opening := re.match(r"\s*(?:(\[)\s*[{\]]|\{\s*\n)", start)):
-        return None
-    file.seek(0)
-    data = file.read(MAX_DOCUMENT_BYTES)
-    with suppress(ValueError, RecursionError):
-        return whole if isinstance(whole := json.loads(data), list) else [whole]
-    if opening[1] and len(data) == MAX_DOCUMENT_BYTES:
-        raise OSError(f"it is a JSON array of over {MAX_DOCUMENT_BYTES >> 20} MB, so write one example on each line")
-    return None
-
-
-def _lines(file: BufferedIOBase) -> Iterator[object]:
-    while line := file.readline(MAX_LINE_BYTES):
-        oversized = False
-        while len(line) == MAX_LINE_BYTES and not line.endswith(b"\n"):
-            line, oversized = file.readline(MAX_LINE_BYTES), True
-        yield Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB", line) if oversized else _parse(line)
-
-
-def _parse(line: bytes) -> object:
-    if not line.strip():
-        return Broken("it is blank")
-    try:
-        return json.loads(line.decode("utf-8-sig"))
-    except UnicodeDecodeError:
-        return Broken("it is not UTF-8", line)
-    except (ValueError, RecursionError):
-        return Broken("it is not valid JSON", line)
-
-
-def _object(record: object) -> object:
-    return record if isinstance(record, dict | Broken) else Broken("it is not a JSON object", spelt(record))
-
-
-def spelt(record: object) -> bytes:
-    """Tells one record that is no example from another."""
-    try:
-        return b"%d" % record.checksum if isinstance(record, Broken) else ascii(record).encode()
-    except (RecursionError, ValueError):
-        return b""
+def _read(path: Path, fields: Fields) -> Iterator[object]:
+    if is_table(path):
+        raise OSError("a table in a data folder is not followed, so give it to `fleettune add`")
+    return (record for _, record in read_file(path, fields))

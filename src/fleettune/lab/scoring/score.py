@@ -14,7 +14,7 @@ from fleettune.lab.scoring.references import References
 from fleettune.lab.scoring.truth import Truth
 from fleettune.model.base import BaseModel
 from fleettune.model.export import import_peft
-from fleettune.model.tokens import DEFAULT_LIMIT
+from fleettune.model.tokens import SMALL_MODEL_LIMIT
 
 Nights = Mapping[int, Mapping[str, Any]]
 """Each night's devices, from `report.json`."""
@@ -109,7 +109,7 @@ def _efficiency(references: References, task: str, night: Mapping[str, Any]) -> 
 
 def _token_limit(run: Path) -> int:
     path = run / "emulation.json"
-    return json.loads(path.read_bytes())["settings"]["token_limit"] if path.exists() else DEFAULT_LIMIT
+    return json.loads(path.read_bytes())["settings"]["token_limit"] if path.exists() else SMALL_MODEL_LIMIT
 
 
 def table(result: Mapping[str, Any]) -> str:

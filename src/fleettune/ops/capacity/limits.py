@@ -14,9 +14,8 @@ from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import device_bytes, device_flops, server_flops, stored_bytes
 from fleettune.model.prediction import prediction_size
 from fleettune.model.recipe import Recipe
-from fleettune.model.tokens import DEFAULT_LIMIT
 from fleettune.ops.capacity.device_kinds import SIZE_SPREAD
-from fleettune.wire.tensors import max_positions
+from fleettune.wire.tensors import SHORT_EXAMPLE, max_positions
 
 BUSY_SHARE = 0.85
 WINDOW_SHARE = 0.75
@@ -154,7 +153,7 @@ def _cost(group: Devices, work: Work, site: Site) -> DeviceCost:
 
 def _rank(group: Devices, work: Work) -> int:
     """A device's rank, which doubles with the memory that the device has beyond its least need."""
-    positions = max_positions(Recipe.batch, max(DEFAULT_LIMIT, work.prompt + work.completion))
+    positions = max_positions(Recipe.batch, max(SHORT_EXAMPLE, work.prompt + work.completion))
     least = device_bytes(work.config, work.cut, LEAST_RANK, Recipe.version_rank, positions)
     if times := int(group.memory_bytes / least):
         return min(LEAST_RANK << times.bit_length(), Recipe.version_rank)

@@ -17,9 +17,9 @@ from fleettune.aggregator.settings import Settings as AggregatorSettings
 from fleettune.coordinator.settings import Settings as CoordinatorSettings
 from fleettune.device.examples.replacing import Replacer
 from fleettune.errors import UserError
-from fleettune.model.base import SMALL_MODEL
+from fleettune.model.base import SMALL_MODEL, default_limit
 from fleettune.model.recipe import Recipe
-from fleettune.model.tokens import DEFAULT_LIMIT
+from fleettune.model.tokens import SMALL_MODEL_LIMIT
 from fleettune.ops.launch.reading import read_toml, validated
 from fleettune.split.settings import Settings as SplitSettings
 from fleettune.store.layout import NODES_PER_GROUP
@@ -164,7 +164,7 @@ class Privacy(_Section):
         """A shell leaves phone,email or [phone,email] of a list that was not quoted."""
         if not isinstance(rules, str):
             return rules
-        return re.findall(r"\w+", rules) if re.fullmatch(r"\[?[a-z, ]*\]?", rules) else [rules]
+        return re.findall(r"[\w-]+", rules) if re.fullmatch(r"\[?[a-z, -]*\]?", rules) else [rules]
 
     @field_validator("replace")
     @classmethod
@@ -176,8 +176,8 @@ class Privacy(_Section):
 class Deployment(_Section):
     model: Path = SMALL_MODEL
     """A Hugging Face folder of the Llama family. By default, the small one that ships. Paths are from this file."""
-    token_limit: int = Field(default=DEFAULT_LIMIT, ge=2, le=2**20)
-    """A longer example loses the start of its prompt."""
+    token_limit: int = Field(default=SMALL_MODEL_LIMIT, ge=2, le=2**20)
+    """A longer example loses the middle of its prompt. Unless it is set: 1024, or 192 for the small model."""
     authority: Path = Path("authority")
     """The certificate authorities' keys, and the operator's own. They stay with the operator."""
     keys: Path = Path("keys")
@@ -213,7 +213,8 @@ class Deployment(_Section):
         """`source` names the settings in an error, and their paths are relative to `folder`."""
         deployment = validated(cls, settings, source)
         paths = {name: (folder / path.expanduser()).resolve() for name, path in deployment if isinstance(path, Path)}
-        return deployment.model_copy(update=paths)
+        limit = {} if "token_limit" in settings else {"token_limit": default_limit(paths["model"])}
+        return deployment.model_copy(update=paths | limit)
 
     @cached_property
     def servers(self) -> dict[str, Server]:
@@ -293,6 +294,8 @@ class Deployment(_Section):
             raise ValueError(f"the host {twice[0]!r} is listed twice: give it one [[machines]] table")
         if odd := [host for host in self.hosts if not re.fullmatch(r"[\w.:\[\]-]{1,253}", host, re.ASCII)]:
             raise ValueError(f"{odd[0]!r} is not a host: write an address, or a DNS name in ASCII")
+        if odd := [host for host in self.hosts if re.fullmatch(r"([^:]*|\[.*\]):\d*", host)]:
+            raise ValueError(f"the host {odd[0]!r} has a port: leave that out, and set port under [[machines]]")
         for role in SERVER_ROLES:
             if role != "split" and not self.of_role(role):  # the pool may bring all of those
                 raise ValueError(f"no machine runs the role {role}: set {role} to 1 or more under [[machines]]")

@@ -8,7 +8,8 @@ import numpy as np
 
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES
 from fleettune.device.examples.encoding import Examples, encoder
-from fleettune.device.examples.sources import jsonl_source, why_unreadable
+from fleettune.device.examples.files import why_unreadable
+from fleettune.device.examples.sources import jsonl_source
 from fleettune.device.training.gradient import Sketcher
 from fleettune.errors import UserError
 from fleettune.ledger.clusters import next_name

@@ -15,7 +15,7 @@ from fleettune.lab.workloads.spec import Workload, night_files
 from fleettune.lab.workloads.thefts import THEFTS
 from fleettune.model.base import BaseModel
 from fleettune.model.codec import Codec, decode, encode, encoded_size
-from fleettune.model.tokens import DEFAULT_LIMIT, Encoded
+from fleettune.model.tokens import SMALL_MODEL_LIMIT, Encoded
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import BACKWARD, CHECK_IN, HAND_IN, MEASURE, Call
 from fleettune.wire.link import Link
@@ -76,7 +76,7 @@ class Thief(Wrapper):
 
     def _examples(self) -> Examples:
         files = night_files(self._workload.data_folder(self.spec), self.setting.night)
-        true = Examples.of(jsonl_source(files[0]).read(), encoder(self._base.folder, DEFAULT_LIMIT))
+        true = Examples.of(jsonl_source(files[0]).read(), encoder(self._base.folder, SMALL_MODEL_LIMIT))
         if not self._theft.pads:
             return true
         padded = Examples()

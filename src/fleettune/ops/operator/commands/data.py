@@ -2,12 +2,16 @@
 
 import json
 import os
+import tempfile
 from pathlib import Path
 from typing import Any
 
 import click
 
 from fleettune.device.commands import finder_option, replace_option
+from fleettune.device.field_option import field_option
+from fleettune.errors import UserError
+from fleettune.model.fields import Fields
 
 
 @click.command()
@@ -21,10 +25,16 @@ from fleettune.device.commands import finder_option, replace_option
 )
 @click.option(
     "--model",
-    type=click.Path(exists=True, file_okay=False, path_type=Path),
-    help="A Hugging Face folder.  [default: the deployment's; or a device's, in PATH/.fleettune; or the small model]",
+    type=click.Path(exists=True, path_type=Path),
+    help="A Hugging Face folder or a .gguf file.  "
+    "[default: the deployment's; or a device's, in PATH/.fleettune; or the small model]",
 )
-@click.option("--token-limit", type=click.IntRange(min=2), help="[default: the deployment's, or 192]")
+@click.option(
+    "--token-limit",
+    type=click.IntRange(min=2),
+    help="[default: the deployment's; or 1024, and 192 for the small model]",
+)
+@field_option
 @replace_option
 @finder_option
 @click.option("--show", type=click.IntRange(min=0), default=3, show_default=True, help="Examples to print.")
@@ -34,6 +44,7 @@ def check(
     deployment_file: Path | None,
     model: Path | None,
     token_limit: int | None,
+    fields: Fields,
     replace: tuple[str, ...],
     finders: list[Any],
     show: int,
@@ -43,11 +54,12 @@ def check(
 
     The exit status is 1 if anything would be left out, or if there is nothing to train.
     """
+    from fleettune.device.examples.files import is_table
     from fleettune.device.examples.preview import Preview
     from fleettune.device.examples.replacing import Replacer
-    from fleettune.device.examples.sources import files_in, folder_sources, is_data_file, jsonl_source
-    from fleettune.model.base import SMALL_MODEL
-    from fleettune.model.tokens import DEFAULT_LIMIT, Encoder
+    from fleettune.device.examples.sources import files_in, folder_sources, is_data_file
+    from fleettune.model.base import SMALL_MODEL, default_limit
+    from fleettune.model.tokens import Encoder
 
     if deployment_file or Path("cluster.toml").exists():
         from fleettune.ops.launch.deployment import Deployment
@@ -57,10 +69,16 @@ def check(
         replace += tuple(deployment.privacy.replace)
     downloaded = path / ".fleettune" / "model"
     model = model or (downloaded if (downloaded / "tokenizer.json").exists() else SMALL_MODEL)
-    preview = Preview(
-        Encoder(model, token_limit or DEFAULT_LIMIT), Replacer([*replace, *finders], os.urandom(32)), show
-    )
-    preview.read(folder_sources(path) if path.is_dir() else [jsonl_source(path)])
+    with tempfile.TemporaryDirectory() as scratch:
+        encoder = Encoder(_as_folder(model, Path(scratch)), token_limit or default_limit(model))
+    preview = Preview(encoder, Replacer([*replace, *finders], os.urandom(32)), show)
+    for source in folder_sources(path) if path.is_dir() else ():
+        if is_table(path / source.name):
+            preview.unreadable.append(f"Cannot read {source.name} (give a table to `fleettune add`, not to --data)")
+        else:
+            preview.read(path / source.name, source.name, fields)
+    if not path.is_dir():
+        preview.read(path, path.name, fields)
     passed_over = (
         [str(each.relative_to(path)) for each in files_in(path) if not is_data_file(each)] if path.is_dir() else []
     )
@@ -73,3 +91,13 @@ def check(
             more = f" and {len(passed_over) - 5:,} more" if len(passed_over) > 5 else ""
             click.echo(f"Not read, since they are not .jsonl or .json files: {', '.join(passed_over[:5])}{more}.")
     raise SystemExit(int(not preview.is_sound))
+
+
+def _as_folder(model: Path, scratch: Path) -> Path:
+    if model.is_dir():
+        return model
+    try:
+        from fleettune.model.gguf import as_folder
+    except ModuleNotFoundError:
+        raise UserError("Reading a .gguf file needs more packages: pip install 'fleettune[server]'.") from None
+    return as_folder(model, scratch)

@@ -1,0 +1,194 @@
+"""Reads a user's file, of JSON lines, one JSON array or a table, into records. `docs/formats.md` has the rules."""
+
+import csv
+import gzip
+import io
+import json
+import re
+import stat
+import zlib
+from collections.abc import Iterator
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+from typing import Any, TextIO
+
+from fleettune.model.fields import Fields
+from fleettune.model.shapes import SHAPES, Broken, example_of
+
+MAX_LINE_BYTES = 1 << 20
+MAX_DOCUMENT_BYTES = 8 << 20
+"""A file that is one JSON array has to be parsed whole, which takes several times its size."""
+ROTATED = r"([.-][\d_.-]+)?"
+"""The endings that logrotate gives a name: day.jsonl.1, day.jsonl-20270105, day.jsonl.2.gz."""
+NO_FIELDS = Fields()
+
+_TABLE = re.compile(rf".*\.(csv|tsv){ROTATED}(\.gz)?", re.IGNORECASE)
+_OTHER_FORMAT = re.compile(rf".*\.(parquet|arrow|xlsx?|zip|tar|bz2|xz|zst){ROTATED}(\.gz)?", re.IGNORECASE)
+_UNDECODED = re.compile("[\udc80-\udcff]")
+_NOT_UTF_8 = "it is not UTF-8 (save the file in that encoding)"
+_DELIMITERS = ",;\t|"
+_ROWS_ABOVE_HEADER = 20
+_JSON_COLUMNS = ("messages", "conversations", "tools", "chat_template_kwargs")
+
+Numbered = Iterator[tuple[int, object]]
+
+
+def read_file(path: Path, fields: Fields = NO_FIELDS) -> Numbered:
+    """Each record with the number of its line, or of its item in an array: a dict in our names, or a `Broken`.
+
+    Blank lines are passed over. Raises `OSError`, perhaps midway, if the file as a whole cannot be read.
+    """
+    if is_other_format(path):
+        raise OSError("only JSON and CSV are read, so write it as one of those")
+    if not stat.S_ISREG(path.stat().st_mode) and not path.is_dir():
+        raise OSError("it is a pipe or a device, and not a file")
+    with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as data:
+        try:
+            encoding = json.detect_encoding(data.read(4))
+            data.seek(0)
+            file = io.TextIOWrapper(data, encoding, "surrogateescape")
+            for number, record in _table(file, fields) if is_table(path) else _json(file):
+                is_record = isinstance(record, dict | Broken)
+                yield number, fields.apply(record) if is_record else Broken("it is not a JSON object", spelt(record))
+        except (EOFError, zlib.error, UnicodeError) as error:
+            raise OSError(error) from None
+
+
+def is_table(path: Path) -> bool:
+    return bool(_TABLE.fullmatch(path.name))
+
+
+def is_other_format(path: Path) -> bool:
+    """Whether its name says that it has data, in a format that is not read."""
+    return bool(_OTHER_FORMAT.fullmatch(path.name))
+
+
+def why_unreadable(name: str, error: OSError) -> str:
+    return f"Cannot read {name} ({error.strerror or error})"
+
+
+def spelt(record: object) -> bytes:
+    """Tells one record that is no example from another."""
+    try:
+        return b"%d" % record.checksum if isinstance(record, Broken) else ascii(record).encode()
+    except (RecursionError, ValueError):
+        return b""
+
+
+def _json(file: TextIO) -> Numbered:
+    start = file.read(4096)
+    file.seek(0)
+    if re.match(r"\s*(\[\s*(\{|\]\s*$|\n)|\{\s*\n)", start):
+        text = file.read(MAX_DOCUMENT_BYTES)
+        file.seek(0)
+        first, _, rest = text.strip().partition("\n")
+        # JSON lines whose first line is an array, or was cut short, go on with a whole object at the margin.
+        is_lines = isinstance(_parsed(first), list) or first.strip() == "{"
+        if not (is_lines and rest.startswith("{") and isinstance(_parsed(rest.partition("\n")[0]), dict)):
+            return _document(text)
+    return _lines(file)
+
+
+def _document(text: str) -> Numbered:
+    """The items of an array, or objects that each take several lines."""
+    if len(text) == MAX_DOCUMENT_BYTES:
+        raise OSError(f"it is a JSON document of over {MAX_DOCUMENT_BYTES >> 20} MB, so write one example on each line")
+    if _UNDECODED.search(text):
+        raise OSError(_NOT_UTF_8)
+    records, place, decoder, gap = list[object](), 0, json.JSONDecoder(), re.compile(r"\s*")
+    try:
+        while (place := gap.match(text, place).end()) < len(text):  # type: ignore[union-attr]
+            value, place = decoder.raw_decode(text, place)
+            records += value if isinstance(value, list) else [value]
+    except json.JSONDecodeError as error:
+        if (before := text[: error.pos].rstrip()).endswith(",") and text[error.pos :].startswith(("]", "}")):
+            error = json.JSONDecodeError("a comma too many", text, len(before) - 1)
+        raise OSError(f"it is not valid JSON at line {error.lineno}, column {error.colno}: {error.msg}") from None
+    except (ValueError, RecursionError):
+        raise OSError("it is not valid JSON") from None
+    return enumerate(records, 1)
+
+
+def _lines(file: TextIO) -> Numbered:
+    for number in count(1):
+        if not (line := file.readline(MAX_LINE_BYTES)):
+            return
+        if len(line) == MAX_LINE_BYTES and not line.endswith("\n"):
+            while len(line) == MAX_LINE_BYTES and not line.endswith("\n"):
+                line = file.readline(MAX_LINE_BYTES)
+            yield number, Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB", _bytes(line))
+        elif line := line.lstrip("\ufeff").strip():  # files that were joined have a byte order mark each
+            yield number, _parsed(line)
+
+
+def _parsed(line: str) -> object:
+    if not line.isascii() and _UNDECODED.search(line):
+        return Broken(_NOT_UTF_8, _bytes(line))
+    try:
+        return json.loads(line)
+    except (ValueError, RecursionError):
+        return Broken("it is not valid JSON", _bytes(line))
+
+
+def _bytes(line: str) -> bytes:
+    return line.encode(errors="surrogateescape")
+
+
+def _table(file: TextIO, fields: Fields) -> Numbered:
+    csv.field_size_limit(MAX_LINE_BYTES)
+    header, delimiter, above = _header(file, fields)
+    rows = csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=True)
+    number = above + 1
+    try:
+        for row in rows:
+            if any(cells := [cell.strip() for cell in row]) and _columns(cells, fields) != header:
+                yield number, _row(header, cells)
+            number = above + rows.line_num + 1
+    except csv.Error:
+        raise OSError(f'the row at line {number} has a stray quote: quote its cell, and write each " as ""') from None
+
+
+def _header(file: TextIO, fields: Fields) -> tuple[list[str], str, int]:
+    """The columns, delimiter and line of the first row that names an example's fields. Titles may precede it."""
+    for number in range(1, _ROWS_ABOVE_HEADER + 1):
+        line, headers = file.readline(MAX_LINE_BYTES), []
+        for delimiter in _DELIMITERS:
+            headers.append((_columns(next(csv.reader([line], delimiter=delimiter), []), fields), delimiter))
+        if known := [(header, delimiter) for header, delimiter in headers if _has_a_shape(header, fields)]:
+            header, delimiter = max(known, key=lambda each: len(each[0]))
+            if twice := [name for name in header if name and header.count(name) > 1]:
+                raise OSError(f'two columns are named "{twice[0]}": rename one')
+            return header, delimiter, number
+    if fields.sources:
+        raise OSError(f"no row names the columns of an example, with {', '.join(sorted(fields.sources))}")
+    raise OSError(f"no row names the columns of an example: head them {SHAPES}; or name yours with --field")
+
+
+def _columns(cells: list[str], fields: Fields) -> list[str]:
+    """A column's name is matched whatever its capitals."""
+    spellings = {name.casefold(): name for name in fields.sources}
+    names = (cell.strip().strip('"\ufeff').strip().casefold() for cell in cells)
+    return [spellings.get(name, name) for name in names]
+
+
+def _has_a_shape(header: list[str], fields: Fields) -> bool:
+    record = fields.apply(dict.fromkeys(header, "x"))
+    if not isinstance(record, dict):
+        return False
+    couples = ({one: "x", other: "x"} for one in record for other in record)
+    return bool(record.keys() & {*_JSON_COLUMNS[:2]}) or (len(record) < 100 and any(map(example_of, couples)))
+
+
+def _row(header: list[str], cells: list[str]) -> object:
+    line = _bytes("\0".join(cells))
+    if any(map(_UNDECODED.search, cells)):
+        return Broken(_NOT_UTF_8, line)
+    named = max(at for at, name in enumerate(header, 1) if name)
+    if len(cells) < named or any(cells[named:]):
+        return Broken("it does not have one cell for each column (quote a cell that has the delimiter in it)", line)
+    record: dict[str, Any] = {name: cell for name, cell in zip(header, cells, strict=False) if name}
+    for name in record.keys() & _JSON_COLUMNS:
+        with suppress(ValueError, RecursionError):
+            record[name] = json.loads(record[name] or "null")
+    return record

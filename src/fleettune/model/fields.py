@@ -1,0 +1,72 @@
+"""A user's own names for the fields of a line, as `--field` gives them."""
+
+import json
+import re
+from collections.abc import Mapping
+from typing import Any
+
+from fleettune.errors import UserError
+from fleettune.model.shapes import Broken
+
+_SHAPES = ({"prompt", "completion"}, {"messages"}, {"text", "label"}, {"instruction", "input", "output"})
+_NAMEABLE = sorted({"system", "tools", "id"}.union(*_SHAPES))
+_DECIDING = {"prompt", "completion", "messages", "conversations", "label_text"}
+"""Fields that would win over those of another shape."""
+_PLACE = re.compile(r"\{([^{}\"]+)\}")
+
+
+class Fields:
+    """Maps each of our names to a field of the user's, to a template such as "{context}\\n{question}", or to "".
+
+    "" passes a field over, whatever its name. A name with dots, such as "answers.text.0", reaches inside a field.
+    """
+
+    def __init__(self, names: Mapping[str, str] | None = None) -> None:
+        self._ignored = {ours for ours, theirs in (names or {}).items() if not theirs}
+        self._named = {ours: theirs for ours, theirs in (names or {}).items() if theirs}
+        if unknown := [ours for ours in self._named if ours not in _NAMEABLE]:
+            raise UserError(
+                f"There is no field {unknown[0]!r} to name: put one of {', '.join(_NAMEABLE)} first, "
+                "and yours second, as in prompt=question."
+            )
+        shapes = [shape for shape in _SHAPES if shape & self._named.keys()]
+        if len(shapes) > 1:
+            one, other = (min(shape & self._named.keys()) for shape in shapes[:2])
+            raise UserError(f"The fields {one!r} and {other!r} are of different shapes: name those of one.")
+        sources = {name for theirs in self._named.values() for name in _PLACE.findall(theirs) or [theirs]}
+        self._dropped = self._ignored | sources | {name.partition(".")[0] for name in sources}
+        self._dropped |= _DECIDING - shapes[0] if shapes else set()
+        self.sources = frozenset(sources | self._ignored)
+        """The user's names."""
+
+    def apply(self, record: object) -> object:
+        """The record in our names, or a `Broken` if it lacks a field that was named."""
+        if not (self._dropped and isinstance(record, Mapping)):
+            return record
+        try:
+            named = {ours: _filled(theirs, record) for ours, theirs in self._named.items()}
+        except Broken as why:
+            return why
+        return {name: value for name, value in record.items() if name not in self._dropped} | named
+
+
+def _filled(theirs: str, record: Mapping[str, Any]) -> Any:
+    def as_text(place: re.Match[str]) -> str:
+        if (value := _found(place[1], record)) is None:
+            raise Broken(f'its "{place[1]}" is null')
+        return value if isinstance(value, str) else json.dumps(value, ensure_ascii=False, default=str)
+
+    if _PLACE.search(theirs):
+        return _PLACE.sub(as_text, theirs)
+    value = _found(theirs, record)
+    return json.dumps(value) if isinstance(value, int | float) and value == value else value
+
+
+def _found(name: str, record: Mapping[str, Any]) -> Any:
+    value: Any = record
+    try:
+        for step in [name] if name in record else name.split("."):
+            value = value[int(step) if isinstance(value, list) else step]
+    except (LookupError, TypeError, ValueError):
+        raise Broken(f'it has no "{name}", which --field names') from None
+    return value
