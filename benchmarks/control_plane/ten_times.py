@@ -135,7 +135,7 @@ async def night(rig: Rig, clients: list[asyncio.subprocess.Process], seconds: fl
     await ledger.propose(records.CloseRound(1, "by hand"))
     started = time.monotonic()
     await ledger.save_snapshot()
-    saving_s, size = round(time.monotonic() - started, 1), (await snapshots.listed(rig.store))[0][-1].size
+    saving_s, size = round(time.monotonic() - started, 1), (await snapshots.listed(rig.store))[-1].size
     gauge.say("the close, and its snapshot", saving_s=saving_s, snapshot_mb=size >> 20)
 
 

@@ -103,7 +103,7 @@ async def store_night(deployment: Deployment, store: Store, folder: Path, ledger
         await propose_all(ledger, batch)
         if state.sequence < looked_at + 2000:
             continue
-        (kept, _), extent, looked_at = await snapshots.listed(store), await store.log.extent(), state.sequence
+        kept, extent, looked_at = await snapshots.listed(store), await store.log.extent(), state.sequence
         is_late = sum(each.trained for each in state.clusters.values()) > trained
         if is_late and not result and compaction.is_snapshot_due(state, kept, extent):
             tail = state.sequence - (kept[-1].sequence if kept else 0)

@@ -18,7 +18,6 @@ from fleettune.store import compaction, snapshots
 from fleettune.store.errors import StoreFull, Trimmed
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import SNAPSHOT
-from fleettune.store.layout import BLOB_STREAM
 from fleettune.store.log import Extent
 from fleettune.store.presence import Member, Roster, beat
 from fleettune.store.snapshots import Snapshot
@@ -36,10 +35,9 @@ def roomy(first: int, last: int) -> Extent:
 
 def test_the_latest_rounds_are_kept_each_with_its_last_snapshot():
     kept = [snapshot(100 * night + part, night) for night in range(1, 6) for part in (30, 60, 90)]
-    plan = compaction.plan_trim(kept, [snapshot(570, 5), snapshot(600, 6)], roomy(1, 600), rounds=2)
+    plan = compaction.plan_trim(kept, roomy(1, 600), rounds=2)
     assert plan.through == 390
     assert [each.sequence for each in kept if each not in plan.snapshots] == [390, 490, 560, 590]
-    assert snapshot(570, 5) in plan.snapshots and snapshot(600, 6) not in plan.snapshots
 
 
 def test_a_round_that_outgrows_the_quota_is_trimmed_while_it_runs():
@@ -48,7 +46,7 @@ def test_a_round_that_outgrows_the_quota_is_trimmed_while_it_runs():
     assert compaction.is_snapshot_due(state, kept, extent) and not compaction.is_snapshot_due(
         state, kept, roomy(1, 830)
     )
-    assert compaction.plan_trim(kept, [], extent, rounds=14).through == 500
+    assert compaction.plan_trim(kept, extent, rounds=14).through == 500
 
 
 def test_a_few_large_records_are_worth_a_snapshot_unless_it_is_larger_still():
@@ -63,7 +61,7 @@ def test_no_trim_leaves_a_reader_without_a_start(steps, rounds, quota):
     for records, nights in steps:
         kept.append(snapshot(kept[-1].sequence + records, kept[-1].round + nights))
     last = kept[-1].sequence + 5
-    plan = compaction.plan_trim(kept[1:], [], Extent(1, last, last, quota), rounds)
+    plan = compaction.plan_trim(kept[1:], Extent(1, last, last, quota), rounds)
     left = [each for each in kept[1:] if each not in plan.snapshots]
     assert left[-2:] == kept[1:][-2:] and plan.through in [0, *(each.sequence for each in left)]
 
@@ -120,7 +118,7 @@ async def test_a_snapshot_with_no_room_leaves_nothing_behind(tmp_path):
             ledger.state.round.why_closed = "x" * 2_000_000
             with pytest.raises(StoreFull):
                 await ledger.save_snapshot()
-        assert await snapshots.listed(store) == ([], [])
+        assert await snapshots.listed(store) == []
 
 
 async def test_a_trimmed_log_outlasts_a_lost_disk_a_torn_snapshot_and_a_slow_one(tmp_path, monkeypatch):
@@ -131,13 +129,15 @@ async def test_a_trimmed_log_outlasts_a_lost_disk_a_torn_snapshot_and_a_slow_one
                 await ledger.propose(r.Enroll([os.urandom(100_000).hex() for _ in range(6)]))
                 await ledger.save_snapshot()
             await ledger.propose(r.Enroll(["last"]))
-        first, second, torn = (await snapshots.listed(store))[0]
-        await trio.call(BLOB_STREAM, "PURGE", {"filter": f"blob.{torn.key}.1"})
+        _, second, torn = await snapshots.listed(store)
+        assert await store.blobs.scrub() == []
+        for copy in tmp_path.rglob(f"{torn.key}*"):
+            os.truncate(copy, torn.size // 2)
         trio.kill(0)
         trio.swap_disk(0, None)
         await compaction.trim(store, rounds=0)
-        assert await snapshots.listed(store) == ([first, second], [torn])
-        assert (await store.log.extent()).first == first.sequence + 1
+        assert await snapshots.listed(store) == [second, torn]
+        assert (await store.log.extent()).first == second.sequence + 1
         trio.start(0)
         await trio.wait_until_level()
         with pytest.raises(Trimmed):

@@ -24,9 +24,12 @@ from pathlib import Path
 import psutil
 
 from fleettune.lab.emulator.faults.slow_disk import delay_syncs, seconds_in
+from fleettune.store.blobs.node import running_blob_node
 from fleettune.store.client import Store
+from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.folder_format import note_format
+from fleettune.store.gate import Gate
 from fleettune.store.layout import READ_PREFIX, Address
 from fleettune.store.link import Link, NoAnswer, status_of
 from fleettune.store.node import StoreNode, run_store_node
@@ -253,7 +256,8 @@ async def _run_without_gate(node: StoreNode) -> None:
     note_format(node.folder)
     write_configuration(node)
     with (node.folder / "lock").open("ab") as lock:
-        async with running_server(node, lock):
+        gate = Gate(node, DiskProbe(node.folder))
+        async with running_blob_node(node) as blobs, gate.listening(blobs.serve), running_server(node, lock):
             if node.index == 0:
                 await provision(node)
             await asyncio.Event().wait()

@@ -1,6 +1,5 @@
 """Deletes the blobs that the ledger will never need again."""
 
-import asyncio
 from collections.abc import Awaitable, Callable, Container, Iterable
 
 from fleettune.ledger.recovery import needed_blobs
@@ -8,8 +7,6 @@ from fleettune.ledger.state import State
 from fleettune.store.client import Store
 from fleettune.store.labels import EVALUATION, HALF, VERSION, Label
 from fleettune.store.versions import lower_key
-
-AT_ONCE = 16
 
 
 def garbage(state: State, keys: Iterable[str]) -> list[str]:
@@ -37,6 +34,4 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
 async def sweep(store: Store, latest: Callable[[], Awaitable[State]], pins: Container[str] = ()) -> None:
     """`pins` are the blobs that a backup is copying."""
     keys = await store.blobs.keys()
-    dead = garbage(await latest(), keys)
-    for first in range(0, len(dead), AT_ONCE):
-        await asyncio.gather(*(store.blobs.delete(key) for key in dead[first : first + AT_ONCE] if key not in pins))
+    await store.blobs.delete(*(key for key in garbage(await latest(), keys) if key not in pins))

@@ -67,7 +67,7 @@ class Draft:
         """Leaves out those that no node supplies."""
         for key in sorted(set(keys) - self.copied):
             try:
-                data = await self.store.blobs.get(key, is_unhurried=True)
+                data = await self.store.blobs.get(key)
             except BlobMissing:
                 continue
             (path := self.folder / _BLOBS / key).touch(_PRIVATE)
@@ -81,7 +81,7 @@ async def copy_everything(draft: Draft) -> None:
     draft.begin_log(first)
     async for _ in draft.copy_log(last):
         pass
-    draft.wanted = set(await draft.store.blobs.holders())
+    draft.wanted = set(await draft.store.blobs.keys())
     await draft.copy_blobs(draft.wanted)
 
 

@@ -27,11 +27,14 @@ _WATCH_S = 0.25
 
 
 class Store:
-    def __init__(self, log_stream: Stream, blob_streams: Sequence[Stream], loyalties: Sequence[Loyalty]) -> None:
+    def __init__(
+        self, log_stream: Stream, blob_streams: Sequence[Stream], loyalties: Sequence[Loyalty], credentials_folder: Path
+    ) -> None:
         self._loyalties, self._blob_streams = loyalties, blob_streams
         self._streams = [log_stream, *blob_streams]
         self.log = Log(log_stream, loyalties[0])
-        self.blobs = Blobs(blob_streams)
+        groups = [[link.address for link in stream.links] for stream in blob_streams]
+        self.blobs = Blobs(groups, credentials_folder, lambda: self.identity, self.log.last_sequence)
         self.bus = Bus(log_stream.links)
 
     @classmethod
@@ -53,6 +56,7 @@ class Store:
             stream(LOG_STREAM, 0, _LOG_ATTEMPT_S),
             [stream(BLOB_STREAM, group, _BLOB_ATTEMPT_S) for group in range(len(groups))],
             loyalties,
+            credentials_folder,
         )
         try:
             for each in store._streams:
@@ -93,9 +97,9 @@ class Store:
         return all(sum(link.is_up for link in stream.links) > NODES_PER_GROUP // 2 for stream in self._streams)
 
     async def fullest(self) -> tuple[str, float]:
-        """The stream that has used most of its quota, and how much of it."""
-        infos = [(stream.name, await stream.call("INFO", {})) for stream in self._streams]
-        shares = [(name, info["state"]["bytes"] / info["config"]["max_bytes"]) for name, info in infos]
+        """Whether the log or the blobs have used more of their quota, and how much of it."""
+        extent = await self.log.extent()
+        shares = (LOG_STREAM, extent.bytes / extent.quota_bytes), (BLOB_STREAM, await self.blobs.share_used())
         return max(shares, key=lambda each: each[1])
 
     async def scrub(self) -> list[str]:
@@ -103,6 +107,7 @@ class Store:
         return [*await self.log.scrub(), *await self.blobs.scrub()]
 
     async def close(self) -> None:
+        await self.blobs.close()
         await asyncio.gather(*(link.close() for stream in self._streams for link in stream.links))
 
 

@@ -31,7 +31,7 @@ def is_snapshot_due(state: State, kept: list[Snapshot], extent: Extent) -> bool:
     return tail >= max(TAIL_RECORDS, len(state.devices)) or tail * extent.entry_bytes >= most_bytes
 
 
-def plan_trim(kept: list[Snapshot], unfinished: list[Snapshot], extent: Extent, rounds: int | None) -> Trim:
+def plan_trim(kept: list[Snapshot], extent: Extent, rounds: int | None) -> Trim:
     """Keeps that many rounds of the log, or all with None, as far as its quota allows.
 
     Safe on a list that is out of date, and for several callers at once: the newest two snapshots are never deleted,
@@ -47,8 +47,7 @@ def plan_trim(kept: list[Snapshot], unfinished: list[Snapshot], extent: Extent, 
     last_of_each_round = {each.round: each for each in kept}.values()
     usable = [each for each in kept if each.sequence >= through]
     needed_snapshots = {*kept[-2:], *usable[:1], *set(last_of_each_round).intersection(usable)}
-    abandoned = [each for each in unfinished if each.sequence < newest.sequence]
-    return Trim(through, [each for each in kept if each not in needed_snapshots] + abandoned)
+    return Trim(through, [each for each in kept if each not in needed_snapshots])
 
 
 async def compact(store: Store, state: State, rounds: int | None) -> None:
@@ -61,11 +60,10 @@ async def compact(store: Store, state: State, rounds: int | None) -> None:
 
 async def trim(store: Store, rounds: int | None) -> tuple[list[Snapshot], Extent]:
     """Returns what there was before."""
-    (kept, unfinished), extent = await snapshots.listed(store), await store.log.extent()
-    plan = plan_trim(kept, unfinished, extent, rounds)
+    kept, extent = await snapshots.listed(store), await store.log.extent()
+    plan = plan_trim(kept, extent, rounds)
     if plan.through >= extent.first:
         log.info("trimming the ledger's log through record %d", plan.through)
         await store.log.trim(plan.through)
-    for snapshot in plan.snapshots:
-        await store.blobs.delete(snapshot.key)
+    await store.blobs.delete(*(snapshot.key for snapshot in plan.snapshots))
     return kept, extent

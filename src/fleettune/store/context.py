@@ -123,7 +123,7 @@ class Context:
 
 async def is_amid_rebase(store: Store, state: State) -> bool:
     """Whether the ledger has a new model, and the old one's blobs are not all deleted."""
-    return any(Label.of(key).number < state.answers.rebased_in for key in await store.blobs.chunk_counts(REBASING))
+    return any(Label.of(key).number < state.answers.rebased_in for key in await store.blobs.keys(REBASING))
 
 
 def check_terms(own: Terms, cluster: Terms) -> None:

@@ -9,7 +9,7 @@ import os
 import shutil
 import socket
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -18,6 +18,7 @@ import msgspec
 
 from fleettune.errors import UserError
 from fleettune.store.absences import absent, first_lost, subjects_in
+from fleettune.store.blobs.calls import PIECE_BYTES, PROTOCOL
 from fleettune.store.blocks import drop_misleading_indexes
 from fleettune.store.damage import find_damage, unbroken_holdings
 from fleettune.store.disk_probe import DiskProbe
@@ -44,7 +45,7 @@ from fleettune.store.link import Link, NoAnswer
 from fleettune.store.positions import Holding, raft_path, read_holdings, read_positions, stream_path
 from fleettune.store.replay import replay
 from fleettune.store.routes import Routes
-from fleettune.store.server import DATA_FOLDER, StoreNode
+from fleettune.store.server import BLOBS_VOUCHED_FILE, DATA_FOLDER, StoreNode
 from fleettune.store.shortening import find_shortened, mark_end
 from fleettune.store.stream import Stream
 from fleettune.store.tls import STORE_NAME, tls_context
@@ -53,6 +54,8 @@ from fleettune.store.wholeness import keep_marks, was_whole
 from fleettune.wire.door import Door
 
 logger = logging.getLogger(__name__)
+
+Handler = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
 
 _VOUCHED_FILE = "vouched"
 _VOUCHED = "the operator vouches for this disk"
@@ -76,6 +79,7 @@ def vouch_for_disk(folder: Path) -> None:
     unchecked."""
     if not read_positions(folder / DATA_FOLDER):
         raise UserError(f"{folder} holds no streams: vouch only for a node that still has its own disk.")
+    (folder / BLOBS_VOUCHED_FILE).touch()
     (folder / _VOUCHED_FILE).touch()
 
 
@@ -92,16 +96,19 @@ class Gate:
         self._stalls = 0  # since the server last worked
 
     @asynccontextmanager
-    async def listening(self) -> AsyncIterator[None]:
+    async def listening(self, serve_blobs: Handler | None = None) -> AsyncIterator[None]:
+        """The port is shared: a caller that names the blobs' protocol in its handshake goes to `serve_blobs`."""
         tls, door = tls_context(self._node.credentials_folder, listening=True), Door(_MAX_STRANGERS)
+        tls.set_alpn_protocols([PROTOCOL])
 
         async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             door.trust(os.fsdecode(writer.get_extra_info("peername") or ""))
             with suppress(asyncio.CancelledError):  # Python 3.11 logs a traceback for a handler that ends so
-                await self._answer(reader, writer)
+                wants_blobs = writer.get_extra_info("ssl_object").selected_alpn_protocol() == PROTOCOL
+                await (serve_blobs if wants_blobs and serve_blobs else self._answer)(reader, writer)
 
         (inside := socket.socket(socket.AF_UNIX)).bind(f"\0{door.inside}")
-        server = await asyncio.start_unix_server(answer, sock=inside, ssl=tls)
+        server = await asyncio.start_unix_server(answer, sock=inside, ssl=tls, limit=PIECE_BYTES)
         with closing(server), closing(door), door.open(f"{self._node.listen_host}:{self._node.address.gate_port}"):
             yield
 

@@ -11,6 +11,7 @@ import subprocess
 from typing import IO
 
 from fleettune.errors import UserError
+from fleettune.store.blobs.node import check_blobs_place, running_blob_node
 from fleettune.store.disk_probe import LEAST_ROOM, DiskProbe
 from fleettune.store.folder_format import check_format, note_format
 from fleettune.store.gate import Gate
@@ -41,7 +42,7 @@ async def run_store_node(node: StoreNode, disk: DiskProbe | None = None) -> None
         check_place(node)
         await asyncio.to_thread(shutil.rmtree, node.scratch_folder, ignore_errors=True)  # it may have filled the disk
         gate = Gate(node, disk := disk or DiskProbe(node.folder))
-        async with gate.listening():
+        async with running_blob_node(node) as blobs, gate.listening(blobs.serve):
             with disk.running():
                 while True:
                     await _wait_for_room(node, gate.routes)
@@ -127,6 +128,7 @@ def check_place(node: StoreNode) -> None:
             f"The disk of {node.name} is that of store {place}, and the deployment file makes it {_place(node)}: "
             "put the store's machines back in their old order and number. To change those, see docs/runbook.md."
         )
+    check_blobs_place(node)
 
 
 def _check_ports(node: StoreNode) -> None:

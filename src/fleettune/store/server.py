@@ -21,7 +21,7 @@ from fleettune.store.layout import BUS_PREFIX, LARGEST_MESSAGE, LOG_ECHO, READ_P
 from fleettune.store.routes import Routes
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE
 
-DATA_FOLDER = "data"
+DATA_FOLDER, BLOBS_FOLDER, BLOBS_VOUCHED_FILE = "data", "blobs", "blobs-vouched"
 
 _STOP_S = 5.0
 _WATCH_S = 0.1
@@ -42,6 +42,9 @@ class StoreNode:
     listen_host: str
     max_bytes: int
     groups: int = 1  # in the whole store
+    blobs: str = "nodes"  # or "folder", or a bucket's URL
+    s3_endpoint: str = ""
+    s3_region: str = "us-east-1"
 
     @property
     def address(self) -> Address:
@@ -62,6 +65,14 @@ class StoreNode:
     @property
     def data_folder(self) -> Path:
         return self.folder / DATA_FOLDER
+
+    @property
+    def shared_blobs_folder(self) -> Path:
+        return self.folder.parent / BLOBS_FOLDER
+
+    @property
+    def s3_credentials_file(self) -> Path:
+        return self.credentials_folder.parent / "s3.toml"
 
     @property
     def scratch_folder(self) -> Path:

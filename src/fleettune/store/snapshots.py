@@ -12,9 +12,8 @@ from fleettune.errors import UserError
 from fleettune.ledger import records, rules
 from fleettune.ledger.state import State
 from fleettune.ledger.versioning import RULES, check_rules, version_of
-from fleettune.store.blobs import chunks_for
 from fleettune.store.client import Store
-from fleettune.store.errors import BlobMissing, StoreFull
+from fleettune.store.errors import BlobMissing
 from fleettune.store.labels import RESTORING, SNAPSHOT
 
 log = logging.getLogger(__name__)
@@ -51,19 +50,12 @@ async def save(store: Store, state: State) -> None:
     data = msgspec.msgpack.encode(state)
     # The random word keeps two writers of one state apart, so that neither deletes what the other has finished.
     label = f"{SNAPSHOT}.{state.sequence}.{state.round.number}.{RULES}.{len(data)}.{secrets.token_hex(4)}"
-    try:
-        await store.blobs.put(label, data)
-    except StoreFull:
-        for unfinished in await store.blobs.chunk_counts(label):
-            await store.blobs.delete(unfinished)
-        raise
+    await store.blobs.put(label, data)
 
 
-async def listed(store: Store) -> tuple[list[Snapshot], list[Snapshot]]:
-    """Those that are whole, oldest first, and those that are being written or were abandoned."""
-    counts = {Snapshot.of(key): count for key, count in (await store.blobs.chunk_counts(SNAPSHOT)).items()}
-    whole = sorted(each for each, count in counts.items() if count == chunks_for(each.size))
-    return whole, [each for each in counts if each not in whole]
+async def listed(store: Store) -> list[Snapshot]:
+    """Oldest first."""
+    return sorted(map(Snapshot.of, await store.blobs.keys(SNAPSHOT)))
 
 
 async def starting_state(store: Store, prefer: Preference = newest_first) -> State:
@@ -72,7 +64,7 @@ async def starting_state(store: Store, prefer: Preference = newest_first) -> Sta
     There is no time limit: however slowly a snapshot arrives, the records that it stands for would take longer.
     """
     await check_is_whole(store)
-    (kept, _), extent = await listed(store), await store.log.extent()
+    kept, extent = await listed(store), await store.log.extent()
     if kept:
         check_rules(max(each.rules for each in kept))
     for snapshot in prefer([each for each in kept if each.sequence >= extent.first - 1]):
@@ -103,7 +95,7 @@ async def catch_up(store: Store, state: State) -> None:
 
 
 async def check_is_whole(store: Store) -> None:
-    if await store.blobs.chunk_counts(RESTORING):
+    if await store.blobs.keys(RESTORING):
         raise UserError(
             "A restore of this store has not finished: run `fleettune up --only store`, "
             "and the same `fleettune restore` again."

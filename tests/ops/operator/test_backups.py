@@ -23,9 +23,6 @@ from fleettune.store.blobs import Blobs
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull
 from fleettune.store.follower import Ledger
-from fleettune.store.gate import vouch_for_disk
-from fleettune.store.layout import CHUNK_BYTES
-from fleettune.store.positions import messages_folder
 from fleettune.store.stream import Stream
 from tests.support.states import Script
 from tests.support.store import NODES, running_trio
@@ -102,88 +99,46 @@ async def test_a_head_that_no_node_has_fails_the_backup_and_the_scrub(tmp_path):
         assert list(folder.iterdir()) == []
 
         await trio.wait_until_level()
-        assert await scrub(None, store) == [f"{address} cannot supply the blob {head}" for address in trio.addresses]
+        assert sorted(await scrub(None, store)) == [
+            f"{each} cannot supply the blob {head}" for each in sorted(trio.addresses)
+        ]
 
 
-async def test_an_upload_that_was_cut_off_does_not_fail_the_scrub(tmp_path, monkeypatch):
-    async def write_only_the_first(stream, subject, *rest):
-        if not subject.endswith(".0"):
-            return
-        await write(stream, subject, *rest)
-
+async def test_a_lost_blob_that_nothing_needs_does_not_fail_the_scrub(tmp_path):
     async with running_trio(tmp_path) as trio:
-        store, write = await trio.connect(), Stream.write
-        await Night(store).new_version()
-        with monkeypatch.context() as patch:
-            patch.setattr(Stream, "write", write_only_the_first)
-            torn = await store.blobs.put("version-c1.2", os.urandom(CHUNK_BYTES + 1))
-
+        await Night(store := await trio.connect()).new_version()
+        unpublished = await store.blobs.put("version-c1.2", os.urandom(1000))
         await trio.wait_until_level()
-        assert torn in await store.blobs.keys() and await scrub(None, store) == []
+        assert await scrub(None, store) == []
+        cut_short(tmp_path, unpublished)
+        assert unpublished in await store.blobs.keys() and await scrub(None, store) == []
 
 
-async def test_an_upload_that_ends_during_a_scrub_does_not_fail_it(tmp_path, monkeypatch):
-    async def write_only_the_first(stream, subject, *rest):
-        if subject.endswith(".0"):
-            await write(stream, subject, *rest)
-
-    async def needed() -> set[str]:
-        if next(askings) == 0:
-            return set()
-        key = await store.blobs.put("version-c1.1", data)
-        await trio.wait_until_level()
-        return {key}
-
+async def test_a_snapshot_that_is_damaged_on_every_node_fails_the_scrub(tmp_path):
     async with running_trio(tmp_path) as trio:
-        store, write, data, askings = await trio.connect(), Stream.write, os.urandom(CHUNK_BYTES + 1), count()
-        with monkeypatch.context() as patch:
-            patch.setattr(Stream, "write", write_only_the_first)
-            await store.blobs.put("version-c1.1", data)
-
+        await Night(store := await trio.connect()).new_version()
+        await snapshots.save(store, await snapshots.latest_state(store))
         await trio.wait_until_level()
-        assert await store.blobs.scrub(needed) == [] and next(askings) == 2
+        assert await scrub(None, store) == []
+        cut_short(tmp_path, key := (await snapshots.listed(store))[0].key)
+        assert sorted(await scrub(None, store)) == [
+            f"{each} cannot supply the blob {key}" for each in sorted(trio.addresses)
+        ]
 
 
-async def test_a_snapshot_that_is_damaged_on_every_node_fails_the_scrub(tmp_path, monkeypatch):
-    async def write_backwards(stream, subject, chunk, *rest):
-        await write(stream, subject, chunk[::-1], *rest)
-
+async def test_a_head_that_two_nodes_have_damaged_is_backed_up_from_the_third(tmp_path):
     async with running_trio(tmp_path) as trio:
-        store, write = await trio.connect(), Stream.write
-        await Night(store).new_version()
-        state = await snapshots.latest_state(store)
-        with monkeypatch.context() as patch:
-            patch.setattr(Stream, "write", write_backwards)
-            await snapshots.save(store, state)
-
-        await trio.wait_until_level()
-        ((damaged,), _), findings = await snapshots.listed(store), await scrub(None, store)
-        assert findings == [f"{address} cannot supply the blob {damaged.key}" for address in trio.addresses]
-
-
-async def test_a_leader_that_has_lost_blobs_hides_them_from_neither_scrub_nor_backup(tmp_path):
-    async with running_trio(tmp_path) as trio:
-        store = await trio.connect()
-        head = await (night := Night(store)).new_version()
-        for _ in range(3):
-            head = await night.new_version()
-        await trio.wait_until_level()
-        trio.processes[0].terminate()
-        trio.processes[0].wait()
-        trio.kill(0)
-        (block,) = messages_folder(trio.nodes[0].data_folder, "BLOBS").glob("*.blk")
-        os.truncate(block, block.stat().st_size // 2)
-        vouch_for_disk(trio.nodes[0].folder)  # or its gate would find the damage first
-        trio.start(0)
-        async with asyncio.timeout(120):
-            while await trio.leader("BLOBS") != 0:
-                await trio.call("BLOBS", "LEADER.STEPDOWN", {"placement": {"preferred": "store-0-0"}})
-                await asyncio.sleep(1)
-        assert head not in await store.blobs.keys()
-
-        assert f"{trio.addresses[0]} cannot supply the blob {head}" in await store.scrub()
+        head = await Night(store := await trio.connect()).new_version()
+        assert await store.blobs.scrub() == []
+        for node in trio.nodes[:2]:
+            cut_short(node.folder, head)
         await recovery.back_up(store, tmp_path / "backup")
         assert head in backup.verified(tmp_path / "backup").blobs
+
+
+def cut_short(folder, key: str) -> None:
+    for copy in folder.rglob(f"{key}*"):
+        os.truncate(copy, copy.stat().st_size // 2)
 
 
 async def test_a_backup_is_private_dated_and_overwrites_nothing_but_a_killed_backup(tmp_path):
@@ -229,7 +184,14 @@ async def test_a_restore_that_is_killed_at_each_write_is_never_served_and_can_be
                 raise Killed
             return answer
 
+        async def put_and_die_if_new(blobs, label, data, put=Blobs.put):
+            if (key := await put(blobs, label, data)) not in seen:
+                seen.add(key)
+                raise Killed
+            return key
+
         monkeypatch.setattr(Stream, "write", write_and_die_if_new)
+        monkeypatch.setattr(Blobs, "put", put_and_die_if_new)
         monkeypatch.setattr(backup, "_ENTRIES_IN_FLIGHT", 1)
         for kills in count():  # noqa: B007
             try:
@@ -277,12 +239,19 @@ async def test_a_trim_that_is_killed_at_each_write_loses_nothing(tmp_path, monke
 
         async def write_or_die(stream, subject, data, *rest):
             nonlocal writes_left
-            writes_left -= subject.startswith("blob") or ("PURGE" in subject and b"nothing" not in data)
+            writes_left -= "PURGE" in subject and b"nothing" not in data
             if writes_left < 0:
                 raise Killed
             return await write(stream, subject, data, *rest)
 
+        async def write_blobs_or_die(*arguments, write_blobs=Blobs._write):
+            nonlocal writes_left
+            if (writes_left := writes_left - 1) < 0:
+                raise Killed
+            return await write_blobs(*arguments)
+
         monkeypatch.setattr(Stream, "write", write_or_die)
+        monkeypatch.setattr(Blobs, "_write", write_blobs_or_die)
         for allowed in count():
             head, writes_left = await night.new_version(), allowed
             with suppress(Killed):

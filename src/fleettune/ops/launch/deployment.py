@@ -22,7 +22,9 @@ from fleettune.model.recipe import Recipe
 from fleettune.model.tokens import SMALL_MODEL_LIMIT
 from fleettune.ops.launch.reading import read_toml, validated
 from fleettune.split.settings import Settings as SplitSettings
+from fleettune.store.blobs.calls import FOLDER, NODES
 from fleettune.store.layout import NODES_PER_GROUP
+from fleettune.store.settings import Settings as StoreSettings
 
 LOOPBACK = "127.0.0.1"
 MOST_SPLIT_SERVERS = 130
@@ -145,11 +147,6 @@ class Machines(_Section):
         ]
 
 
-class StoreSettings(_Section):
-    max_gb: float = 64.0
-    """The disk that each store node may fill."""
-
-
 class Privacy(_Section):
     # With "phone", an adapter gave back 0 of 60 planted numbers, against 23 and 11 without. The other kinds were not
     # measured. Off, since it also changes what only looks like a secret, such as an order number, and its cost on hard
@@ -233,6 +230,10 @@ class Deployment(_Section):
     def store_addresses(self) -> list[list[str]]:
         return [[node.address for node in group] for group in self.store_groups]
 
+    @property
+    def blobs_place(self) -> str:
+        return self.store.blobs or (NODES if len({node.host for node in self.of_role("store")}) > 1 else FOLDER)
+
     def of_role(self, role: str) -> list[Server]:
         return [server for server in self.servers.values() if server.role == role]
 
@@ -301,4 +302,6 @@ class Deployment(_Section):
                 raise ValueError(f"no machine runs the role {role}: set {role} to 1 or more under [[machines]]")
         if (count := len(self.of_role("store"))) % NODES_PER_GROUP:
             raise ValueError(f"there are {count} store nodes: give the machines a multiple of {NODES_PER_GROUP} in all")
+        if self.store.blobs == FOLDER and len({node.host for node in self.of_role("store")}) > 1:
+            raise ValueError('store.blobs is "folder", and the store is on several machines: write "nodes" or a bucket')
         return self

@@ -158,9 +158,20 @@ def store_node_of(deployment: Deployment, server: Server, wiring: Wiring) -> Sto
     dialled = list(wiring.store[group])
     dialled[index] = f"{server.host}:{wiring.port}"
     addresses, groups = (dialled[0], dialled[1], dialled[2]), len(wiring.store)
-    max_bytes = int(deployment.store.max_gb * 2**30)
-    folder, keys = deployment.folder(server), deployment.keys_of(server)
-    return StoreNode(server.name, folder, keys, group, index, addresses, server.listen_host, max_bytes, groups)
+    return StoreNode(
+        name=server.name,
+        folder=deployment.folder(server),
+        credentials_folder=deployment.keys_of(server),
+        group=group,
+        index=index,
+        addresses=addresses,
+        listen_host=server.listen_host,
+        max_bytes=int(deployment.store.max_gb * 2**30),
+        groups=groups,
+        blobs=deployment.blobs_place,
+        s3_endpoint=deployment.store.s3_endpoint or "",
+        s3_region=deployment.store.s3_region,
+    )
 
 
 if __name__ == "__main__":

@@ -19,7 +19,6 @@ async def scrub(_: Deployment, store: Store) -> list[str]:
 
     async def needed() -> set[str]:
         await snapshots.catch_up(store, state)
-        whole, _ = await snapshots.listed(store)
-        return needed_blobs(state) | {each.key for each in whole}
+        return needed_blobs(state) | {each.key for each in await snapshots.listed(store)}
 
     return [*findings, *await store.blobs.scrub(needed)]

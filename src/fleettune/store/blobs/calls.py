@@ -1,0 +1,166 @@
+"""The calls that a blob node answers, and a connection to one.
+
+A call is a request and its bytes, then a reply and its bytes. While the node works it sends empty frames, so a call
+fails only by silence, however slow the link.
+"""
+
+import asyncio
+import re
+import ssl
+import struct
+import time
+from collections.abc import AsyncIterator, Callable
+from enum import Enum
+from typing import Literal, TypeVar
+
+import msgspec
+
+from fleettune.store.layout import Address
+from fleettune.store.tls import STORE_NAME
+
+T = TypeVar("T")
+
+PROTOCOL = "blobs/1"
+"""Named in the TLS handshake, since the port is also the gate's."""
+SILENCE_S = 10.0
+BEAT = bytes(4)
+PIECE_BYTES = 1 << 20
+NODES, FOLDER = "nodes", "folder"
+"""The places for blobs, besides a bucket's URL."""
+OWED = -1
+"""In a listing, the size of a copy that the node knows of and does not have."""
+
+LABEL = re.compile(r"[\w-]+(\.[\w-]+)*", re.ASCII)
+KEY = re.compile(LABEL.pattern + r"\.[0-9a-f]{64}", re.ASCII)
+is_blob = re.compile(rf"[\w-]+/{KEY.pattern}", re.ASCII).fullmatch
+is_copy = re.compile(rf"[\w-]+/{KEY.pattern}@[0-9a-f]{{16}}", re.ASCII).fullmatch
+is_place = re.compile(rf"{NODES}|{FOLDER}|s3://[a-z0-9][a-z0-9.-]+(/[\w-][\w.-]*)*", re.ASCII).fullmatch
+
+_LENGTH = struct.Struct("<I")
+_IDLE_CONNECTIONS = 16
+
+
+class Request(msgspec.Struct, frozen=True):
+    """A blob's name is STORE/KEY. Each put of it on replicas makes a copy named STORE/KEY@ID."""
+
+    verb: Literal["place", "put", "has", "get", "check", "list", "deleted", "delete"]
+    place: str = ""
+    """Where the caller believes the blobs to be. A node that keeps them elsewhere refuses."""
+    name: str = ""
+    """For a listing, how the names begin."""
+    names: list[str] = []
+    size: int = 0
+
+
+class Status(Enum):
+    OK = "ok"
+    MISSING = "missing"
+    UNSURE = "unsure"
+    """The node has a damaged copy, or may have forgotten what it once confirmed."""
+    FULL = "full"
+    FAILED = "failed"
+
+
+class Reply(msgspec.Struct):
+    status: Status = Status.OK
+    text: str = ""
+    sizes: dict[str, int] = {}
+    quota: int = 0
+    stores: list[str] = []
+    """Those whose blobs clients have asked for."""
+    size: int = 0
+    data: bytes = b""
+    """Travels after the reply."""
+
+
+def frame(message: Request | Reply) -> bytes:
+    data = msgspec.msgpack.encode(message)
+    return _LENGTH.pack(len(data)) + data
+
+
+async def read_frame(reader: asyncio.StreamReader, kind: type[T], moved: Callable[[], None]) -> T:
+    while not (length := _LENGTH.unpack(await reader.readexactly(_LENGTH.size))[0]):
+        moved()
+    return msgspec.msgpack.decode(b"".join([each async for each in pieces_of(reader, length, moved)]), type=kind)
+
+
+async def pieces_of(reader: asyncio.StreamReader, size: int, moved: Callable[[], None]) -> AsyncIterator[bytes]:
+    while size:
+        if not (piece := await reader.read(min(size, PIECE_BYTES))):
+            raise ConnectionResetError("the connection was closed")
+        moved()
+        size -= len(piece)
+        yield piece
+
+
+class Peer:
+    """One blob node."""
+
+    def __init__(self, address: Address, tls: ssl.SSLContext) -> None:
+        self.address = address
+        self.troubled_at = 0.0
+        """When it last failed a call, or kept one waiting."""
+        self._tls = tls
+        self._idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
+
+    async def call(self, request: Request, data: bytes = b"", moved: Callable[[], None] = lambda: None) -> Reply:
+        """One attempt, which never raises for the node or the link. It calls `moved` at each sign of progress."""
+        loop = asyncio.get_running_loop()
+
+        def on_progress() -> None:
+            if not silence.expired():
+                silence.reschedule(loop.time() + SILENCE_S)
+            moved()
+
+        try:
+            async with asyncio.timeout(SILENCE_S) as silence:
+                return await self._exchange(request, data, on_progress)
+        except (OSError, EOFError, RuntimeError, msgspec.DecodeError) as error:
+            self.troubled_at = time.monotonic()
+            self.hang_up()
+            return Reply(Status.FAILED, f"it does not answer ({str(error) or 'silence'})")
+
+    def hang_up(self) -> None:
+        while self._idle:
+            self._idle.pop()[1].transport.abort()
+
+    async def _exchange(self, request: Request, data: bytes, moved: Callable[[], None]) -> Reply:
+        reader, writer = await self._connection()
+        sending, is_reusable = asyncio.create_task(_send(writer, request, data)), False
+        try:
+            reply = await read_frame(reader, Reply, moved)
+            reply.data = b"".join([each async for each in pieces_of(reader, reply.size, moved)])
+            is_reusable = sending.done() and sending.result() and len(self._idle) < _IDLE_CONNECTIONS
+            return reply
+        finally:
+            sending.cancel()
+            if is_reusable:
+                self._idle.append((reader, writer))
+            else:
+                writer.transport.abort()
+
+    async def _connection(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        while self._idle:
+            reader, writer = self._idle.pop()
+            if not (reader.at_eof() or writer.is_closing()):
+                return reader, writer
+            writer.transport.abort()
+        reader, writer = await asyncio.open_connection(self.address.host, self.address.gate_port, limit=PIECE_BYTES)
+        try:
+            await writer.start_tls(self._tls, server_hostname=STORE_NAME)
+        except BaseException:
+            writer.transport.abort()
+            raise
+        return reader, writer
+
+
+async def _send(writer: asyncio.StreamWriter, request: Request, data: bytes) -> bool:
+    """Whether all of it was sent. A node may refuse a put before it has the bytes."""
+    try:
+        writer.write(frame(request))
+        for start in range(0, len(data), PIECE_BYTES):
+            writer.write(memoryview(data)[start : start + PIECE_BYTES])
+            await writer.drain()
+    except (OSError, RuntimeError):  # uvloop raises the second for a write after the close
+        return False
+    return True

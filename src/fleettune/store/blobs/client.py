@@ -1,0 +1,244 @@
+"""Blobs as servers and commands use them. Every call goes to the store's nodes, wherever those keep the bytes."""
+
+import asyncio
+import hashlib
+import logging
+import random
+import secrets
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import closing
+from pathlib import Path
+
+from fleettune.store.blobs.calls import (
+    FOLDER,
+    KEY,
+    LABEL,
+    NODES,
+    OWED,
+    PIECE_BYTES,
+    PROTOCOL,
+    Peer,
+    Reply,
+    Request,
+    Status,
+)
+from fleettune.store.blobs.quorum import Poll
+from fleettune.store.errors import BlobMissing, StoreFull
+from fleettune.store.layout import NODES_PER_GROUP, Address
+from fleettune.store.tls import tls_context
+
+logger = logging.getLogger(__name__)
+
+_LONGEST_LABEL = 160  # with the hash and a copy's ID, it must fit a file's name
+_MAJORITY = NODES_PER_GROUP // 2 + 1
+_TRANSFERS = 16
+_ANSWERS = Status.OK, Status.MISSING, Status.UNSURE
+_SCRUB_PAUSES_S = (0, 2, 3)  # a node that lacks a copy fetches it within seconds
+
+
+class Blobs:
+    """Each call raises `StoreUnavailable` once too few nodes have answered it for 30 s. A transfer that moves has no
+    time limit."""
+
+    def __init__(
+        self,
+        groups: Sequence[Sequence[Address]],
+        credentials_folder: Path,
+        identity: Callable[[], str],
+        confirm: Callable[[], Awaitable[object]],
+    ) -> None:
+        """`identity` gives the name of the store whose blobs these are. `confirm` must raise if that store has been
+        replaced or has gone back."""
+        (tls := tls_context(credentials_folder)).set_alpn_protocols([PROTOCOL])
+        self._groups = [[Peer(address, tls) for address in random.sample(group, len(group))] for group in groups]
+        self._identity, self._confirm = identity, confirm
+        self._place = ""
+        self._writing, self._reading = asyncio.Semaphore(_TRANSFERS), asyncio.Semaphore(_TRANSFERS)
+        self._finishing: set[asyncio.Task[None]] = set()
+
+    async def put(self, label: str, data: bytes) -> str:
+        """Returns the key once the blob is synced: in the folder, in the bucket, or on two nodes."""
+        key, place = await key_of(label, data), await self.place()
+        group, name = self._group_of(key), self._name(key) + (f"@{secrets.token_hex(8)}" if place == NODES else "")
+        async with self._writing:
+            await self._write(group, Request("put", place, name, size=len(data)), data)
+        if place == NODES:  # the first could have lost its disk, and compared lists, before any peer had the blob
+            await self._write(group, Request("has", place, name))
+        return key
+
+    async def get(self, key: str) -> bytes:
+        """The bytes that have the key's hash. Raises `BlobMissing` only if no node can have them."""
+        if not KEY.fullmatch(key):
+            raise BlobMissing(f"{key[:200]!r} is not the key of a blob.")
+        place, name = await self.place(), self._name(key)
+
+        async def attempt(peer: Peer, moved: Callable[[], None]) -> Reply:
+            reply = await peer.call(Request("get", place, name), b"", moved)
+            if reply.status is not Status.OK or await _digest(reply.data) == key[-64:]:
+                return reply
+            logger.warning("store node %s has sent a damaged copy of %s", peer.address, key)
+            reply = await peer.call(Request("check", place, name))
+            return Reply(Status.FAILED, "its copy arrived damaged") if reply.status is Status.OK else reply
+
+        def is_settled(poll: Poll) -> bool:
+            lacking = poll.count(Status.MISSING, Status.UNSURE)
+            return poll.count(Status.OK) > 0 or poll.count(Status.MISSING) >= self._quorum or lacking == NODES_PER_GROUP
+
+        async with self._reading:
+            with closing(poll := Poll(self._group_of(key), attempt)):
+                await poll.until(is_settled, at_once=1)
+        for reply in poll.replies.values():
+            if reply.status is Status.OK:
+                return reply.data
+        raise BlobMissing(f"The store has no sound copy of {key}.")
+
+    async def delete(self, *keys: str) -> None:
+        """Nothing else removes a blob. A key may be put again afterwards."""
+        if not (names := {self._name(key): self._group_of(key) for key in keys if KEY.fullmatch(key)}):
+            return
+        await self._confirm()
+        place = await self.place()
+        for group in self._groups:
+            doomed = [name for name in names if names[name] is group]
+            if doomed and place == NODES:
+                copies, _ = await self._list(group, self._name(""))
+                doomed = [copy for copy in copies if copy.partition("@")[0] in names]
+            if doomed:
+                await self._write(group, Request("delete", place, names=doomed))
+
+    async def keys(self, label_start: str = "") -> list[str]:
+        """Every key, or each whose label begins with those words. A blob whose put failed may be among them."""
+        start = self._name(f"{label_start}." if label_start else "")
+        listings = await asyncio.gather(*(self._list(group, start) for group in self._groups))
+        return sorted({name.partition("@")[0].partition("/")[2] for sizes, _ in listings for name in sizes})
+
+    async def share_used(self) -> float:
+        """Of the quota, in the group that is fullest."""
+        listings = await asyncio.gather(*(self._list(group, self._name("")) for group in self._groups))
+        return max(sum(size for size in sizes.values() if size != OWED) / quota for sizes, quota in listings)
+
+    async def scrub(self, needed: Callable[[], Awaitable[set[str]]] | None = None) -> list[str]:
+        """Has every copy read and hashed where it lies, and names what is still lacking after a moment for repair.
+
+        `needed` gives the keys that must be there, and is asked again at the end, since a blob may be deleted
+        meanwhile. With it, a blob that nothing needs and no node has is left out.
+        """
+        keys, place = {*(await needed() if needed else ()), *await self.keys()}, await self.place()
+        suspects = [(peer, key) for key in sorted(keys) for peer in self._holders_of(key)]
+        silent: set[Peer | None] = set()
+
+        async def supplies(peer: Peer | None, key: str) -> bool:
+            request = Request("check", place, self._name(key))
+            if peer is None:
+                poll = await self._ask(self._group_of(key), request, lambda poll: poll.count(*_ANSWERS) > 0, 1)
+                return poll.count(Status.OK) > 0
+            if peer not in silent and (status := (await peer.call(request)).status) is not Status.FAILED:
+                return status is Status.OK
+            silent.add(peer)
+            return False
+
+        for pause_s in _SCRUB_PAUSES_S:
+            await asyncio.sleep(pause_s if suspects else 0)
+            silent.clear()
+            suspects = [(peer, key) for peer, key in suspects if not await supplies(peer, key)]
+            kept = set(await self.keys())
+            if needed:
+                lacking = set(suspects)
+                lost = {key for _, key in suspects if all((peer, key) in lacking for peer in self._holders_of(key))}
+                kept = (kept - lost) | await needed()
+            suspects = [(peer, key) for peer, key in suspects if key in kept]
+        shared = "The blobs' folder" if place == FOLDER else place
+        return [f"{peer.address if peer else shared} cannot supply the blob {key}" for peer, key in suspects]
+
+    async def place(self) -> str:
+        """Where the nodes keep blobs, as two of them agree: `NODES`, `FOLDER` or a bucket's URL."""
+
+        def agreed(poll: Poll) -> str:
+            places = [reply.text for reply in poll.replies.values() if reply.status is Status.OK]
+            return next((place for place in places if places.count(place) >= _MAJORITY), "")
+
+        if not self._place:
+            self._place = agreed(await self._ask(self._groups[0], Request("place"), agreed, NODES_PER_GROUP))
+        return self._place
+
+    async def close(self) -> None:
+        """Lets third copies that are on their way arrive."""
+        await asyncio.gather(*self._finishing)
+        for group in self._groups:
+            for peer in group:
+                peer.hang_up()
+
+    @property
+    def _quorum(self) -> int:
+        return _MAJORITY if self._place == NODES else 1
+
+    @property
+    def _at_once(self) -> int:
+        return NODES_PER_GROUP if self._place == NODES else 1
+
+    def _name(self, key: str) -> str:
+        return f"{self._identity() or 'unnamed'}/{key}"
+
+    def _group_of(self, key: str) -> list[Peer]:
+        return self._groups[int(key[-8:], 16) % len(self._groups)]
+
+    def _holders_of(self, key: str) -> Sequence[Peer | None]:
+        """None stands for a folder or a bucket, which any node reads."""
+        return self._group_of(key) if self._place == NODES else [None]
+
+    async def _write(self, group: list[Peer], request: Request, data: bytes = b"") -> None:
+        def is_settled(poll: Poll) -> bool:
+            return max(poll.count(Status.OK), poll.count(Status.FULL)) >= self._quorum
+
+        poll = await self._ask(group, request, is_settled, self._at_once, data)
+        if poll.count(Status.OK) < self._quorum:
+            why = next(reply.text for reply in poll.replies.values() if reply.status is Status.FULL)
+            raise StoreFull(f"The store has no room for a blob: {why}.")
+
+    async def _list(self, group: list[Peer], start: str) -> tuple[dict[str, int], int]:
+        """The size of each copy whose name begins so, and the quota.
+
+        Whatever is confirmed is known to two nodes. So it is known to one of any two that are sure of their disks,
+        and, with one bad disk, to one of all three.
+        """
+        place = await self.place()
+
+        def is_whole(poll: Poll) -> bool:
+            return poll.count(Status.OK) >= self._quorum or poll.count(Status.OK, Status.UNSURE) == NODES_PER_GROUP
+
+        poll = await self._ask(group, Request("list", place, start), is_whole, self._at_once)
+        listings = [reply for reply in poll.replies.values() if reply.status in _ANSWERS]
+        sizes = {name: size for reply in listings for name, size in reply.sizes.items()}
+        if place == NODES and (
+            disputed := [name for name in sizes if any(name not in each.sizes for each in listings)]
+        ):
+            poll = await self._ask(group, Request("deleted", place, names=disputed), is_whole, self._at_once)
+            for name in {name for reply in poll.replies.values() for name in reply.sizes}:
+                del sizes[name]
+        return sizes, min(reply.quota for reply in listings)
+
+    async def _ask(
+        self, group: list[Peer], request: Request, is_enough: Callable[[Poll], object], at_once: int, data: bytes = b""
+    ) -> Poll:
+        """The nodes that have yet to answer get a little longer, in the background."""
+        poll = Poll(group, lambda peer, moved: peer.call(request, data, moved))
+        try:
+            await poll.until(is_enough, at_once)
+        except BaseException:
+            poll.close()
+            raise
+        self._finishing.add(task := asyncio.create_task(poll.finish()))
+        task.add_done_callback(self._finishing.discard)
+        return poll
+
+
+async def key_of(label: str, data: bytes) -> str:
+    if not LABEL.fullmatch(label) or len(label) > _LONGEST_LABEL:
+        raise ValueError(f"a blob's label is words joined by dots, of {_LONGEST_LABEL} letters at most, not {label!r}")
+    return f"{label}.{await _digest(data)}"
+
+
+async def _digest(data: bytes) -> str:
+    """A large blob is hashed on a thread, so that the event loop keeps turning."""
+    digest = await asyncio.to_thread(hashlib.sha256, data) if len(data) > 4 * PIECE_BYTES else hashlib.sha256(data)
+    return digest.hexdigest()

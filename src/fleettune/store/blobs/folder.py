@@ -1,0 +1,130 @@
+"""Blobs as files in a folder. A file appears whole and synced, or not at all, so several nodes may share the folder."""
+
+import asyncio
+import errno
+import os
+import secrets
+import shutil
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, BinaryIO, TypeVar
+
+from fleettune.errors import UserError
+from fleettune.store.blobs.calls import PIECE_BYTES
+from fleettune.store.disk_probe import LEAST_ROOM
+from fleettune.wire.files import sync_folder_of
+
+T = TypeVar("T")
+
+_FORMAT, _FORMAT_PREFIX = "1", "format-"
+_DRAFTS = "drafts"
+_KEPT_FREE = 2 * LEAST_ROOM
+"""The ledger may share the disk, and its node stops at `LEAST_ROOM`."""
+
+
+class Folder:
+    def __init__(self, root: Path, writer: str) -> None:
+        """`writer` names the node, whose unfinished files no other may touch."""
+        self.root, self._drafts, self._mark = root, root / _DRAFTS / writer, root / f"{_FORMAT_PREFIX}{_FORMAT}"
+        # Apart, so that a read never waits for a slow sync, and the gate never waits for either.
+        self._writers, self._readers = ThreadPoolExecutor(16), ThreadPoolExecutor(8)
+        self._synced: set[Path] = set()
+        formats = {path.name.removeprefix(_FORMAT_PREFIX) for path in root.glob(f"{_FORMAT_PREFIX}*")}
+        if newer := formats - {_FORMAT}:
+            raise UserError(f"{root} has blobs of format {max(newer)}, from a later release: run that release.")
+        shutil.rmtree(self._drafts, ignore_errors=True)
+
+    @property
+    def is_marked(self) -> bool:
+        return self._mark.exists()
+
+    def create(self) -> None:
+        if not self.is_marked:
+            self.root.mkdir(0o700, exist_ok=True)
+            self._mark.touch()
+            sync_folder_of(self._mark)
+            sync_folder_of(self.root)
+
+    async def put(self, name: str, size: int, pieces: AsyncIterator[bytes]) -> None:
+        draft = self._drafts / secrets.token_hex(8)
+        file = await self.write(self._begin, draft, size)
+        try:
+            batch: list[bytes] = []
+            async for piece in pieces:
+                batch.append(piece)
+                if sum(map(len, batch)) >= PIECE_BYTES:
+                    await self.write(file.writelines, batch)
+                    batch = []
+            await self.write(self._commit, file, batch, draft, self.root / name)
+        except BaseException:
+            self._writers.submit(_discard, file, draft)
+            raise
+
+    async def get(self, name: str) -> tuple[int, AsyncGenerator[bytes, None]]:
+        file = await self._read(self._open, name)
+
+        async def pieces() -> AsyncGenerator[bytes, None]:
+            with file:
+                while piece := await self._read(file.read, PIECE_BYTES):
+                    yield piece
+
+        return os.fstat(file.fileno()).st_size, pieces()
+
+    async def sizes(self, start: str) -> dict[str, int]:
+        """Raises if the folder itself is gone, since its blobs may only be out of sight."""
+        return await self._read(self._scan, start)
+
+    async def delete(self, names: Iterable[str]) -> None:
+        await self.write(self._unlink, [self.root / name for name in names])
+
+    async def write(self, work: Callable[..., T], *arguments: Any) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._writers, work, *arguments)
+
+    async def _read(self, work: Callable[..., T], *arguments: Any) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._readers, work, *arguments)
+
+    def _begin(self, draft: Path, size: int) -> BinaryIO:
+        if shutil.disk_usage(self.root).free - size < _KEPT_FREE:
+            raise OSError(errno.ENOSPC, f"the disk of {self.root} is full")
+        self._drafts.mkdir(parents=True, exist_ok=True)
+        return draft.open("xb")
+
+    def _commit(self, file: BinaryIO, rest: list[bytes], draft: Path, path: Path) -> None:
+        with file:
+            file.writelines(rest)
+            file.flush()
+            os.fsync(file.fileno())
+        if path.parent not in self._synced or not path.parent.exists():
+            path.parent.mkdir(exist_ok=True)
+            sync_folder_of(path.parent)
+            self._synced.add(path.parent)
+        draft.replace(path)
+        sync_folder_of(path)
+
+    def _open(self, name: str) -> BinaryIO:
+        if not self.root.is_dir():
+            raise OSError(f"{self.root} is gone")
+        return (self.root / name).open("rb")
+
+    def _scan(self, start: str) -> dict[str, int]:
+        sizes = {}
+        for store in (each for each in os.scandir(self.root) if each.is_dir() and each.name != _DRAFTS):
+            for file in os.scandir(store) if f"{store.name}/".startswith(start[: len(store.name) + 1]) else ():
+                if (name := f"{store.name}/{file.name}").startswith(start):
+                    with suppress(FileNotFoundError):
+                        sizes[name] = file.stat().st_size
+        return sizes
+
+    def _unlink(self, paths: list[Path]) -> None:
+        for path in paths:
+            path.unlink(missing_ok=True)
+        for path in {path.parent: path for path in paths if path.parent.exists()}.values():
+            sync_folder_of(path)
+
+
+def _discard(file: BinaryIO, draft: Path) -> None:
+    draft.unlink(missing_ok=True)
+    with suppress(OSError):
+        file.close()

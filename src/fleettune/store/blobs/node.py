@@ -1,0 +1,252 @@
+"""The half of a store node that serves blobs. It does so whether or not the node's gate lets NATS run."""
+
+import asyncio
+import errno
+import logging
+import math
+import time
+from collections import Counter
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from contextlib import aclosing, asynccontextmanager, closing, suppress
+from dataclasses import dataclass
+from typing import Protocol
+
+import msgspec
+
+from fleettune.errors import UserError
+from fleettune.store.blobs import calls
+from fleettune.store.blobs.calls import FOLDER, NODES, OWED, Peer, Reply, Request, Status
+from fleettune.store.blobs.folder import Folder
+from fleettune.store.blobs.quorum import PATIENCE_S
+from fleettune.store.blobs.replica import Replica, has_hash
+from fleettune.store.identity import identity_of
+from fleettune.store.server import BLOBS_FOLDER, BLOBS_VOUCHED_FILE, StoreNode
+from fleettune.store.tls import tls_context
+from fleettune.wire.files import replace_file
+
+logger = logging.getLogger(__name__)
+
+_PLACE_FILE = "blobs-place"
+_SHARE_OF_QUOTA = 0.75
+"""The rest of a node's quota is the ledger's."""
+_BEAT_S, _RECOUNT_S = 0.4, 5.0
+_IDLE_S = 600.0
+"""For a caller's next call, for its reading one piece, and for hashing a blob."""
+_SLOWEST_BYTES_PER_S = 1e6
+"""A disk or a bucket that is slower than this, after `PATIENCE_S`, is taken to have hung."""
+_UNSURE = "it has not heard both of its peers since it started"
+_MOST_PUTS = 128
+"""Each holds about 2 MB. Beyond these, a node with a slow disk falls behind, and catches up by repair."""
+
+
+class Shelf(Protocol):
+    """Where a node keeps blobs. Each call raises `OSError`, and `get` raises `FileNotFoundError` for one it lacks."""
+
+    async def put(self, name: str, size: int, pieces: AsyncIterator[bytes]) -> None: ...
+    async def get(self, name: str) -> tuple[int, AsyncGenerator[bytes, None]]: ...
+    async def sizes(self, start: str) -> dict[str, int]: ...
+    async def delete(self, names: Iterable[str]) -> None: ...
+
+
+@dataclass
+class _Usage:
+    counted_at: float
+    bytes: int
+
+
+class BlobNode:
+    def __init__(self, place: str, shelf: Shelf, max_bytes: int) -> None:
+        self._place, self._shelf, self._quota = place, shelf, int(_SHARE_OF_QUOTA * max_bytes)
+        self._replica = shelf if isinstance(shelf, Replica) else None
+        self._usage: dict[str, _Usage] = {}
+        self._arriving: Counter[str] = Counter()
+        self._puts = 0
+
+    async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """Answers one connection's calls, until it ends or falls silent."""
+        loop = asyncio.get_running_loop()
+        with closing(writer), suppress(OSError, EOFError, RuntimeError, msgspec.DecodeError):
+            async with asyncio.timeout(None) as silence:
+
+                def allow(seconds: float) -> None:
+                    if not silence.expired():
+                        silence.reschedule(loop.time() + seconds)
+
+                while True:
+                    allow(_IDLE_S)
+                    request = await calls.read_frame(reader, Request, lambda: allow(_IDLE_S))
+                    await self._call(request, reader, writer, allow)
+        writer.transport.abort()
+
+    async def _call(
+        self,
+        request: Request,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        allow: Callable[[float], None],
+    ) -> None:
+        work_s = _IDLE_S if request.verb == "check" else PATIENCE_S + request.size / _SLOWEST_BYTES_PER_S
+
+        async def arriving() -> AsyncIterator[bytes]:
+            allow(calls.SILENCE_S)
+            async for piece in calls.pieces_of(reader, request.size, lambda: allow(work_s)):
+                yield piece
+                allow(calls.SILENCE_S)
+            allow(work_s)
+
+        async def beat() -> None:
+            with suppress(RuntimeError):
+                while request.verb != "get" and not writer.is_closing():  # a reader had better ask another node
+                    await asyncio.sleep(_BEAT_S)
+                    writer.write(calls.BEAT)
+
+        allow(work_s)
+        pieces, beating, content = arriving(), asyncio.create_task(beat()), None
+        try:
+            reply, content = await self._answer(request, pieces)
+        except OSError as error:
+            is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+            reply = Reply(Status.FULL if is_full else Status.FAILED, error.strerror or str(error))
+        finally:
+            beating.cancel()
+        writer.write(calls.frame(reply))
+        async for _ in pieces:  # those of a put that was refused
+            pass
+        if content is not None:
+            async with aclosing(content):
+                async for piece in content:
+                    allow(_IDLE_S)
+                    writer.write(piece)
+                    await writer.drain()
+
+    async def _answer(
+        self, request: Request, pieces: AsyncIterator[bytes]
+    ) -> tuple[Reply, AsyncGenerator[bytes, None] | None]:
+        if request.verb == "place":
+            return Reply(text=self._place), None
+        if request.place != self._place:
+            raise OSError(f"its store.blobs is {self._place!r}, and others' is {request.place!r}: make them the same")
+        is_valid = calls.is_copy if self._replica and request.verb not in ("get", "check") else calls.is_blob
+        if request.verb != "list" and not all(map(is_valid, request.names or [request.name])):
+            raise OSError("that is no blob's name")
+        if self._replica and request.name and request.verb != "get":
+            self._replica.stores_in_use.add(request.name.partition("/")[0])
+        if request.verb != "get":
+            return await self._reply_to(request, pieces), None
+        try:
+            size, content = await self._shelf.get(request.name)
+        except FileNotFoundError:
+            return self._lack_of(request.name), None
+        return Reply(size=size), content
+
+    async def _reply_to(self, request: Request, pieces: AsyncIterator[bytes]) -> Reply:
+        shelf, replica, name = self._shelf, self._replica, request.name
+        match request.verb:
+            case "put":
+                await self._put(name, request.size, pieces)
+            case "delete":
+                await shelf.delete(request.names)
+            case "has" if replica and not replica.has(name):
+                return Reply(Status.UNSURE, "it has yet to get the blob")
+            case "check":
+                with suppress(FileNotFoundError):
+                    if await (replica.check(name) if replica else has_hash(name, (await shelf.get(name))[1])):
+                        return Reply()
+                return self._lack_of(name)
+            case "list" | "deleted":
+                reply = Reply() if not replica or replica.is_sure else Reply(Status.UNSURE, _UNSURE)
+                reply.quota, reply.stores = self._quota, sorted(replica.stores_in_use if replica else ())
+                if replica and request.verb == "deleted":
+                    reply.sizes = dict.fromkeys(replica.deleted_among(request.names), 0)
+                else:
+                    reply.sizes = await shelf.sizes(name)
+                return reply
+        return Reply()
+
+    def _lack_of(self, name: str) -> Reply:
+        if self._replica and self._replica.knows_of(name):
+            return Reply(Status.UNSURE, "it has yet to fetch a sound copy")
+        return Reply(Status.UNSURE, _UNSURE) if self._replica and not self._replica.is_sure else Reply(Status.MISSING)
+
+    async def _put(self, name: str, size: int, pieces: AsyncIterator[bytes]) -> None:
+        """In a folder or a bucket, what other nodes have put in the last few seconds is not counted yet."""
+        store, quota = name.partition("/")[0], self._quota
+        if self._puts >= _MOST_PUTS:
+            raise OSError("it is busy")
+        self._puts += 1
+        self._arriving[store] += size
+        try:
+            usage = self._usage.setdefault(store, _Usage(-math.inf, 0))
+            if usage.bytes + self._arriving[store] > quota or time.monotonic() > usage.counted_at + _RECOUNT_S:
+                sizes = await self._shelf.sizes(f"{store}/")
+                usage.bytes = sum(each for other, each in sizes.items() if each != OWED and other != name)
+                usage.counted_at = time.monotonic()
+                if size and usage.bytes + self._arriving[store] > quota:
+                    raise OSError(errno.EDQUOT, "the quota is used up; raise store.max_gb")
+            await self._shelf.put(name, size, pieces)
+            usage.bytes += size
+        finally:
+            self._puts -= 1
+            self._arriving[store] -= size
+
+
+@asynccontextmanager
+async def running_blob_node(node: StoreNode) -> AsyncIterator[BlobNode]:
+    """Call `check_blobs_place` first."""
+    if node.blobs != NODES:
+        shelf = await _shared_shelf(node)
+        _note_place(node)
+        yield BlobNode(node.blobs, shelf, node.max_bytes)
+        return
+    (tls := tls_context(node.credentials_folder)).set_alpn_protocols([calls.PROTOCOL])
+    folder, peers = Folder(node.folder / BLOBS_FOLDER, node.name), [Peer(address, tls) for address in node.peers]
+    await (replica := Replica(folder, peers, node.folder / BLOBS_VOUCHED_FILE)).load()
+    with suppress(OSError):  # the node reports a disk that takes no writes, and waits
+        folder.create()
+    _note_place(node)
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            repairing = tasks.create_task(replica.keep_repairing())
+            yield BlobNode(NODES, replica, node.max_bytes)
+            repairing.cancel()
+    finally:
+        for peer in peers:
+            peer.hang_up()
+
+
+def check_blobs_place(node: StoreNode) -> None:
+    """Refuses to start on a place that would lack the store's blobs."""
+    try:
+        place = (node.folder / _PLACE_FILE).read_text() if identity_of(node.data_folder) else ""
+    except (OSError, ValueError):
+        return
+    if place != node.blobs and calls.is_place(place):
+        raise UserError(
+            f"{node.name} has kept its blobs in {place!r}, and the deployment file says {node.blobs!r}: set "
+            f'store.blobs = "{place}". To move them, back up, and restore into nodes with empty folders.'
+        )
+    if place == FOLDER and not node.shared_blobs_folder.is_dir():
+        raise UserError(
+            f"The store's blobs were in {node.shared_blobs_folder}, which is gone: put it back, or restore a backup "
+            "into nodes with empty folders."
+        )
+
+
+async def _shared_shelf(node: StoreNode) -> Shelf:
+    if node.blobs == FOLDER:
+        folder = Folder(node.shared_blobs_folder, node.name)
+        while not folder.is_marked:
+            try:
+                folder.create()
+            except OSError as error:
+                logger.error("%s: the disk takes no writes (%s); mend %s", node.name, error.strerror, folder.root)
+                await asyncio.sleep(_RECOUNT_S)
+        return folder
+    from fleettune.store.blobs.bucket import Bucket
+
+    return Bucket.at(node.blobs, node.s3_endpoint, node.s3_region, node.s3_credentials_file)
+
+
+def _note_place(node: StoreNode) -> None:
+    with suppress(OSError):
+        replace_file(node.folder / _PLACE_FILE, node.blobs.encode())

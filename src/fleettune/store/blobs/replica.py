@@ -1,0 +1,208 @@
+"""One node's share of three copies, and its repair from the other two.
+
+Each put makes a copy with an ID of its own, which is written once and deleted once. A node removes a copy only when
+it is told of that very deletion. What a peer merely lacks is therefore never taken for deleted.
+"""
+
+import asyncio
+import hashlib
+import logging
+import os
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Sequence
+from contextlib import aclosing, suppress
+from itertools import islice
+from pathlib import Path
+from typing import NoReturn
+
+from fleettune.store.blobs.calls import NODES, OWED, Peer, Reply, Request, Status, is_copy
+from fleettune.store.blobs.folder import Folder
+from fleettune.wire.files import replace_file
+
+logger = logging.getLogger(__name__)
+
+REMEMBERED_DELETIONS = 250_000
+"""A night of 40,000 devices. A copy whose deletion all three nodes have forgotten is left to the sweep."""
+_ID_BYTES = 8
+_COMPARE_S, _FIRST_COMPARE_S = 2.0, 0.2
+_FETCHES = 2
+
+
+class Replica:
+    def __init__(self, folder: Folder, peers: Sequence[Peer], vouched: Path) -> None:
+        self.is_sure = False
+        """Whether it knows of all that it has ever confirmed. A node cannot tell that its disk is old, so at each start
+        it must first hear both peers' lists, unless the operator has left the file `vouched`."""
+        self.stores_in_use: set[str] = set()
+        """Those that clients have named, here or to a peer. It fetches no other's blobs, or an old disk would bring
+        back a store that has been replaced."""
+        self._folder, self._peers, self._vouched = folder, peers, vouched
+        self._copies: dict[str, dict[str, int]] = {}
+        """The size of each copy of each blob, or `OWED`."""
+        self._arriving: set[str] = set()
+        self._deleted: dict[bytes, None] = {}
+        self._deletions_file, self._noting = folder.root / "deleted", asyncio.Lock()
+
+    async def load(self) -> None:
+        with suppress(OSError):
+            ids = self._deletions_file.read_bytes()
+            self._deleted = dict.fromkeys(ids[at : at + _ID_BYTES] for at in range(0, len(ids), _ID_BYTES))
+        with suppress(OSError):
+            found = {name: size for name, size in (await self._folder.sizes("")).items() if is_copy(name)}
+            for name, size in found.items():
+                self._note(name, size)
+            await self._folder.delete(self.deleted_among(found))
+
+    def has(self, copy: str) -> bool:
+        return self._size_of(copy) != OWED or _id_of(copy) in self._deleted
+
+    def knows_of(self, name: str) -> bool:
+        return name in self._copies
+
+    def deleted_among(self, copies: Iterable[str]) -> list[str]:
+        return [copy for copy in copies if _id_of(copy) in self._deleted]
+
+    async def put(self, name: str, size: int, pieces: AsyncIterator[bytes]) -> None:
+        self._arriving.add(name)
+        try:
+            await self._folder.put(name, size, pieces)
+        finally:
+            self._arriving.discard(name)
+        self._note(name, size)
+        if _id_of(name) in self._deleted:
+            await self._folder.delete([name])
+
+    async def get(self, name: str) -> tuple[int, AsyncGenerator[bytes, None]]:
+        for copy, size in list(self._copies.get(name, {}).items()):
+            if size != OWED:
+                with suppress(OSError):
+                    return await self._folder.get(copy)
+                self._note(copy, OWED)
+        raise FileNotFoundError(name)
+
+    async def check(self, name: str) -> bool:
+        """Reads every copy of the blob. One that is damaged stays on the disk until a sound one takes its place."""
+        for copy in list(self._copies.get(name, ())):
+            size = OWED
+            with suppress(OSError):
+                found, pieces = await self._folder.get(copy)
+                size = found if await has_hash(name, pieces) else OWED
+            if size == OWED and self._size_of(copy) != OWED:
+                logger.error("The copy %s is damaged or gone, and will be fetched from a peer.", copy)
+            self._note(copy, size)
+        return any(size != OWED for size in self._copies.get(name, {}).values())
+
+    async def sizes(self, start: str) -> dict[str, int]:
+        return self._sizes(start)
+
+    async def delete(self, names: Iterable[str]) -> None:
+        for copy in (copies := list(names)):
+            self._deleted[_id_of(copy)] = None
+            self._note(copy, OWED)
+        try:
+            async with self._noting:
+                if is_too_long := len(self._deleted) > 2 * REMEMBERED_DELETIONS:
+                    self._deleted = dict.fromkeys(
+                        islice(self._deleted, len(self._deleted) - REMEMBERED_DELETIONS, None)
+                    )
+                write, ids = (replace_file, self._deleted) if is_too_long else (_append, map(_id_of, copies))
+                await self._folder.write(write, self._deletions_file, b"".join(ids))
+        finally:
+            await self._folder.delete(copies)
+
+    async def keep_repairing(self) -> NoReturn:
+        """Compares lists apart from fetching, so that a long fetch keeps no node unsure."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_fetching())
+            while True:
+                if self._vouched.exists():
+                    self.is_sure = True
+                    with suppress(OSError):
+                        self._vouched.unlink()
+                await self._compare()
+                await asyncio.sleep(_COMPARE_S if self.is_sure else _FIRST_COMPARE_S)
+
+    async def _compare(self) -> None:
+        """Learns of each copy and each deletion that a peer knows of."""
+        own = self._sizes("")
+        listings = _answered(await asyncio.gather(*(peer.call(Request("list", NODES)) for peer in self._peers)))
+        self.stores_in_use.update(*(reply.stores for reply in listings))
+        views = [own, *(reply.sizes for reply in listings)]
+        disputed = sorted(set().union(*views).difference(set(own).intersection(*views)))
+        request = Request("deleted", NODES, names=disputed)
+        answers = _answered(await asyncio.gather(*(peer.call(request) for peer in self._peers if disputed)))
+        if deleted := {copy for reply in answers for copy in reply.sizes}.difference(self.deleted_among(disputed)):
+            with suppress(OSError):
+                await self.delete(deleted)
+        for copy in disputed:
+            self._note(copy, self._size_of(copy))
+        if len(listings) == len(self._peers) and (len(answers) == len(self._peers) or not disputed):
+            self.is_sure = True
+
+    async def _keep_fetching(self) -> NoReturn:
+        while True:
+            with suppress(OSError):
+                await self._folder.write(self._folder.create)
+                held = [copy for copy, size in self._sizes("").items() if size != OWED]
+                for copy in set(held).difference(await self._folder.sizes("")):
+                    self._note(copy, OWED)
+            owed = (copy for copy in self._sizes("") if copy.partition("/")[0] in self.stores_in_use)
+            await asyncio.gather(*(self._fetch(owed) for _ in range(_FETCHES)))
+            await asyncio.sleep(_COMPARE_S / 2)
+
+    async def _fetch(self, copies: Iterable[str]) -> None:
+        for copy in copies:
+            for peer in sorted(self._peers, key=lambda peer: peer.troubled_at):
+                if self.has(copy) or copy in self._arriving:
+                    break
+                reply = await peer.call(Request("get", NODES, name := copy.partition("@")[0]))
+                if reply.status is Status.OK and await has_hash(name, _whole(reply.data)):
+                    try:
+                        await self.put(copy, len(reply.data), _whole(reply.data))
+                    except OSError:  # its disk is full, or takes no writes, which its probe reports
+                        return
+                elif reply.status is Status.OK:
+                    await peer.call(Request("check", NODES, name))
+
+    def _sizes(self, start: str) -> dict[str, int]:
+        return {
+            copy: size for name, each in self._copies.items() if name.startswith(start) for copy, size in each.items()
+        }
+
+    def _size_of(self, copy: str) -> int:
+        return self._copies.get(copy.partition("@")[0], {}).get(copy, OWED)
+
+    def _note(self, copy: str, size: int) -> None:
+        copies = self._copies.setdefault(name := copy.partition("@")[0], {})
+        copies[copy] = size
+        if _id_of(copy) in self._deleted:
+            del copies[copy]
+        if not copies:
+            del self._copies[name]
+
+
+async def has_hash(name: str, pieces: AsyncGenerator[bytes, None]) -> bool:
+    digest = hashlib.sha256()
+    async with aclosing(pieces):
+        async for piece in pieces:
+            await asyncio.to_thread(digest.update, piece)
+    return digest.hexdigest() == name[-64:]
+
+
+async def _whole(data: bytes) -> AsyncGenerator[bytes, None]:
+    yield data
+
+
+def _answered(replies: Iterable[Reply]) -> list[Reply]:
+    return [reply for reply in replies if reply.status is not Status.FAILED]
+
+
+def _id_of(copy: str) -> bytes:
+    return bytes.fromhex(copy.partition("@")[2])
+
+
+def _append(path: Path, ids: bytes) -> None:
+    with path.open("ab") as file:
+        file.truncate(file.tell() - file.tell() % _ID_BYTES)  # a crash may have torn the last
+        file.write(ids)
+        file.flush()
+        os.fsync(file.fileno())

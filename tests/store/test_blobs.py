@@ -1,0 +1,240 @@
+"""What holds of blobs wherever they are kept: in a folder, on three nodes, or in a bucket."""
+
+import asyncio
+import hashlib
+import os
+import secrets
+import shutil
+import time
+from contextlib import ExitStack, asynccontextmanager, suppress
+from dataclasses import replace
+
+import pytest
+
+from fleettune.errors import UserError
+from fleettune.store.blobs import calls, quorum
+from fleettune.store.blobs.node import check_blobs_place
+from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
+from fleettune.store.identity import mark_disk
+from fleettune.store.layout import Address
+from tests.support.blob_nodes import STORE, running_blob_nodes, until
+from tests.support.s3 import BUCKET, running_s3
+from tests.support.store import NODES, reserve_ports
+
+MB = 1 << 20
+everywhere = pytest.mark.parametrize("place", ["folder", "nodes", "s3"])
+
+
+@pytest.fixture(scope="module")
+def s3(tmp_path_factory):
+    with running_s3(tmp_path_factory.mktemp("s3")) as server:
+        yield server
+
+
+@pytest.fixture
+def settings(request, place, tmp_path):
+    if place != "s3":
+        return {"blobs": place}
+    (server := request.getfixturevalue("s3")).write_credentials(tmp_path)
+    return {"blobs": f"s3://{BUCKET}/tests/{secrets.token_hex(4)}", "s3_endpoint": server.endpoint}
+
+
+@everywhere
+async def test_blobs_of_any_size_are_put_listed_read_and_deleted(tmp_path, settings):
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        blobs, other = nodes.client(), nodes.client()
+        contents = [os.urandom(size) for size in (0, 1, MB, MB + 1, 35 * MB + 5)]
+        keys = [await blobs.put("half.7", data) for data in contents]
+        assert keys == [f"half.7.{hashlib.sha256(data).hexdigest()}" for data in contents]
+        assert await other.put("half.7", contents[1]) == keys[1]
+        state = await blobs.put("state.1", b"x")
+        assert [await other.get(key) for key in keys] == contents
+        assert await other.keys() == sorted([*keys, state]) and await other.keys("state") == [state]
+        assert await other.keys("stat") == await other.scrub() == []
+
+        await blobs.delete(*keys[1:3], keys[1], "half.7.*", f"half.9.{keys[0][-64:]}")
+        assert await other.keys("half") == sorted([keys[0], *keys[3:]])
+        for key in (keys[1], f"half.8.{keys[0][-64:]}", f"../{state}", ""):
+            with pytest.raises(BlobMissing):
+                await other.get(key)
+        assert await other.get(await blobs.put("half.7", contents[1])) == contents[1]
+        for label in ("../up", "", "x" * 200):
+            with pytest.raises(ValueError, match="label"):
+                await blobs.put(label, b"")
+
+
+@everywhere
+async def test_one_store_neither_sees_nor_deletes_the_blobs_of_another(tmp_path, settings):
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        key, successor = await nodes.client().put("half.1", b"first"), nodes.client(f"{STORE}-and-more")
+        await successor.delete(key)
+        assert await successor.keys() == [] and await nodes.client().get(key) == b"first"
+        await successor.put("half.2", b"second")
+        assert await nodes.client().keys() == [key]
+
+
+@everywhere
+async def test_a_full_quota_refuses_drops_nothing_and_takes_more_after_a_deletion(tmp_path, settings):
+    async with running_blob_nodes(tmp_path, max_bytes=8 * MB, **settings) as nodes:
+        blobs, kept = nodes.client(), {}
+        with pytest.raises(StoreFull, match="max_gb"):
+            while True:
+                data = os.urandom(500_000)
+                kept[await blobs.put("half.1", data)] = data
+        with pytest.raises(StoreFull):
+            await blobs.put("half.1", bytes(40 * MB))
+        assert len(kept) == 12 and {key: await blobs.get(key) for key in await blobs.keys()} == kept
+        assert await blobs.share_used() == pytest.approx(12 * 500_000 / (6 * MB))
+        await blobs.delete(next(iter(kept)))
+        await blobs.put("half.2", os.urandom(500_000))
+
+
+@everywhere
+async def test_every_call_goes_on_without_any_one_node(tmp_path, settings):
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        blobs, key = nodes.client(), await nodes.client().put("half.0", b"0")
+        for index in NODES:
+            assert await blobs.scrub() == []
+            await asyncio.sleep(0.5)  # until a node that has just started has heard its peers
+            await nodes.stop(index)
+            last, key = key, await blobs.put("half.1", data := os.urandom(100))
+            await blobs.delete(last)
+            assert await nodes.client().keys() == [key] and await blobs.get(key) == data
+            await nodes.start(index)
+
+
+@everywhere
+async def test_a_blob_with_no_sound_copy_is_missing_and_named_by_the_scrub_until_it_is_put_again(
+    tmp_path, settings, place, request
+):
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        key = await (blobs := nodes.client()).put("version-c1.1", data := os.urandom(3 * MB))
+        assert await blobs.scrub() == []
+        if place == "s3":
+            name = f"{settings['blobs'].removeprefix(f's3://{BUCKET}/')}/{STORE}/{key}"
+            request.getfixturevalue("s3").client.put(name, data[::-1])
+        for path in tmp_path.rglob(f"{key}*"):
+            path.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
+        with pytest.raises(BlobMissing):
+            await blobs.get(key)
+        findings = await blobs.scrub()
+        assert len(findings) == (3 if place == "nodes" else 1) and all(key in each for each in findings)
+        await blobs.put("version-c1.1", data)
+        assert await blobs.get(key) == data and await blobs.scrub() == []
+
+
+@pytest.mark.parametrize("place", ["folder"])
+async def test_one_machine_writes_a_blob_once_and_a_missing_folder_is_never_taken_for_an_empty_one(
+    tmp_path, settings, monkeypatch
+):
+    monkeypatch.setattr(quorum, "PATIENCE_S", 0.5)
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        key = await (blobs := nodes.client()).put("half.1", b"once")
+        assert list(tmp_path.rglob("half.*")) == [tmp_path / "blobs" / STORE / key]
+        mark_disk(nodes.nodes[0].data_folder, STORE)
+        check_blobs_place(nodes.nodes[0])
+        with pytest.raises(UserError, match=r'set store\.blobs = "folder"'):
+            check_blobs_place(replace(nodes.nodes[0], blobs="nodes"))
+
+        shutil.rmtree(tmp_path / "blobs")
+        for call in (blobs.keys(), blobs.put("half.2", b""), blobs.get(key)):
+            with pytest.raises(StoreUnavailable) as failure:
+                await call
+            assert not isinstance(failure.value, BlobMissing)
+        with pytest.raises(UserError, match="which is gone"):
+            check_blobs_place(nodes.nodes[0])
+
+
+@pytest.mark.parametrize("place", ["folder", "nodes"])
+async def test_a_later_releases_folder_is_refused_unchanged(tmp_path, settings):
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        await nodes.client().put("half.1", b"kept")
+        await nodes.stop(*NODES)
+        for mark in list(tmp_path.rglob("format-1")):
+            mark.rename(mark.with_name("format-2"))
+        before = sorted(tmp_path.rglob("*"))
+        with pytest.raises(UserError, match="from a later release"):
+            await nodes.start(0)
+        assert sorted(tmp_path.rglob("*")) == before
+
+
+@pytest.mark.parametrize("place", ["s3"])
+async def test_a_bucket_needs_its_credentials_file_and_wrong_keys_are_never_taken_for_absence(
+    tmp_path, settings, s3, monkeypatch
+):
+    monkeypatch.setattr(quorum, "PATIENCE_S", 0.5)
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        key = await (blobs := nodes.client()).put("half.1", b"kept")
+        await nodes.stop(*NODES)
+        (tmp_path / "s3.toml").write_text('access_key_id = "only"')
+        with pytest.raises(UserError, match="secret_access_key"):
+            await nodes.start(0)
+        s3.write_credentials(tmp_path, secret="mistyped")
+        await nodes.start(*NODES)
+        for call in (blobs.keys(), blobs.put("half.2", b""), blobs.get(key)):
+            with pytest.raises(StoreUnavailable, match="the bucket says") as failure:
+                await call
+            assert not isinstance(failure.value, BlobMissing) and "mistyped" not in str(failure.value)
+
+
+@pytest.mark.parametrize("place", ["s3"])
+async def test_calls_wait_for_a_bucket_that_pauses(tmp_path, settings, s3):
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        key = await (blobs := nodes.client()).put("half.1", b"before")
+        with s3.paused():
+            during = asyncio.gather(blobs.get(key), blobs.put("half.2", b"during"))
+            await asyncio.sleep(2)
+            assert not during.done()
+        data, later = await during
+        assert (data, await blobs.get(later)) == (b"before", b"during")
+
+
+@asynccontextmanager
+async def through_a_slow_link(nodes, bytes_per_s: float):
+    """Addresses whose connections share one link in each direction."""
+    due, carriers = {"up": 0.0, "down": 0.0}, set()
+
+    async def pump(reader, writer, way):
+        with suppress(OSError):
+            while data := await reader.read(1 << 12):
+                due[way] = max(due[way], time.monotonic() - 0.05) + len(data) / bytes_per_s
+                await asyncio.sleep(due[way] - time.monotonic())
+                writer.write(data)
+                await writer.drain()
+        writer.close()
+
+    async def carry(port, reader, writer):
+        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
+        await asyncio.gather(pump(reader, far_writer, "up"), pump(far_reader, writer, "down"))
+
+    with ExitStack() as stack:
+        near = [Address("127.0.0.1", reserve_ports(stack)) for _ in NODES]
+        for address, node in zip(near, nodes.nodes, strict=True):
+
+            def accept(*ends, port=node.address.gate_port):
+                carriers.add(asyncio.create_task(carry(port, *ends)))
+
+            stack.callback((await asyncio.start_server(accept, "127.0.0.1", address.gate_port)).close)
+        yield list(map(str, near))
+        for carrier in carriers:
+            carrier.cancel()
+
+
+@pytest.mark.parametrize("place", ["folder", "nodes"])
+async def test_a_transfer_that_moves_outlasts_every_time_limit(tmp_path, settings, monkeypatch):
+    monkeypatch.setattr(quorum, "PATIENCE_S", 1.0)
+    monkeypatch.setattr(calls, "SILENCE_S", 2.0)
+    async with running_blob_nodes(tmp_path, **settings) as nodes, through_a_slow_link(nodes, 400_000) as addresses:
+        far, data = nodes.client(addresses=addresses), os.urandom(MB)
+        assert await far.get(await far.put("version-c1.1", data)) == data
+
+
+@pytest.mark.parametrize("place", ["folder", "nodes"])
+async def test_an_upload_that_is_cut_off_leaves_nothing(tmp_path, settings):
+    async with running_blob_nodes(tmp_path, **settings) as nodes, through_a_slow_link(nodes, 400_000) as addresses:
+        putting = asyncio.create_task(nodes.client(addresses=addresses).put("half.1", bytes(8 * MB)))
+        await until(lambda: list(tmp_path.rglob("drafts/*/*")))
+        await nodes.stop(*NODES)
+        putting.cancel()
+        await nodes.start(*NODES)
+        assert await nodes.client().keys() == [] and not list(tmp_path.rglob("drafts/*/*"))
