@@ -72,7 +72,8 @@ async def serve(trial: Trial, ready: threading.Event) -> None:
     own, narrow = authority.issue("split", "split"), narrow_half(trial.folder / "narrow")
     context = Context(own, Seal(authority.seal_key), "", "", None, base, Recipe(), 192, asyncio.Event(), boot=1)
     hardware = Hardware(lambda *_: StandIn(base.config, RANK, narrow, trial.gpu_tflops * 1e12), longest_head_row=1e6)
-    server = SplitServer(context, Settings(budget_mb=BUDGET_MB), SimpleNamespace(ledger_time=time.time), hardware)
+    roster = SimpleNamespace(ledger_time=time.time, revocations=lambda: 0)
+    server = SplitServer(context, Settings(budget_mb=BUDGET_MB), roster, hardware)
     handlers = {calls.OPEN: server.open, calls.FORWARD: server.forward, calls.BACKWARD: server.backward}
     async with (
         serving_steps(trial.address(1), own, server.worker.step),

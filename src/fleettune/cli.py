@@ -30,6 +30,7 @@ COMMANDS = {
     **dict.fromkeys(("backup", "restore", "scrub", "trim", "vouch"), "fleettune.ops.operator.commands.store"),
     "evaluation-set": "fleettune.ops.operator.commands.evaluation_set",
     "rebase": "fleettune.ops.operator.commands.store",
+    "upgrade": "fleettune.ops.operator.commands.upgrade",
     "plan": "fleettune.ops.capacity.commands",
     "workload": "fleettune.lab.workloads.commands",
 }

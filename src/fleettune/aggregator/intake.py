@@ -61,7 +61,10 @@ class Intake:
 
     @asynccontextmanager
     async def admit(self, device: str, call: Call) -> AsyncIterator[None]:
-        if (known := self._ledger.state.devices.get(device)) and known.is_shut_out(caller_key()):
+        known = self._ledger.state.devices.get(device)
+        if known and known.is_shut_out(caller_key()) and not known.revoked:  # the key may have joined again
+            await self._ledger.up_to_date()
+        if known and known.is_shut_out(caller_key()):
             raise Refused(Reason.NOT_ENROLLED, "this device has been revoked or replaced")
         depot, free = depot_of(device), MAX_WAITING - len(self.arriving) - self._unsummed
         held = self._depot_places[depot]
@@ -80,6 +83,7 @@ class Intake:
 
     async def recount(self, device: str, request: pb.RecountRequest) -> pb.RecountReply:
         """The receipt that the leg's split server would have given, from what that told the cluster's owner."""
+        await self._ledger.up_to_date()
         leg = self._ledger.state.legs.get(request.stamp.leg)
         if leg is None or leg.assignment.device != device:
             raise Refused(Reason.LEG_VOID, "the leg has expired, or a later one has replaced it")

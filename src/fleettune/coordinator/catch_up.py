@@ -6,12 +6,12 @@ from contextlib import suppress
 from typing import TypeVar
 
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
-from fleettune.ledger.records import Tick
+from fleettune.ledger.records import Outdated, Tick
 from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.caller import caller_key
+from fleettune.wire.caller import caller_key, is_caller_of_another_release
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 TICK_GATHER_S = 0.05
@@ -29,10 +29,12 @@ class LedgerCatchUp:
         self._limiter = RateLimiter(burst=8, every_s=2.0)
 
     async def enrolled(self, name: str) -> Device:
+        """Returns the caller's device. Refuses one that is not enrolled with this key, or has another release."""
+
         def is_unknown() -> bool:
-            """As a key is that joined after the backup which was restored, and may have been replaced since."""
+            """A key that is not the latest may have joined in a record that this coordinator has yet to read."""
             device = self._ledger.state.devices.get(name)
-            return device is None or bool(device.keys and caller_key() not in device.keys)
+            return device is None or (not device.revoked and device.keys[-1:] not in ((), (caller_key(),)))
 
         await self._catch_up_if(name, is_unknown)
         if not (self._ledger.state.devices or self._ledger.state.epoch):  # so its certificate is from another ledger
@@ -41,7 +43,19 @@ class LedgerCatchUp:
             raise Refused(
                 Reason.NOT_ENROLLED, "this device is not enrolled, or has been revoked or replaced: give it a new token"
             )
+        await self._check_release(name, device)
         return device
+
+    async def _check_release(self, name: str, device: Device) -> None:
+        is_outdated = is_caller_of_another_release()
+        if is_outdated != device.is_outdated and self._limiter.take(name, self._ledger.now()):
+            with suppress(StoreUnavailable):
+                await self._ledger.propose(Outdated(name, is_outdated))
+        if is_outdated:  # for this reason alone a device of 0.1.0 stops, says why, and keeps all that it has
+            why = (
+                "it runs another release of Fleettune than the servers: install the servers' release. Its data is kept"
+            )
+            raise Refused(Reason.WRONG_MODEL, why)
 
     async def to_device(self, name: str, device: Device, request: pb.CheckInRequest) -> None:
         await self._catch_up_if(name, lambda: self._is_ahead(device, request))

@@ -1,7 +1,7 @@
 """Lets a new device in: trades a token and a public key for a name and a certificate.
 
 Its port asks for no certificate, so anyone may connect. Without a good token a caller costs a hash and a look-up: no
-record in the ledger, no signature, and no line in the log.
+record in the ledger, no signature, and no line in the log. Such callers share one read of the log's end.
 """
 
 import logging
@@ -30,6 +30,8 @@ class EnrollmentService:
 
     async def join(self, _: str, request: pb.JoinRequest) -> pb.JoinReply:
         """A repeat, after a lost reply, gets the same name and uses up nothing."""
+        if digest(request.secret) not in self._ledger.state.invitations:
+            await self._ledger.up_to_date()
         state, token, key_digest = self._ledger.state, digest(request.secret), digest(request.public_key)
         if (invitation := state.invitations.get(token)) is None:
             raise Refused(Reason.BAD_TOKEN, "the token has expired or been withdrawn")

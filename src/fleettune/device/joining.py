@@ -35,10 +35,8 @@ def join(token: pb.Token, folder: Path) -> Credentials:
 
 
 def _call_join(link: GrpcLink, join_addresses: list[str], request: pb.JoinRequest) -> pb.JoinReply:
-    """Asks every coordinator before it believes a refusal, since one may not have read of the token yet."""
     give_up_at = time.monotonic() + PATIENCE_S
     while time.monotonic() < give_up_at:
-        refusal = None
         for join_address in random.sample(join_addresses, len(join_addresses)):
             try:
                 return link.call(join_address, calls.JOIN, request, TIMEOUT_S)
@@ -46,10 +44,8 @@ def _call_join(link: GrpcLink, join_addresses: list[str], request: pb.JoinReques
                 raise UserError(str(error)) from None
             except TryAgain:
                 continue
-            except Refused as error:
-                refusal = error
-        if refusal:
-            raise UserError(f"This device cannot join, since {refusal.why}: ask the operator for a new token.")
+            except Refused as no:
+                raise UserError(f"This device cannot join, since {no.why}: ask the operator for a new token.") from None
         time.sleep(random.uniform(0.5, 2))
     raise UserError(
         f"No coordinator answers at {', '.join(join_addresses)}: check that they are up, and open to this device."

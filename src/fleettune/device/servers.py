@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from fleettune.device.limits import Limits
+from fleettune.errors import UserError
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
@@ -37,7 +38,9 @@ class Servers:
         """Is given the reason, before the device pauses in place of a call."""
 
     def hello(self) -> pb.HelloReply:
-        return self._ask_coordinator(calls.HELLO, pb.HelloRequest(), 0.0)
+        if (hello := self._ask_coordinator(calls.HELLO, pb.HelloRequest(), 0.0)).protocol != calls.PROTOCOL:
+            raise UserError("The servers run an earlier release of Fleettune than this device: upgrade them first.")
+        return hello
 
     def check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
         request.MergeFrom(pb.CheckInRequest(era=self.era))

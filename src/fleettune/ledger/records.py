@@ -66,6 +66,13 @@ class Revoke(Record, frozen=True):
     device: str
 
 
+class Outdated(Record, frozen=True):
+    """A device has called with another release than the servers', or with theirs again."""
+
+    device: str
+    is_outdated: bool
+
+
 class OpenRound(Record, frozen=True):
     number: int
     window_s: float
@@ -343,7 +350,7 @@ class Restored(Record, frozen=True):
 
 
 AnyRecord = (
-    Tick | Enroll | Revoke | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
+    Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
     | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
     | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
 )  # fmt: skip

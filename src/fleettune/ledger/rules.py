@@ -59,6 +59,10 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _rejected_if(enrollment.join(state, record))
         case r.Revoke():
             return _revoke(state, record)
+        case r.Outdated():
+            if device := state.devices.get(record.device):
+                device.is_outdated = record.is_outdated
+            return None
         case r.OpenRound():
             return _open_round(state, record, envelope.nonce)
         case r.CloseRound():

@@ -150,6 +150,8 @@ class Device(Struct, gc=False):
     era_positions: dict[int, int] = {}
     """Its position at the end of each era that led to this one. Up to there, a disk of that era counts the same
     examples."""
+    is_outdated: bool = False
+    """Whether it last called with another release than the servers'. No round waits for it."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]
@@ -160,7 +162,7 @@ class Device(Struct, gc=False):
 
     @property
     def remaining(self) -> int:
-        if (seen := self.backlog_report) is None or self.excuse or self.revoked:
+        if (seen := self.backlog_report) is None or self.excuse or self.revoked or self.is_outdated:
             return 0
         return max(0, seen.total - self.position)
 
@@ -171,9 +173,9 @@ class Device(Struct, gc=False):
 
     @property
     def done(self) -> bool:
-        return self.revoked or (
-            self.backlog_report is not None and self.remaining == 0 and not self.backlog_report.pause
-        )
+        if self.revoked or self.is_outdated:
+            return True
+        return self.backlog_report is not None and self.remaining == 0 and not self.backlog_report.pause
 
     @property
     def is_blocked_by_data(self) -> bool:

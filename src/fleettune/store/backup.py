@@ -9,7 +9,7 @@ import shutil
 import struct
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import aclosing, contextmanager
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from itertools import islice
 from pathlib import Path
 
@@ -187,11 +187,27 @@ def entries_in(folder: Path) -> Iterator[Entry]:
             yield Entry(sequence, time, file.read(length))
 
 
-def verified(folder: Path) -> Backup:
+def write_without_log(folder: Path, backup: Backup, blobs_from: Path, more_blobs: dict[str, bytes]) -> None:
+    """Makes a backup with no entries in `folder`. Its blobs are links to those of another, and `more_blobs`."""
+    (folder / _BLOBS).mkdir()
+    for key in backup.blobs:
+        (folder / _BLOBS / key).symlink_to((blobs_from / _BLOBS / key).absolute())
+    for key, data in more_blobs.items():
+        (folder / _BLOBS / key).write_bytes(data)
+    (folder / _LOG).touch()
+    backup = replace(backup, log_sha256=_sha256(folder / _LOG), blobs=[*backup.blobs, *more_blobs])
+    (folder / _MANIFEST).write_text(json.dumps(asdict(backup)))
+
+
+def manifest_in(folder: Path) -> Backup:
     try:
-        backup = Backup(**json.loads((folder / _MANIFEST).read_text()))
+        return Backup(**json.loads((folder / _MANIFEST).read_text()))
     except (OSError, ValueError, TypeError):
         raise UserError(f"{folder} has no readable {_MANIFEST}: name the folder of a finished backup.") from None
+
+
+def verified(folder: Path) -> Backup:
+    backup = manifest_in(folder)
     hashes = {folder / _LOG: backup.log_sha256} | {folder / _BLOBS / key: key[-64:] for key in backup.blobs}
     for path, expected in hashes.items():
         if not path.is_file() or _sha256(path) != expected:

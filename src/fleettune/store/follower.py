@@ -14,6 +14,7 @@ from fleettune.ledger.state import State
 from fleettune.store import compaction, snapshots
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull, StoreUnavailable
+from fleettune.wire.refusals import TryAgain
 
 log = logging.getLogger(__name__)
 
@@ -21,6 +22,7 @@ T = TypeVar("T")
 
 VERDICT_TIMEOUT_S = 30
 RETRY_S = 1.0
+GATHER_S, UP_TO_DATE_S = 0.05, 3.0
 
 
 class Ledger:
@@ -37,6 +39,7 @@ class Ledger:
         self._changed = asyncio.Event()
         self._clock_offset = -math.inf
         self._caught_up = False
+        self._next_read: asyncio.Task[bool] | None = None
 
     @classmethod
     @asynccontextmanager
@@ -84,6 +87,24 @@ class Ledger:
         while self.state.sequence < last:
             await self.changed(self.state.sequence, RETRY_S)
         return self.state
+
+    async def up_to_date(self) -> None:
+        """As `latest`, for a server that is about to refuse a caller. Raises `TryAgain` if it cannot be sure soon.
+
+        Callers that come together share one read, so a flood of them costs the store little.
+        """
+        self._next_read = self._next_read or asyncio.create_task(self._read_to_the_end())
+        if not await asyncio.shield(self._next_read):
+            raise TryAgain("this server is behind the ledger")
+
+    async def _read_to_the_end(self) -> bool:
+        await asyncio.sleep(GATHER_S)
+        self._next_read = None
+        with suppress(StoreUnavailable, TimeoutError):
+            async with asyncio.timeout(UP_TO_DATE_S):
+                await self.latest()
+            return True
+        return False
 
     async def save_snapshot(self) -> None:
         """Saves a snapshot, so that servers which start later need not read the log up to here."""

@@ -10,6 +10,9 @@ from fleettune.wire import fleet_pb2 as pb
 Request = TypeVar("Request", bound=Message)
 Reply = TypeVar("Reply", bound=Message)
 
+PROTOCOL = 2
+"""Rises with a release whose devices and servers cannot work with the last one's. Release 0.1.0 named none."""
+PROTOCOL_HEADER = "fleettune-protocol"
 SLOWEST_BYTES_PER_S = 20_000
 """The slowest upload of an update that either end waits for."""
 MOST_MEASURED = 128

@@ -19,6 +19,7 @@ from hpack import Decoder, HPACKError
 
 from fleettune.wire import frames
 from fleettune.wire.addresses import dial, note_timeout, tls_name
+from fleettune.wire.calls import PROTOCOL, PROTOCOL_HEADER
 from fleettune.wire.frames import frame
 from fleettune.wire.traffic import SocketMeter, Traffic
 
@@ -198,7 +199,8 @@ class Connection:
 @lru_cache(16)
 def _headers(path: str, server_name: str, timeout_s: int) -> bytes:
     http = {":method": "POST", ":scheme": "https", ":path": path, ":authority": server_name, "te": "trailers"}
-    return frames.literal_headers(http | {"content-type": "application/grpc", "grpc-timeout": f"{timeout_s}S"})
+    grpc = {"content-type": "application/grpc", "grpc-timeout": f"{timeout_s}S", PROTOCOL_HEADER: str(PROTOCOL)}
+    return frames.literal_headers(http | grpc)
 
 
 def _until(deadline: float) -> float:

@@ -984,6 +984,7 @@ class HelloReply(_message.Message):
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
+    PROTOCOL_FIELD_NUMBER: _builtins.int
     ROUND_FIELD_NUMBER: _builtins.int
     OPEN_FIELD_NUMBER: _builtins.int
     TOKEN_LIMIT_FIELD_NUMBER: _builtins.int
@@ -1004,6 +1005,8 @@ class HelloReply(_message.Message):
     SERVING_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
     WITHHELD_FIELD_NUMBER: _builtins.int
+    protocol: _builtins.int
+    """the servers', which a device's must equal"""
     round: _builtins.int
     """the latest round; 0 before the first"""
     open: _builtins.bool
@@ -1059,6 +1062,7 @@ class HelloReply(_message.Message):
     def __init__(
         self,
         *,
+        protocol: _builtins.int = ...,
         round: _builtins.int = ...,
         open: _builtins.bool = ...,
         token_limit: _builtins.int = ...,
@@ -1082,7 +1086,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "withheld", b"withheld"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "withheld", b"withheld"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

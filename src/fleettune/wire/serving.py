@@ -166,7 +166,7 @@ def _answerer(
 
     async def answer(_requests: object, context: Any) -> bytes:
         started = time.perf_counter()
-        device = identify(context.auth_context())
+        device = identify(context.auth_context(), context.invocation_metadata)
         guest = door.guest(context.peer(), device)
         try:
             # Any device may hold back a short request, but only one with a slot or an update is waited for at length.

@@ -18,7 +18,7 @@ from fleettune.coordinator.settings import Settings
 from fleettune.ledger.state import Device
 from fleettune.model.recipe import pass_examples
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.calls import CHECK_IN_HOLD_S
+from fleettune.wire.calls import CHECK_IN_HOLD_S, PROTOCOL
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
 
 RATE_LIMITED_S = 2 * REPORT_EVERY_S
@@ -55,6 +55,7 @@ class CheckInService:
         again_s = self._settings.idle_call_s if is_due else timing.idle_call_s(self._settings, local)
         spread_s = min(again_s, timing.SPREAD_S * timing.crowding(len(state.devices)))
         return pb.HelloReply(
+            protocol=PROTOCOL,
             round=this.number,
             open=this.open,
             token_limit=self._planner.token_limit,

@@ -20,6 +20,7 @@ from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, default_limit
 from fleettune.model.recipe import Recipe
 from fleettune.model.tokens import SMALL_MODEL_LIMIT
+from fleettune.ops.launch.former_keys import with_current_keys
 from fleettune.ops.launch.reading import read_toml, validated
 from fleettune.split.settings import Settings as SplitSettings
 from fleettune.store.blobs.calls import FOLDER, NODES
@@ -208,7 +209,7 @@ class Deployment(_Section):
     @classmethod
     def of(cls, settings: dict[str, Any], folder: Path, source: str) -> Self:
         """`source` names the settings in an error, and their paths are relative to `folder`."""
-        deployment = validated(cls, settings, source)
+        deployment = validated(cls, with_current_keys(settings), source)
         paths = {name: (folder / path.expanduser()).resolve() for name, path in deployment if isinstance(path, Path)}
         limit = {} if "token_limit" in settings else {"token_limit": default_limit(paths["model"])}
         return deployment.model_copy(update=paths | limit)

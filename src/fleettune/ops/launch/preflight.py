@@ -18,6 +18,8 @@ from fleettune.store.node import check_place
 from fleettune.store.server import DATA_FOLDER
 from fleettune.wire.files import replace_file
 
+UPGRADED_FOLDER = "upgraded"
+"""Under the deployment's `data`, while an upgrade moves the new store's folders into place."""
 _PATIENCE_S = 30.0
 _DISK_NOTE = "disk.txt"
 
@@ -33,6 +35,13 @@ async def check_servers(deployment: Deployment, servers: Sequence[Server]) -> No
             check_place(store_node_of(deployment, server, Wiring(server.port, deployment.store_addresses)))
     if others := [server for server in servers if server.role != "store"]:
         await _check_against_ledger(deployment, others)
+
+
+def check_stored_formats(deployment: Deployment, servers: Sequence[Server]) -> None:
+    if (deployment.data / UPGRADED_FOLDER).exists():
+        raise UserError("An upgrade has not finished: run `fleettune upgrade` again.")
+    for node in (server for server in servers if server.role == "store"):
+        check_format(deployment.folder(node))
 
 
 def check_no_disk_is_left_out(deployment: Deployment, servers: Sequence[Server]) -> None:

@@ -6,7 +6,7 @@ import logging
 import os
 import socket
 import time
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import NoReturn
@@ -29,12 +29,14 @@ _STEADY_AFTER_S = 30.0
 class Supervised:
     """One server, restarted whenever it ends while `wanted` is set."""
 
-    def __init__(self, deployment: Deployment, deployment_file: Path, server: Server) -> None:
+    def __init__(
+        self, deployment: Deployment, deployment_file: Path, server: Server, environment: Mapping[str, str] = {}
+    ) -> None:
         self.server = server
         self.folder = deployment.folder(server)
         self.command: Sequence[object] = ["fleettune.ops.launch.serve", deployment_file, server.name]
         is_on_a_gpu = server.role == "split" and deployment.split.gpu
-        self._environment = MANY_ARENAS if is_on_a_gpu else _ENVIRONMENTS.get(server.role, {})
+        self._environment = {**(MANY_ARENAS if is_on_a_gpu else _ENVIRONMENTS.get(server.role, {})), **environment}
         self.child: Child | None = None
         self.crashes = 0
         self.wanted = asyncio.Event()

@@ -120,8 +120,8 @@ async def _lag(reading: Reading, context: Context, ledger: Ledger) -> None:
 def _standing(device: Device) -> str:
     if device.revoked or device.excuse:
         return "revoked" if device.revoked else "refused"
-    if not device.backlog_report:
-        return "unheard"
+    if device.is_outdated or not device.backlog_report:
+        return "outdated" if device.is_outdated else "unheard"
     return "unfinished" if not device.done else "unusable" if device.is_blocked_by_data else "done"
 
 
@@ -136,7 +136,7 @@ def _night(reading: Reading, ledger: Ledger) -> None:
     lines = {kind: sum(each[kind] for each in said) for kind in LineCounts.__struct_fields__}
     reading.gauges("lines", "What devices made of their new lines in the latest round.", "kind", lines)
     devices = Counter(map(_standing, state.devices.values()))
-    states = ("unheard", "unfinished", "unusable", "refused", "done", "revoked")
+    states = ("unheard", "unfinished", "unusable", "refused", "outdated", "done", "revoked")
     reading.gauges("devices", "By how far they are in the latest round.", "state", {s: devices[s] for s in states})
     for metric, meaning, value_of in (
         ("version", "The newest version's number.", lambda cluster: cluster.head.number),

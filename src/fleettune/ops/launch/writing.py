@@ -10,8 +10,9 @@ from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.reading import table_schema
 
 
-def as_toml(deployment: Deployment) -> str:
-    settings = deployment.model_dump(mode="json")
+def as_toml(deployment: Deployment, include: dict[str, Any] | None = None) -> str:
+    """`include` picks settings, as pydantic's `model_dump` does. By default it writes all."""
+    settings = deployment.model_dump(mode="json", include=include)
     tables = {name: settings.pop(name) for name in list(settings) if isinstance(settings[name], dict | list)}
     if deployment.model == SMALL_MODEL:  # wherever each machine has installed it
         settings["model"] = None

@@ -18,7 +18,7 @@ from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import health_of, troubles
 from fleettune.ops.launch.keys import issue_keys, lacking_keys
 from fleettune.ops.launch.logs import LOG_FILE, sync_log, trim_log
-from fleettune.ops.launch.preflight import check_no_disk_is_left_out, check_servers, note_disks
+from fleettune.ops.launch.preflight import check_no_disk_is_left_out, check_servers, check_stored_formats, note_disks
 from fleettune.ops.launch.supervisor import STOPPING_ORDER, Supervised, check_ports
 from fleettune.split.server import DRAIN_S
 from fleettune.store.damage import longest_check_s
@@ -57,7 +57,8 @@ class Machine:
         signals: asyncio.Queue[int] = asyncio.Queue()
         for number in (signal.SIGHUP, signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, signals.put_nowait, number)
-        with _claimed(deployment := Deployment.load(self._deployment_file), self._host):
+        deployment = Deployment.load(self._deployment_file)
+        with claimed(deployment, self._host, advice="use `fleettune reload` to apply a change"):
             try:
                 async with asyncio.TaskGroup() as self._tasks:
                     await self._match(deployment)
@@ -94,6 +95,7 @@ class Machine:
         new = [server for server in wanted if server not in self._running]
         if self._running and any(server.role == "store" for server in self._running.keys() ^ set(wanted)):
             raise UserError("Store nodes cannot be added, moved or removed by a reload: see docs/runbook.md.")
+        check_stored_formats(deployment, new)
         prepare(deployment, new)
         for server in new:
             log.info("Starting %s at %s.", server.name, server.address)
@@ -213,7 +215,7 @@ def _lock_file(deployment: Deployment, host: str) -> Path:
 
 
 @contextmanager
-def _claimed(deployment: Deployment, host: str) -> Iterator[None]:
+def claimed(deployment: Deployment, host: str, advice: str) -> Iterator[None]:
     try:
         deployment.data.mkdir(parents=True, exist_ok=True)
         lock = _lock_file(deployment, host).open("a")
@@ -225,7 +227,7 @@ def _claimed(deployment: Deployment, host: str) -> Iterator[None]:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise UserError("`fleettune up` already runs here: use `fleettune reload` to apply a change.") from None
+            raise UserError(f"`fleettune up` already runs here: {advice}.") from None
         lock.truncate(0)
         print(os.getpid(), file=lock, flush=True)
         yield

@@ -11,7 +11,6 @@ from fleettune.errors import UserError
 from fleettune.ledger import records, rules
 from fleettune.ledger.recovery import lost_updates, needed_blobs
 from fleettune.ledger.state import State
-from fleettune.ledger.versioning import RULES, version_of
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.backing_up import copy_ledger
 from fleettune.ops.operator.fleet import ever_revoked
@@ -23,6 +22,7 @@ from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull
 from fleettune.store.labels import SNAPSHOT, Label
 from fleettune.store.presence import LOST_AFTER_S, Roster
+from fleettune.upgrade.backups import in_this_format
 from fleettune.wire.files import replace_file
 
 _FIRST_HOUR = datetime.datetime(2026, 1, 1, tzinfo=datetime.UTC)
@@ -53,10 +53,16 @@ async def back_up(store: Store, folder: Path) -> Contents:
 
 
 async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[Contents, int]:
-    """Returns the new epoch too. All that must change is in one record, so no interruption leaves half of it."""
+    """Returns the new epoch too. The backup may be an earlier release's."""
     await backup.reserve_for_restore(store)
     if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and start only the store, with empty folders.")
+    async with in_this_format(folder) as converted:
+        return await _restore(deployment, store, converted)
+
+
+async def _restore(deployment: Deployment, store: Store, folder: Path) -> tuple[Contents, int]:
+    """All that must change is in one record, so no interruption leaves half of it."""
     state = _replay(folder, taken := backup.verified(folder))
     missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), _next_epoch(deployment, state)
     since = rollbacks_since(deployment, state), retirements_since(deployment, state)
@@ -108,12 +114,6 @@ def _replay(folder: Path, taken: backup.Backup) -> State:
     usable = [each for each in _snapshots_in(taken) if taken.first_sequence - 1 <= each.sequence <= taken.last_sequence]
     if not usable and taken.first_sequence > 1:
         raise UserError(f"{folder} has a trimmed log and no snapshot: run `fleettune scrub`, and use another backup.")
-    first = next(backup.entries_in(folder), None)
-    if (made_by := max(usable).rules if usable else version_of(first.data) if first else RULES) != RULES:
-        raise UserError(
-            f"{folder} follows rules version {made_by} and this release {RULES}: "
-            "back up and restore with the ledger's own release."
-        )
     state = snapshots.decode(backup.blob_in(folder, max(usable).key)) if usable else State()
     for entry in backup.entries_in(folder):
         if entry.sequence > state.sequence:

@@ -5,7 +5,9 @@ from typing import Literal
 
 from fleettune.ledger.state import Device, State
 
-Stage = Literal["done", "training", "waiting", "stray", "silent", "paused", "unusable", "refused", "unheard"]
+Stage = Literal[
+    "done", "training", "waiting", "stray", "silent", "paused", "unusable", "refused", "outdated", "unheard"
+]
 
 STAGES: dict[Stage, str] = {
     "done": "with nothing left to train",
@@ -16,6 +18,7 @@ STAGES: dict[Stage, str] = {
     "paused": "paused by its application",
     "unusable": "left with no data, or data that cannot be trained",
     "refused": "refused for this round",
+    "outdated": "on another release of Fleettune than the servers",
     "unheard": "not heard from in this round",
 }
 """The ledger cannot tell a device that waits for a slot from one that has fallen silent between two legs."""
@@ -28,6 +31,8 @@ SILENT_S = 60.0
 def stage_of(state: State, device: Device, now: float) -> Stage:
     if device.revoked or device.excuse:
         return "refused"
+    if device.is_outdated:
+        return "outdated"
     if device.backlog_report is None:
         return "unheard"
     if device.backlog_report.pause:

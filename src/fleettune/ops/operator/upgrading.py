@@ -1,0 +1,165 @@
+"""`fleettune upgrade`: carries a deployment from release 0.1.0's store into a new one.
+
+The old nodes run from the frozen release, on other ports, and new ones run in a staging folder. The operator's machine
+backs up the old store, ends its ledger, and restores the converted backup into the new one. Only then does each machine
+swap the folders. Every step can be repeated, so a killed upgrade is finished by running it again.
+"""
+
+import asyncio
+import logging
+import secrets
+import shutil
+import tempfile
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NoReturn
+
+from fleettune.errors import UserError
+from fleettune.ledger import records
+from fleettune.ops.launch.deployment import Deployment, Server
+from fleettune.ops.launch.health import troubles
+from fleettune.ops.launch.preflight import UPGRADED_FOLDER
+from fleettune.ops.launch.supervisor import Supervised, check_ports, supervising
+from fleettune.ops.launch.writing import as_toml
+from fleettune.ops.operator.machine import RETRY_S, claimed, prepare
+from fleettune.store import backup, snapshots
+from fleettune.store.client import Store
+from fleettune.store.context import running
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.folder_format import FIRST_FORMAT, check_format, format_of
+from fleettune.upgrade import frozen
+from fleettune.upgrade.backups import in_this_format
+from fleettune.wire.files import sync_folder_of
+
+log = logging.getLogger(__name__)
+
+KEPT_FOLDER = "before-upgrade"
+"""Under the deployment's `data`: the backup, the old ledger's records and the old nodes' folders."""
+_OLD_PORTS_ABOVE = 15
+"""Half of the ports that a firewall opens for store nodes."""
+_OLD_KEYS: dict[str, Any] = dict.fromkeys(("authority", "keys", "data"), True) | {
+    "store": {"max_gb"},
+    "machines": {"__all__": {"hosts", "port", "store", "coordinator", "aggregator"}},
+}
+"""The settings that the old release's store needs. It would refuse any that has been added since."""
+_LINGER_S = 3.0
+"""For the other machines to see that the new store is ready, before this one's nodes leave it."""
+
+
+async def upgrade(deployment: Deployment, host: str | None, archive: Path | None) -> str:
+    """Returns what it did. `host` is None on an operator's machine that runs no server."""
+    nodes = [server for server in deployment.of_role("store") if server.host == host]
+    kept, upgraded = deployment.data / KEPT_FOLDER, deployment.data / UPGRADED_FOLDER
+    with claimed(deployment, host or "operator", advice="stop it, on every machine"):
+        if not upgraded.exists():
+            if not _has_work(deployment, nodes):
+                return "Nothing on this machine needs an upgrade."
+            staging = deployment.data / f"upgrade-{_old_identity(deployment, nodes)}"
+            await _fill_new_store(deployment, nodes, staging, archive or kept / "records")
+            staging.rename(upgraded)
+        _swap(upgraded, deployment.data, kept)
+    return (
+        f"The store is upgraded. Next, run `fleettune up` on every machine, and then upgrade the devices.\n"
+        f"{kept} has what release {frozen.RELEASE} left: keep it until a night has gone well."
+    )
+
+
+def _has_work(deployment: Deployment, nodes: Sequence[Server]) -> bool:
+    """Whether this machine has an old node, or may have to take part for other machines' nodes."""
+    formats = {deployment.folder(node): format_of(deployment.folder(node)) for node in nodes}
+    if FIRST_FORMAT in formats.values():
+        return True
+    for folder in formats:
+        check_format(folder)
+    has_peers = len(nodes) < len(deployment.of_role("store"))
+    return has_peers and not any(formats.values()) and bool(nodes or deployment.operator_keys.is_dir())
+
+
+def _old_identity(deployment: Deployment, nodes: Sequence[Server]) -> str:
+    """Names the staging folder, so that what was staged from one store never stands in for a store restored since."""
+    return max((mark.name for node in nodes for mark in deployment.folder(node).glob("data/store-*")), default="store")
+
+
+async def _fill_new_store(deployment: Deployment, nodes: Sequence[Server], staging: Path, archive: Path) -> None:
+    """Returns once the new store holds the ledger, with its nodes on this machine stopped."""
+    old, new = _on_other_ports(deployment), deployment.model_copy(update={"data": staging})
+    old_nodes = [old.servers[node.name] for node in nodes]
+    prepare(deployment, nodes)
+    check_ports(old_nodes)
+    with tempfile.TemporaryDirectory() as scratch:
+        (old_file := Path(scratch, "old.toml")).write_text(as_toml(old, _OLD_KEYS))
+        (new_file := Path(scratch, "new.toml")).write_text(as_toml(new))
+        servers = [Supervised(old, old_file, node, frozen.environment()) for node in old_nodes]
+        servers += [Supervised(new, new_file, node) for node in nodes]
+        staging.mkdir(exist_ok=True)
+        try:
+            async with supervising(servers, drain_s=RETRY_S), running(_say_what_waits(old, nodes)):
+                await _wait_for_ledger(deployment, nodes, old_file, archive)
+        except* UserError:
+            if not any((deployment.data / KEPT_FOLDER).glob("backup-*/manifest.json")):
+                shutil.rmtree(staging)
+            raise
+
+
+async def _wait_for_ledger(deployment: Deployment, nodes: Sequence[Server], old_file: Path, archive: Path) -> None:
+    is_operator = deployment.operator_keys.is_dir()
+    keys = deployment.operator_keys if is_operator else deployment.keys_of(nodes[0])
+    store = await Store.connect(deployment.store_addresses, keys)
+    try:
+        while not await _holds_a_ledger(store):
+            if is_operator:
+                await _carry_over(store, old_file, deployment.data / KEPT_FOLDER, archive)
+            await asyncio.sleep(0.2)
+    finally:
+        await store.close()
+    if len(nodes) < len(deployment.of_role("store")):
+        await asyncio.sleep(_LINGER_S)
+
+
+async def _holds_a_ledger(store: Store) -> bool:
+    with suppress(StoreUnavailable, UserError):
+        if await store.log.last_sequence():
+            await snapshots.check_is_whole(store)
+            return True
+    return False
+
+
+async def _carry_over(store: Store, old_file: Path, kept: Path, archive: Path) -> None:
+    """Restores nothing if a record landed in the old store after the backup. None can after that, so try again."""
+    log.info("Backing up the old store into %s.", kept)
+    taken = Path(await frozen.ask("take", old_file, kept, archive.resolve()))
+    async with in_this_format(taken) as converted:
+        if await frozen.ask("close", old_file, backup.manifest_in(taken).last_sequence):
+            log.info("Filling the new store.")
+            tick = records.encode(records.Envelope(records.Tick(), secrets.randbits(63), None))
+            await backup.restore(store, converted, tick)
+
+
+async def _say_what_waits(old: Deployment, nodes: Sequence[Server]) -> NoReturn:
+    while True:
+        await asyncio.sleep(2 * RETRY_S)
+        if unwell := await troubles(old.of_role("store"), nodes[0].host if nodes else ""):
+            name, trouble = next(iter(unwell.items()))
+            log.info("The old %s is not ready (%s). Each store machine must run `fleettune upgrade`.", name, trouble)
+        elif not old.operator_keys.is_dir():
+            log.info("Waiting for `fleettune upgrade` on the machine that has %s.", old.authority.name)
+
+
+def _on_other_ports(deployment: Deployment) -> Deployment:
+    machines = [
+        group.model_dump() | {"port": group.port + max(_OLD_PORTS_ABOVE, 3 * group.store)}
+        for group in deployment.machines
+    ]
+    return Deployment.model_validate(deployment.model_dump(include=_OLD_KEYS) | {"machines": machines})
+
+
+def _swap(upgraded: Path, data: Path, kept: Path) -> None:
+    kept.mkdir(exist_ok=True)
+    sync_folder_of(upgraded)
+    for new in sorted(upgraded.iterdir()):
+        if (place := data / new.name).exists():
+            place.rename(tempfile.mkdtemp(prefix=f"{new.name}-", dir=kept))
+        new.rename(place)
+    upgraded.rmdir()
+    sync_folder_of(upgraded)

@@ -1,0 +1,97 @@
+"""The converter of the ledger's state, on the state at the end of a backup that release 0.1.0 took."""
+
+import asyncio
+import hashlib
+import json
+import shutil
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from fleettune.errors import UserError
+from fleettune.ledger.recovery import needed_blobs
+from fleettune.store import backup
+from fleettune.upgrade import from_rules_4, frozen
+from fleettune.upgrade.backups import in_this_format
+from tests.upgrade.fixture import DEVICES, unpack
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    return unpack("0.1.0", tmp_path_factory.mktemp("stored"))
+
+
+@pytest.fixture
+def old_state(folder, tmp_path):
+    return lambda: asyncio.run(frozen.final_state(folder / "backup", tmp_path / "state"))
+
+
+def differences(old, new, path="state"):
+    """Each place where the converted state lacks what the old one had, or has something else."""
+    if isinstance(old, SimpleNamespace) and isinstance(new, msgspec.Struct):
+        for name in vars(old).keys() - from_rules_4.NOT_COPIED.get(type(new).__name__, set()):
+            yield from differences(getattr(old, name), getattr(new, name, ...), f"{path}.{name}")
+    elif isinstance(old, dict) and isinstance(new, dict) and old.keys() == new.keys():
+        for key in old:
+            yield from differences(old[key], new[key], f"{path}[{key!r}]")
+    elif isinstance(old, list) and isinstance(new, list | tuple) and len(old) == len(new):
+        for index, pair in enumerate(zip(old, new, strict=True)):
+            yield from differences(*pair, f"{path}[{index}]")
+    elif old != new:
+        yield path
+
+
+def test_every_old_field_is_carried_over_or_listed_as_not_copied(old_state):
+    assert list(differences(old_state(), from_rules_4.convert(old_state()))) == []
+
+
+def test_a_dropped_field_is_noticed(old_state):
+    new = from_rules_4.convert(old_state())
+    (old := old_state()).devices["van-1"].forgotten = 1
+    assert list(differences(old, new)) == ["state.devices['van-1'].forgotten"]
+
+
+def test_positions_revocations_releases_and_the_carried_update_are_as_the_release_reported(folder, old_state):
+    state, facts = from_rules_4.convert(old_state()), json.loads((folder / "facts.json").read_text())["backup"]
+    assert {name: state.devices[name].position for name in DEVICES} == {
+        name: facts["devices"][name]["examples_saved"] for name in DEVICES
+    }
+    assert [name for name, device in state.devices.items() if device.revoked] == ["stolen"]
+    releases = {each.label: each.released.number for each in state.clusters.values()}
+    assert releases == {each["title"]: each["released"] for each in facts["status"]["clusters"]}
+    [carried] = [saved for cluster in state.clusters.values() for saved in cluster.pending.values()]
+    assert (carried.device, carried.round) == ("van-2", 3)
+    assert needed_blobs(state) <= set(backup.manifest_in(folder / "backup").blobs)
+
+
+async def test_a_backup_is_converted_to_the_same_bytes_each_time_and_is_not_changed(folder):
+    def contents(folder):
+        return {path.name: hashlib.sha256(path.read_bytes()).digest() for path in folder.rglob("*") if path.is_file()}
+
+    before, conversions = contents(folder / "backup"), []
+    for _ in range(2):
+        async with in_this_format(folder / "backup") as converted:
+            conversions.append(backup.verified(converted))
+    assert conversions[0] == conversions[1] and contents(folder / "backup") == before
+
+
+@pytest.mark.parametrize(("rules", "advice"), [(3, "docs/upgrading.md"), (99, "install the later release")])
+async def test_a_backup_of_other_rules_is_refused(folder, tmp_path, rules, advice):
+    manifest = json.loads((folder / "backup/manifest.json").read_text())
+    (tmp_path / "manifest.json").write_text(json.dumps(manifest | {"blobs": [f"state.9.1.{rules}.100.{'0' * 64}"]}))
+    with pytest.raises(UserError, match=f"rules version {rules}.*{advice}"):
+        async with in_this_format(tmp_path):
+            pass
+
+
+async def test_a_damaged_backup_is_refused_with_the_name_of_the_file(folder, tmp_path):
+    with (shutil.copytree(folder / "backup", tmp_path / "backup") / "log.bin").open("ab") as log:
+        log.write(b"x")
+    with pytest.raises(UserError, match=r"log\.bin is missing or damaged"):
+        async with in_this_format(tmp_path / "backup"):
+            pass
+
+
+def test_the_frozen_release_is_the_pinned_one():
+    assert hashlib.sha256(frozen.ARCHIVE.read_bytes()).hexdigest() == frozen.SHA256

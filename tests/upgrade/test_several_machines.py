@@ -1,0 +1,51 @@
+"""An upgrade of a store on three machines, each with a folder of its own, from an operator's machine that has none."""
+
+import shutil
+
+from fleettune.lab.emulator.sizing import free_ports
+from fleettune.model.base import SMALL_MODEL
+from tests.support.site import FLEETTUNE, Site
+from tests.support.tiers import skip_if_quick
+from tests.upgrade.fixture import FROZEN
+
+HOSTS = "127.0.0.2", "127.0.0.3", "127.0.0.4"
+
+
+def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path):
+    skip_if_quick()
+    (operator := Site(tmp_path / "operator", FROZEN)).folder.mkdir()
+    machines = {host: Site(tmp_path / host, FROZEN, operator.processes) for host in HOSTS}
+
+    def everywhere(command: str, then: str) -> None:
+        for host, machine in machines.items():
+            machine.start(host, command, "--machine", host)
+        for host, machine in machines.items() if then else ():
+            machine.wait_for(host, then)
+
+    try:
+        with free_ports() as port:
+            operator.run(
+                "init", *(f"--host={host}" for host in HOSTS), "--port", port, "--cores", 1, "--model", SMALL_MODEL
+            )
+            for machine in machines.values():
+                shutil.copytree(operator.folder, machine.folder, ignore=shutil.ignore_patterns("authority"))
+            everywhere("up", then="are up")
+            token = operator.run("enroll", "scanner")
+            for process in operator.processes.values():
+                process.kill()
+                process.wait()
+
+            for site in (operator, *machines.values()):
+                site.command = FLEETTUNE
+            everywhere("upgrade", then="")
+            assert "is upgraded" in operator.run("upgrade", "--no-servers")
+            assert [operator.processes[host].wait(120) for host in HOSTS] == [0, 0, 0]
+
+            everywhere("up", then="are up")
+            operator.write("scanner/day.jsonl", 1)
+            operator.start("scanner", "device", "--join", token, "--data", "scanner")
+            operator.wait_for("scanner", "Waiting for a round")
+    finally:
+        for process in operator.processes.values():
+            process.kill()
+            process.wait()

@@ -1,0 +1,120 @@
+"""`fleettune upgrade` and `restore`, on the store, the backup and the devices' folders that release 0.1.0 wrote."""
+
+import hashlib
+import json
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from fleettune.store.folder_format import FORMAT
+from tests.support.site import Site, until
+from tests.upgrade.fixture import DEVICES, EXAMPLES_A_NIGHT, FROZEN, TASKS, add_examples, stored_site
+
+
+@pytest.fixture
+def site(tmp_path):
+    with stored_site("0.1.0", tmp_path) as site:
+        yield site
+
+
+def exported(site: Site, task: str) -> str:
+    site.run("export", task, folder := Path(tempfile.mkdtemp(dir=site.folder), task))
+    return hashlib.sha256((folder / "adapter_model.safetensors").read_bytes()).hexdigest()
+
+
+def assert_is_as_reported(site: Site, moment: str) -> None:
+    facts = json.loads((site.folder / "facts.json").read_text())[moment]
+    assert {task: exported(site, task) for task in TASKS} == facts["exports"]
+    for name, reported in facts["devices"].items():
+        assert site.json("status", "--device", name)["examples_saved"] == reported["examples_saved"]
+    assert "revoked" in site.run("enroll", "stolen", code=1)
+    assert {each["round"] for each in site.json("versions")} >= {each["round"] for each in facts["versions"]}
+
+
+def start_devices(site: Site) -> None:
+    for name, task in DEVICES.items():
+        site.start(name, "device", "--data", name, "--task", task)
+
+
+def assert_all_is_saved_once(site: Site, nights: int, held_back_before: int) -> None:
+    """The devices hold back the same few examples each night, and every other line is acknowledged."""
+    for name in DEVICES:
+        device = site.json("status", "--device", name)
+        held_back = held_back_before + device["lines"]["held_back"]
+        assert device["examples_saved"] == nights * EXAMPLES_A_NIGHT - held_back, device
+
+
+def files_of(folder: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file() and path.suffix != ".pid"}
+
+
+def test_a_deployment_killed_in_mid_round_is_upgraded_through_kills_and_trains_on(site):
+    before = files_of(site.folder / "servers")
+    assert site.run("up", code=1).endswith("run `fleettune upgrade`.")
+    assert files_of(site.folder / "servers") == before
+    for stage in ("Backing up", "Filling the new store"):
+        upgrading = site.start("upgrade", "upgrade", "--archive", "archive")
+        site.wait_for("upgrade", stage)
+        upgrading.kill()
+        upgrading.wait()
+        assert "fleettune upgrade" in site.run("up", code=1)
+    assert "is upgraded" in site.run("upgrade", "--archive", "archive")
+    assert "Nothing" in site.run("upgrade")
+
+    site.up()
+    assert_is_as_reported(site, "store")
+    assert "stop it" in site.run("upgrade", code=1)
+    unsent = site.history("scanner-1", "sent")[-1]["update"]
+    start_devices(site)
+    until(lambda: not site.json("status")["open"])
+    assert unsent in [line["update"] for line in site.history("scanner-1", "acked")]
+    until(lambda: not site.json("status")["waiting_for"])
+    for name in DEVICES:
+        add_examples(site, name, night=4)
+    site.run("open", "--wait")
+    assert_all_is_saved_once(site, nights=4, held_back_before=18)
+    assert not site.json("archive", "archive")["gap"]
+    for name in DEVICES:
+        shutil.copytree(site.folder / name, site.folder / "devices" / name, symlinks=True)
+    site.run("audit", "archive", "--devices", "devices", "--servers", "servers")
+
+
+def test_an_old_backup_is_restored_with_its_carried_update(site):
+    shutil.rmtree(site.folder / "servers")
+    site.up("--only", "store")
+    assert site.json("restore", "backup")["lost_updates"] == {}
+    site.stop("up")
+    site.up()
+    assert_is_as_reported(site, "backup")
+    [carried] = site.json("status", "--device", "van-2")["unmerged"]
+    start_devices(site)
+    site.run("open", "--wait")
+    assert not site.json("status", "--device", "van-2")["unmerged"], carried
+    assert_all_is_saved_once(site, nights=3, held_back_before=12)
+
+
+def test_an_upgrade_killed_between_two_folders_is_finished_and_no_server_starts_before(site):
+    site.run("upgrade")
+    (upgraded := site.folder / "servers/upgraded").mkdir()
+    (site.folder / "servers/store-3").rename(upgraded / "store-3")
+    assert "An upgrade has not finished" in site.run("up", code=1)
+    site.run("upgrade")
+    assert list((site.folder / "servers/store-3").glob(f"format-{FORMAT}")) and not upgraded.exists()
+
+    site.up()
+    site.start("old", "device", "--data", "van-1", command=FROZEN)
+    assert site.processes["old"].wait(120) == 1 and "install the servers' release" in site.log("old")
+    assert site.json("status")["stages"]["outdated"] == 1
+    site.start("van-1", "device", "--data", "van-1")
+    until(lambda: site.json("status")["stages"]["outdated"] == 0)
+
+
+def test_a_later_releases_store_is_refused_with_nothing_changed(site):
+    for node in site.folder.glob("servers/store-*"):
+        (node / f"format-{FORMAT + 1}").touch()
+    before = files_of(site.folder / "servers")
+    for command in ("upgrade", "up"):
+        assert site.run(command, code=1).endswith("install that release.")
+    assert files_of(site.folder / "servers") == before
