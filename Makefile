@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: install demo quick test lint bench gpu image arm proto rules-lock
+.PHONY: install demo quick test lint promises bench gpu image arm proto rules-lock
 
 install: .venv/installed
 
@@ -36,6 +36,11 @@ quick: .venv/installed-dev
 
 test: lint
 	$(PYTEST)
+
+SEED ?= 1
+
+promises: .venv/installed-dev
+	$(BIN)/python -m tests.promises run runs/promises-$(SEED) --seed $(SEED) $(OPTIONS)
 
 bench: .venv/installed-dev .venv-flower/installed
 	OMP_NUM_THREADS=1 OPENBLAS_NUM_THREADS=1 $(BIN)/python -m benchmarks.speed.table $(BENCH)

@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 **The problem.** The audit was written beside the system, and could share its mistakes. So the promises were listed again
-([the list](../tests/promises/PROMISES.md)) by someone who wrote none of it, with a checker that imports no rule of the
+([the list](../docs/promises.md)) by someone who wrote none of it, with a checker that imports no rule of the
 ledger's or the audit's. It counts each file's usable examples and tokens for itself, and finds each of 49 planted
 falsehoods. It trusts the emulator's export of the ledger, and its search of what devices sent. All figures are measured.
 

@@ -1,6 +1,6 @@
 # The faults that were known
 
-On `850ef65`, 33 faults were known and left, and the documents made 23 admissions (L1 to L23 of [the promises](../docs/promises.md)). This says what became of each.
+On `850ef65`, 33 faults were known and left, and the documents made 23 admissions (L1 to L23 of [the promises](promise-results.md)). This says what became of each.
 A number is a bug's, whose file in [the index](bugs/README.md) has its test and any attempt that failed. *Open* means that the README has it among the known issues.
 *Left* means that it loses no data and gives no wrong answer, and nothing was tried.
 

@@ -3,7 +3,7 @@ the real commands; then each role alone; then poisoning.
 
     python -m benchmarks.robustness.faults FOLDER
 
-It takes about two hours on 8 cores, and exits with 1 if a promise in tests/promises/PROMISES.md was broken.
+It takes about two hours on 8 cores, and exits with 1 if a promise in docs/promises.md was broken.
 A run that is already in FOLDER is checked again, and not run again.
 Real text needs `fleettune workload --text`'s packages.
 """
@@ -19,7 +19,6 @@ import click
 
 from fleettune.lab.audit.verdict import audit_run
 from tests.promises.checker import breaches
-from tests.promises.commands_trial import CommandsTrial
 from tests.promises.emulated import poisoning
 from tests.promises.emulated.trials import (
     ALL_WORKERS,
@@ -31,17 +30,18 @@ from tests.promises.emulated.trials import (
 )
 from tests.promises.histories import delays, liveness
 from tests.promises.record import Record
+from tests.promises.rig.trial import RigTrial
 
 LEAST_FAULTS = 200
-TRIALS: dict[int, Trial | CommandsTrial] = {}
+TRIALS: dict[int, Trial | RigTrial] = {}
 TRIALS |= {seed: Trial(seed, devices=80, examples=400, faults=44, window_s=600) for seed in (1, 2, 3, 5, 6, 7)}
 TRIALS |= {seed: Trial(seed, 80, 400, 44, window_s=50, nights=3, window_allows=False) for seed in (4, 8)}
 TRIALS |= {seed: Trial(seed, 60, 400, 30, window_s=600, converges=True) for seed in (9, 14)}
 RARE_CRASHES = (("kill", "regrouped"), ("kill", "closing"), ("pause", "closing"), ("kill", "closed"))
 TRIALS[15] = Trial(15, 60, 400, 16, window_s=30, nights=4, window_allows=False, coordinator_crashes=RARE_CRASHES)
 TRIALS |= {seed: Trial(seed, 80, 400, 44, window_s=600, spoils_steps=True) for seed in (16, 17)}
-TRIALS |= {seed: CommandsTrial(seed, devices=12, examples=6000, nights=4) for seed in (20, 21, 23, 24, 26)}
-TRIALS |= {seed: CommandsTrial(seed, devices=12, examples=1500, nights=8, held_back=8) for seed in (22, 25)}
+TRIALS |= {seed: RigTrial(seed, devices=12, examples=6000, nights=("machines",) * 4) for seed in (20, 21, 23, 24, 26)}
+TRIALS |= {seed: RigTrial(seed, 12, 1500, nights=("machines",) * 8, held_back=8) for seed in (22, 25)}
 TRIALS |= {seed: Trial(seed, 80, 400, 20, window_s=600, step_faults=40) for seed in (30, 31, 32, 33)}
 # With more than eight split servers, workers pass steps on to one another.
 TRIALS |= {seed: Trial(seed, 120, 300, 20, window_s=600, split_servers=12, step_faults=50) for seed in (34, 35)}
@@ -100,15 +100,14 @@ def check_random(folder: Path, seeds: tuple[int, ...], at_once: int) -> list[str
     return broken
 
 
-def run_and_check(trial: Trial | CommandsTrial, folder: Path) -> tuple[Record | None, list[str]]:
+def run_and_check(trial: Trial | RigTrial, folder: Path) -> tuple[Record | None, list[str]]:
     try:
         if not folder.exists():
             trial.run(folder)
-        record = Record(folder / "workload", folder / "run")
+        record = trial.read(folder) if isinstance(trial, RigTrial) else Record(folder / "workload", folder / "run")
     except (CalledProcessError, FileNotFoundError, AssertionError, TimeoutError) as error:
         return None, [f"seed {trial.seed} did not finish ({error!r}): see the logs in {folder}"]
-    found = breaches(record, trial.window_allows) if isinstance(trial, Trial) else breaches(record, emulated=False)
-    found += audit(record)
+    found = breaches(record, trial.window_allows) + audit(record) if isinstance(trial, Trial) else breaches(record)
     print(f"seed {trial.seed}: {len(record.faults)} faults, {len(found)} breaches", flush=True)
     return record, [f"seed {trial.seed}: {breach}" for breach in found]
 

@@ -4,7 +4,7 @@
 
 **Showed.** Ten simulated devices of three tasks called in waves of 1, 2, 4 and 3, and each wave finished before the next began. On that first night 12% of their examples trained in another task's
 cluster, and on the second 1%. With real servers and 24 devices that called over 40 seconds, no device of one task did.
-In [a promise run](../../docs/promise-runs.md) one leg held a small device's two tasks, of 22 and 23 examples. In simulation such a device trained both in one cluster in 30 runs of 30 if it called first,
+In [a promise run](../promise-runs.md) one leg held a small device's two tasks, of 22 and 23 examples. In simulation such a device trained both in one cluster in 30 runs of 30 if it called first,
 in 11 after one small device, in 1 after four large ones, and in none once both tasks had clusters.
 
 **Found by.** Someone who attacked the fixes for placement.

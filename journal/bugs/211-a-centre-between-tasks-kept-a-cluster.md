@@ -2,7 +2,7 @@
 
 **Open** in part: for first callers of three or more labelling tasks.
 
-**Showed.** A task trained in one cluster on its first night, and founded a second on the next ([finding 19](../../docs/promise-runs.md)). That run's centres were not kept, so its cause is inferred.
+**Showed.** A task trained in one cluster on its first night, and founded a second on the next ([finding 19](../promise-runs.md)). That run's centres were not kept, so its cause is inferred.
 Of 100 simulated fleets like it, with 14 devices of three tasks that called over some seconds, 21 ended with four clusters.
 
 **Found by.** The promise check.

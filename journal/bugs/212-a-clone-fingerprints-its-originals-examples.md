@@ -2,7 +2,7 @@
 
 **Open** in part: examples that are not saved yet when the second disk calls.
 
-**Showed.** A device was cloned while it had untrained examples, and each copy sent a fingerprint of them, with noise of its own ([finding 18](../../docs/promise-runs.md)). An example is promised to enter only one.
+**Showed.** A device was cloned while it had untrained examples, and each copy sent a fingerprint of them, with noise of its own ([finding 18](../promise-runs.md)). An example is promised to enter only one.
 With two, it is told from another 64% of the time, and not 59.9%.
 
 **Found by.** The promise check.

@@ -1,4 +1,4 @@
-"""What a finished run and its workload left on disk, read with none of Fleettune's code."""
+"""What an emulated run and its workload left on disk, read with none of Fleettune's code."""
 
 import csv
 import json
@@ -145,9 +145,13 @@ def _texts(line: bytes) -> tuple[str, str] | None:
 
 
 def _lines(path: Path) -> list[Line]:
+    return json_lines(path.read_bytes())
+
+
+def json_lines(data: bytes) -> list[Line]:
     """A kill, a power cut or a full disk may have left part of a line."""
     lines = []
-    for text in path.read_bytes().splitlines():
+    for text in data.splitlines():
         try:
             lines.append(json.loads(text))
         except ValueError:

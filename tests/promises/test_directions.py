@@ -1,4 +1,4 @@
-"""Check 1h on real merges: chance fails no sound one, and a step that goes another way is found."""
+"""Check U16 on real merges: chance fails no sound one, and a step that goes another way is found."""
 
 from dataclasses import asdict
 

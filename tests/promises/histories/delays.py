@@ -1,4 +1,4 @@
-"""What one fault costs those that it did not strike: 6f and 6g of PROMISES.md. A run must have one fault at a time."""
+"""What one fault costs those that it did not strike: F3 and F18 of docs/promises.md. Faults must come singly."""
 
 from collections.abc import Iterator
 from itertools import accumulate

@@ -1,4 +1,4 @@
-"""What a hold, a rollback or a revocation ends. The letters are those of PROMISES.md."""
+"""What a hold, a rollback or a revocation ends. The ids are those of docs/promises.md."""
 
 from collections import Counter
 
@@ -7,7 +7,7 @@ from tests.promises.record import Record
 
 
 def set_aside_is_counted(record: Record) -> Breaches:
-    """1l. Each version has its origin's passes, and those that it names. An update's examples are its leg's first."""
+    """U18. Each version has its origin's passes, and those that it names. An update's examples are its leg's first."""
     named = {line["update"]: line["legs"] for line in record.replica_updates()}
     steps, heads = {}, {}
 
@@ -38,7 +38,7 @@ def set_aside_is_counted(record: Record) -> Breaches:
 
 
 def revocations_end_replicas(record: Record) -> Breaches:
-    """1m. Its momentum would hold the device's passes."""
+    """R14. Its momentum would hold the device's passes."""
     for revoked in record.lines("revoked"):
         trained = set()
         for line in record.replica_updates():

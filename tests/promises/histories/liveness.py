@@ -1,4 +1,4 @@
-"""Faults may cost time, but only so much. The letters are those of PROMISES.md."""
+"""Faults may cost time, but only so much. The ids are those of docs/promises.md."""
 
 from collections import Counter
 from collections.abc import Iterator
@@ -36,7 +36,7 @@ def lost_disks(record: Record) -> Counter[tuple[str, int]]:
 
 
 def coverage(record: Record) -> Breaches:
-    """6a, for a window that allows it."""
+    """F4, for a window that allows it."""
     merged, disks_lost, slow = merged_by_night(record), lost_disks(record), []
     for (device, name), examples in record.data.items():
         night = int(name.removeprefix("night-").removesuffix(".jsonl"))
@@ -50,12 +50,12 @@ def coverage(record: Record) -> Breaches:
 
 
 def devices_live_on(record: Record) -> Breaches:
-    """6b."""
+    """F11."""
     yield from (f"{device} ended for good" for device in record.ended)
 
 
 def true_report(record: Record) -> Breaches:
-    """6b."""
+    """R15."""
     merged, disks_lost = merged_by_night(record), lost_disks(record)
     for night in record.report["nights"]:
         number = night["night"]
@@ -77,7 +77,7 @@ def true_report(record: Record) -> Breaches:
 
 
 def rounds_close_on_time(record: Record) -> Breaches:
-    """6c."""
+    """F13."""
     closes = record.by("closed", "night")
     for opened in record.lines("opened"):
         night, due = opened["night"], opened["t"] + opened["window_s"]
@@ -119,7 +119,7 @@ def left_slots(record: Record) -> Iterator[tuple[Line, bool]]:
 
 
 def no_slot_leaks(record: Record) -> Breaches:
-    """6d."""
+    """F16."""
     yield from (f"{leg['server']} never freed leg {leg['leg']}" for leg, freed in left_slots(record) if not freed)
 
 
@@ -147,7 +147,7 @@ def waits(record: Record) -> Iterator[Wait]:
 
 
 def short_pauses(record: Record) -> Breaches:
-    """6e."""
+    """F17."""
     yield from (f"{wait.what} for {wait.seconds:.0f} s" for wait in waits(record) if wait.seconds > PAUSE_S)
 
 

@@ -17,7 +17,7 @@ COSINE_NOISE = 0.75  # six standard deviations of a cosine between two probes
 
 
 def sums_add_up(record: Record) -> Breaches:
-    """1e."""
+    """U15."""
     probes = {line["update"]: _probe(line) for line in record.updates()}
     for version in _merges(record):
         weights = dict(zip(version["updates"], version["weights"], strict=False))
@@ -28,7 +28,7 @@ def sums_add_up(record: Record) -> Breaches:
 
 
 def updates_have_their_share(record: Record) -> Breaches:
-    """1b: a weight of next to nothing would lose an update, and a large one would count it many times."""
+    """U14: a weight of next to nothing would lose an update, and a large one would count it many times."""
     saved, stored = record.by("update", "update"), record.stored_steps()
     for version in _merges(record):
         for update, weight in zip(version["updates"], version["weights"], strict=False):
@@ -47,7 +47,7 @@ def updates_have_their_share(record: Record) -> Breaches:
 
 
 def versions_follow_their_updates(record: Record) -> Breaches:
-    """1h."""
+    """U16."""
     changes = {line["update"]: _probe(line) for line in record.replica_updates()}
     yield from (
         f"{update} names steps, and does not move its replica" for update in changes if not changes[update].any()
@@ -68,7 +68,7 @@ def versions_follow_their_updates(record: Record) -> Breaches:
 
 
 def steps_follow_their_sums(record: Record) -> Breaches:
-    """1h. Each step goes along its sum and the earlier ones' momentum together, and on the whole along its own sum.
+    """U16. Each step goes along its sum and the earlier ones' momentum together, and on the whole along its own sum.
 
     Those figures are exact, and the owner's word. Probes are noisy: they may seem to say otherwise only as chance can.
     """
@@ -89,7 +89,7 @@ def steps_follow_their_sums(record: Record) -> Breaches:
 
 
 def steps_enter_their_versions(record: Record) -> Breaches:
-    """1h. The replica's lead over its version grows by at most three quarters of its steps, and is never dropped."""
+    """U16. The replica's lead over its version grows by at most three quarters of its steps, and is never dropped."""
     updates, leads = {line["update"]: line for line in record.replica_updates()}, {}
     for line in record.lines("version"):
         lead = leads.get(tuple(line["origin"] or ()), 0.0)
@@ -107,7 +107,7 @@ def steps_enter_their_versions(record: Record) -> Breaches:
 
 
 def updates_move_their_versions(record: Record) -> Breaches:
-    """1h. A tenth of the rate for each token, up to a limit. An example has a token, and half of the factors move."""
+    """U16. A tenth of the rate for each token, up to a limit. An example has a token, and half of the factors move."""
     saved, stored = record.by("update", "update"), record.stored_steps()
     for version in _merges(record):
         pull, sums = 0.0, version["arithmetic"]

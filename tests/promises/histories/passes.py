@@ -1,4 +1,4 @@
-"""Each pass, as its device, its split server and the ledger tell of it. The letters are those of PROMISES.md."""
+"""Each pass, as its device, its split server and the ledger tell of it. The ids are those of docs/promises.md."""
 
 from collections import Counter, defaultdict
 from itertools import accumulate
@@ -13,7 +13,7 @@ ALLOWANCE_TIMES, FEWEST_USUAL = 4, 100
 
 
 def server_halves_first(record: Record) -> Breaches:
-    """1f: a saved leg counts exactly what some version had stored of it by then; and all, if it closed in peace."""
+    """U5: a saved leg counts exactly what some version had stored of it by then; and all, if it closed in peace."""
     stored, legs, served = record.stored_steps(), record.by("leg", "leg"), record.served()
     closes = record.by("closed", "night")
     for line in record.updates():
@@ -36,7 +36,7 @@ def server_halves_first(record: Record) -> Breaches:
 
 
 def one_replica(record: Record) -> Breaches:
-    """1j. Lanes draw their steps' numbers from one counter, so a slow lane's may be stored after higher ones."""
+    """V9. Lanes draw their steps' numbers from one counter, so a slow lane's may be stored after higher ones."""
     seen: set[tuple[str, int, int]] = set()
     latest, must_change = Counter[str](), set[str]()
     for line in record.ledger:
@@ -54,7 +54,7 @@ def one_replica(record: Record) -> Breaches:
 
 
 def retraining_is_bounded(record: Record) -> Breaches:
-    """1g: a leg that moved the server half and was not saved is trained again, but not for ever."""
+    """U17: a leg that moved the server half and was not saved is trained again, but not for ever."""
     stored, saved = record.stored_steps(), {line["leg"] for line in record.updates()}
     struck = {node for fault in record.faults for node in fault["nodes"]}
     in_a_row = Counter[tuple[str, int]]()
@@ -69,7 +69,7 @@ def retraining_is_bounded(record: Record) -> Breaches:
 
 
 def pull_is_bounded(record: Record) -> Breaches:
-    """1k. A usual night is the median of what the cluster's devices said that they had."""
+    """G6. A usual night is the median of what the cluster's devices said that they had."""
     sizes, members = Counter[tuple[str, int]](), defaultdict(set)
     for line in record.lines("backlog"):
         key = line["device"], line["night"]
@@ -89,7 +89,7 @@ def pull_is_bounded(record: Record) -> Breaches:
 
 
 def stamps(record: Record) -> Breaches:
-    """3a, 3b, 3c. Old tensors that were taken, with the reply lost, would show in 3d."""
+    """G2, G4. Old tensors that were taken, with the reply lost, would show in G1."""
     legs, trained = record.by("leg", "leg"), {line["leg"]: line for line in record.events("trained")}
     for leg, line in trained.items():
         due, is_in_turn = 0, sum(count for *_, count in line["applied"]) == line["steps"]
@@ -109,7 +109,7 @@ def stamps(record: Record) -> Breaches:
 
 
 def gradients_meet_their_weights(record: Record) -> Breaches:
-    """3d, 3e: a leg's k-th stored pass is its device's k-th batch, in the step whose prediction the device heard.
+    """G1, G4: a leg's k-th stored pass is its device's k-th batch, in the step whose prediction the device heard.
 
     So no batch is stored twice or passed over, however often the device was sent back.
     """
@@ -125,7 +125,7 @@ def gradients_meet_their_weights(record: Record) -> Breaches:
 
 
 def slow_steps_have_their_own_replicas(record: Record) -> Breaches:
-    """3f: steps are numbered as they begin, so one that is stored after a higher one had been overtaken."""
+    """G7: steps are numbered as they begin, so one that is stored after a higher one had been overtaken."""
     latest = Counter[tuple[str, int]]()
     for line in record.replica_updates():
         ages = {each["step"]: each["merged_after"] - each["began_after"] for each in line.get("slow_steps", [])}

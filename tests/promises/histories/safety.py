@@ -1,13 +1,14 @@
-"""The five promises. Each check yields a sentence for each breach; the letters are those of PROMISES.md."""
+"""The five promises. Each check yields a sentence for each breach; the ids are those of docs/promises.md."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
+from pathlib import Path
 
 import numpy as np
 from ahocorasick_rs import BytesAhoCorasick
 
-from tests.promises.record import Line, Record, file_of
+from tests.promises.record import Example, Line, Record, file_of
 
 Breaches = Iterator[str]
 CLOCKS_AGREE_S = 1.0
@@ -15,7 +16,7 @@ TEXT_BYTES, TEXT_TOKENS = 24, 10  # enough of an example not to be there by chan
 
 
 def updates_once(record: Record) -> Breaches:
-    """1a, 1b."""
+    """U1, U2."""
     saved, homes = record.by("update", "update"), record.homes()
     sent = {line["update"]: line for line in record.events("sent")}
     for update, count in Counter(line["update"] for line in record.lines("update")).items():
@@ -46,7 +47,7 @@ def updates_once(record: Record) -> Breaches:
 
 
 def examples_once(record: Record) -> Breaches:
-    """1c: a device's updates follow on from one another, and have the tokens of the next lines of the night's file.
+    """U4: a device's updates follow on from one another, and have the tokens of the next lines of the night's file.
 
     The lines that it holds back are the file's last, so they shift none of the others. But on a night of several
     tasks it holds some back from the middle, and then the tokens are those of the next lines but a few. If it has put
@@ -84,7 +85,7 @@ def _orders(record: Record) -> dict[str, dict[int, int] | None]:
 
 
 def nothing_spoilt_is_saved(record: Record) -> Breaches:
-    """1d."""
+    """G5."""
     behaviours = {device: row.get("behaviour") for device, row in record.devices.items()}
     for line in record.updates():
         if behaviours[line["device"]] in ("nan", "nan_activations", "nan_gradients"):
@@ -95,7 +96,7 @@ def nothing_spoilt_is_saved(record: Record) -> Breaches:
 
 
 def versions_forward(record: Record) -> Breaches:
-    """2a, 2b, 2c."""
+    """V1, V2, V4, V8, V11."""
     for device, history in record.histories.items():
         for before, after in pairwise(line["version"] for line in history if line["event"] == "handed"):
             if after < before:
@@ -126,7 +127,7 @@ def versions_forward(record: Record) -> Breaches:
 
 
 def holds_hold(record: Record) -> Breaches:
-    """2d."""
+    """R2."""
     blobs, held, released, parents = {}, set(), {}, {}
 
     def in_use(cluster: str | None) -> str:
@@ -150,7 +151,7 @@ def holds_hold(record: Record) -> Breaches:
 
 
 def retired_clusters_rest(record: Record) -> Breaches:
-    """1i. That its saved updates are still merged is 1b."""
+    """R13. That its saved updates are still merged is R11."""
     retired_at = {cluster: line["sequence"] for line in record.lines("regrouped") for cluster in line["ended"]}
     for line in (*record.lines("leg"), *record.lines("update")):
         if line["sequence"] > retired_at.get(line["cluster"], line["sequence"]):
@@ -158,7 +159,7 @@ def retired_clusters_rest(record: Record) -> Breaches:
 
 
 def answers(record: Record) -> Breaches:
-    """4a, 4b, 4c."""
+    """U6, U8."""
     saved, legs, homes = record.by("update", "update"), record.by("leg", "leg"), record.homes()
     closes = record.by("closed", "night")
     heard = defaultdict(set)
@@ -193,23 +194,29 @@ def answers(record: Record) -> Breaches:
 
 
 def no_raw_text(record: Record) -> Breaches:
-    """5a: not the canaries only, but the start of every prompt and completion."""
-    canaries = (record.workload / "canaries.txt").read_text().split()
+    """P3."""
+    canaries = {each: record.ids(each) for each in (record.workload / "canaries.txt").read_text().split()}
     examples = [example for file in record.data.values() for example in file]
+    paths = [path for path in (record.run / "ledger.jsonl", *record.run.glob("servers/**/*")) if path.is_file()]
+    return raw_text_in(paths, examples, canaries)
+
+
+def raw_text_in(paths: list[Path], examples: list[Example], canaries: dict[str, list[int]]) -> Breaches:
+    """Looks for the canaries and for the start of every prompt and completion, as text and as token ids."""
     texts = {text.encode()[:TEXT_BYTES] for example in examples for text in (example.prompt, example.completion)}
     runs = {tuple(example.ids[:TEXT_TOKENS]) for example in examples if len(example.ids) >= TEXT_TOKENS}
-    runs = {run for run in runs if len(set(run)) > TEXT_TOKENS // 2} | {tuple(record.ids(each)) for each in canaries}
+    runs = {run for run in runs if len(set(run)) > TEXT_TOKENS // 2} | set(map(tuple, canaries.values()))
     needles = [text for text in texts if len(text) == TEXT_BYTES] + [canary.encode() for canary in canaries]
     needles += [np.array(run, kind).tobytes() for run in runs for kind in ("<u2", "<u4", "<u8")]
     needles += [separator.join(map(str, run)).encode() for run in runs for separator in (",", ", ")]
     search = BytesAhoCorasick(needles)
-    for path in [record.run / "ledger.jsonl", *record.run.glob("servers/**/*")]:
-        if path.is_file() and (found := search.find_matches_as_indexes(path.read_bytes())):
-            yield f"{path.relative_to(record.run)} holds {needles[found[0][0]]!r}"
+    for path in paths:
+        if found := search.find_matches_as_indexes(path.read_bytes()):
+            yield f"{path} holds {needles[found[0][0]]!r}"
 
 
 def no_raw_text_sent(record: Record) -> Breaches:
-    """5b."""
+    """P1."""
     if not sum(capture["requests"] for capture in record.captures):
         yield "nothing that devices sent was searched"
     for capture in record.captures:

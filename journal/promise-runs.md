@@ -1,6 +1,8 @@
 # The runs that check the promises
 
-[The list of promises](promises.md) is checked by someone who wrote none of the code, with a program that is kept apart from
+These are the runs up to release 0.1.0. [Later ones](promise-check.md#runs) used the harness in `tests/promises/`.
+
+[The list of promises](promise-results.md) was checked by a model that wrote none of the code, with a program that was kept apart from
 this repository. Four machines run `fleettune up` with the settings that `init` writes: 13 servers, in network namespaces on one
 host. Each device is a `fleettune device` process. Every call that it makes is recorded outside its disk, and a third of the devices
 also send stale, repeated, poisoned and forged requests, lose replies, and die around a hand-in. The record is then judged, row by row.
@@ -156,13 +158,13 @@ A run with faults ends with a quiet night and `fleettune audit`. "Examples" is a
 3. **The first run of the limits had mistakes of its own** (seed 9103). It counted the second try of a step as a new step, looked for a pause's reason
    in `status --json`, which lacks it, and gave a device too little memory to be admitted. Its flood's check-ins were malformed, too.
 4. **Retiring a task's only cluster sends its devices to another task's** (seed 9104). That is what `retire` says that it does, as it did on 850ef65.
-   The rows make no exception for it, so they count as broken. Since mended for fleets of over ten, as [bug 131](../journal/bugs/131-a-retired-task-trains-in-another.md).
+   The rows make no exception for it, so they count as broken. Since mended for fleets of over ten, as [bug 131](bugs/131-a-retired-task-trains-in-another.md).
 5. **`scrub` blamed all three nodes for a blob that no record names** (seed 9105): an upload that a fault had cut short. Nothing was lost. Mended in 5258dfb.
 6. **A device can make the audit call promise 1 broken** (seed 9106). Its spoilt gradient, of zeros as it seems, was alone in a step and moved nothing,
-   and the audit took that for a lost step. No acknowledged work was touched. Since mended, as [bug 85](../journal/bugs/85-a-gradient-of-zeros-made-the-audit-cry-breach.md).
+   and the audit took that for a lost step. No acknowledged work was touched. Since mended, as [bug 85](bugs/85-a-gradient-of-zeros-made-the-audit-cry-breach.md).
 7. **A new cluster can serve an adapter that is worse than the base model** (seed 9107). A task had two small devices in the first night, whose 61 examples went
    to another task's cluster. Its own cluster, founded the next night, stayed unmeasured, so the other's release stood in. That has a loss of 5.26 on the
-   task, and the base model 4.28. A device that had no adapter fetched it. Since mended, as [bug 93](../journal/bugs/93-a-stand-in-was-worse-than-the-base-model.md).
+   task, and the base model 4.28. A device that had no adapter fetched it. Since mended, as [bug 93](bugs/93-a-stand-in-was-worse-than-the-base-model.md).
 8. **A store node logged a traceback** (seed 9107) for a connection that was reset in its handshake. The node went on. No later run showed it.
    Mended since.
 9. **One cut link stalled four devices for 32 to 37 s** (seed 9204). For 40 s an owner's machine could not dial the other two store nodes. The owner reached the store
@@ -190,21 +192,21 @@ A run with faults ends with a quiet night and `fleettune audit`. "Examples" is a
 16. **A device that puts a task off sends a second fingerprint with the same backlog** (both runs of 750338a, three devices). P4's check flags that. By the code, the second is
     of the other task's examples, which have entered none, so the guarantee would stand. The record does not show which examples a fingerprint has, so this is not settled.
 17. **A device of two tasks that lost its disk fetched only one task's release** (seeds 62001 and 62005). It was told only of the cluster that it was in. The system was at fault, and nothing was lost.
-    Mended in f332287, as [bug 190](../journal/bugs/190-a-wiped-device-fetched-only-one-tasks-release.md).
+    Mended in f332287, as [bug 190](bugs/190-a-wiped-device-fetched-only-one-tasks-release.md).
 18. **The sixteenth finding's flag is the check's own doing.** From seed 62004 on, the record has each fingerprint's examples. Where P4 was flagged, none was in two fingerprints. The first three seeds' flags
     look the same, but their records cannot show it. The check was not loosened. One real breach showed (seed 62007): a clone and its original each put the same untrained examples in a fingerprint,
-    with noise of its own. [The guarantee](clusters.md#the-guarantee) then admitted that of a wiped disk only. It is [open](../journal/bugs/212-a-clone-fingerprints-its-originals-examples.md).
+    with noise of its own. [The guarantee](../docs/clusters.md#the-guarantee) then admitted that of a wiped disk only. It is [open](bugs/212-a-clone-fingerprints-its-originals-examples.md).
 19. **A task got a second cluster in its second night** (seed 62007). Its first had trained 1,638 examples, all of that task, and was released. Two of its three trainers, one of which had been cloned, then found themselves far from it,
     and founded another, to which the task's devices moved. The first one's centre had been replaced in the first night, which may be the cause. The system is at fault. Nothing was lost, and both were released. Simulation showed that such a centre
-    can be the mean of two tasks. That is [mended, unless both give labels](../journal/bugs/211-a-centre-between-tasks-kept-a-cluster.md).
-20. **A sound night was released as a change** (seed 62003), after most of its cluster's devices had lost their disks and two nights were `unmeasured`. [That is as documented](releases.md#measuring)
+    can be the mean of two tasks. That is [mended, unless both give labels](bugs/211-a-centre-between-tasks-kept-a-cluster.md).
+20. **A sound night was released as a change** (seed 62003), after most of its cluster's devices had lost their disks and two nights were `unmeasured`. [That is as documented](../docs/releases.md#measuring)
     for witnesses with no earlier examples. The version was no worse, and nothing was set aside, so the flag is the check's own doing.
 21. **`status` called a store node down 31 s after its disk had room again** (seed 62013), and said that it ran but was waiting for its peers or a leader. The check allows 20 s after a fault. The node was probably
     still rejoining, so that `status` was right and the flag is the check's own doing. That was not confirmed.
 22. **A device whose files were rotated as it read them sat out the night** (seed 62015). It found both gone, said so, and did not look again in that round, which closed with none of its 1,280 examples.
     They were trained in the next, and none was lost or doubled. F4 does not cover a device with faults of its own, as this one had, but the wait is the system's doing. Seen once. Mended: it now reads again, which `tests/device/test_rotation.py` shows. The night was not run again.
 23. **An aggregator that could not dial two store nodes took every cluster, again and again** (seeds 71003 and 71008), if neither peer sent its heartbeats to the third: one start in nine.
-    In 90 s there were 26 takeovers and 2 or 4 versions, against 1 and 14 without that draw. Nothing was lost. Mended, as [bug 213](../journal/bugs/213-a-cut-off-aggregator-took-every-cluster.md): see seed 81008.
+    In 90 s there were 26 takeovers and 2 or 4 versions, against 1 and 14 without that draw. Nothing was lost. Mended, as [bug 213](bugs/213-a-cut-off-aggregator-took-every-cluster.md): see seed 81008.
 24. **Flags of 740d425 that are the check's own doing.** P4: no example was in two fingerprints. R7: `status` called a store node down over 20 s after a kill, and the logs show each time that it was not yet ready.
     R3: two thieves, and two devices of a retired task, were not given a release, as documented. F4 and F13: a device was told `too_few_examples`, as in the fifteenth finding.
 25. **Two wiped devices whose own disk was full as they started ended with one line** (seed 71002). They were started again, and lost nothing.
@@ -215,19 +217,19 @@ A run with faults ends with a quiet night and `fleettune audit`. "Examples" is a
 28. **One update waited 15 s for a version** (seed 71006), which is F6's limit, across a close that the check made since the night had outlasted its 7 minutes. Overload is the likely cause. That was not confirmed.
 29. **A device that is wiped after it has trained gets no adapter while its cluster's nights are `unmeasured`** (seeds 81002, 81004 and 81005). The release is older than what it has trained on, and is given no new number.
     Wiping several devices brings that verdict about, since their earlier held-back examples are gone. At least ten devices lacked a release, and six of them had none in use, four of those on two mornings running. Nothing was lost, and no number went back.
-    The usual check of R3 looks only at that night's releases, so a second one found this. Devices that were wiped between rounds, or joined again after `rekey`, got all of theirs. Found on caf93bb, and [mended since](../journal/bugs/215-a-device-that-joined-again-was-refused-a-release.md).
+    The usual check of R3 looks only at that night's releases, so a second one found this. Devices that were wiped between rounds, or joined again after `rekey`, got all of theirs. Found on caf93bb, and [mended since](bugs/215-a-device-that-joined-again-was-refused-a-release.md).
     The first two nights of seed 81004 were run again with the fix: 11 lost disks, two `unmeasured` verdicts, and none of 72 holdings lacking.
 30. **Flags of caf93bb that are the check's own doing.** P4: no example was in two fingerprints. R3: a device with shuffled labels, and two of a retired task, measured that a release failed them and kept what they had, as documented.
     D2: a device with 12 examples was told `too_few_examples`, and said that they wait.
     A stricter look at numbers flagged five calls of `fetch` by hand, each of which was offered the release that the device already had, after a later one of its other task.
-31. **A server that missed a `rebase` went on with the old model, and a long queue passed a device's memory.** Both are mended, as bugs [257](../journal/bugs/257-a-server-missed-a-rebase.md) and [262](../journal/bugs/262-many-short-examples-passed-the-memory-limit.md).
+31. **A server that missed a `rebase` went on with the old model, and a long queue passed a device's memory.** Both are mended, as bugs [257](bugs/257-a-server-missed-a-rebase.md) and [262](bugs/262-many-short-examples-passed-the-memory-limit.md).
 32. **Flags of 34d6ef2.** D4: after a lost disk, a device with a copied file and rotated ones called 683 more lines unsure than the check expected. None was trained twice, and the cause was not traced.
     F12: one leg that began 5 s after an aggregator was killed was lost during a `reload`, which was not settled. F11 is as in finding 25. R3: a device had the released weights under their former number.
     Seeds 91001 to 91011 had 609 faults and 1,323 acknowledged updates, 529 of them recorded call by call. None was lost or doubled, but for what a restore loses by design. The check caught the thirty falsehoods in 91002's record.
 33. **A retired cluster's successor was held, and another task's adapter stood in for it** (seed 107001). Two devices founded it. One used the retired adapter. The other had once done a second task too, and used that task's.
-    The night was sound, but was held for being worse than the retired adapter, which set 964 examples aside. [That is meant to be `unmeasured`](../journal/bugs/181-a-retired-clusters-successor-was-held-for-good.md).
+    The night was sound, but was held for being worse than the retired adapter, which set 964 examples aside. [That is meant to be `unmeasured`](bugs/181-a-retired-clusters-successor-was-held-for-good.md).
     The second task's weights then stood in, for `export` and for that device, with a loss of 7.78 against the base model's 4.37. The likely cause is that a successor is known only by the adapter that most of its trainers use, and here that was a tie.
-    The system is at fault. Found on c988abf, once, and since mended in part as [bug 287](../journal/bugs/287-a-successor-was-held-and-another-tasks-adapter-stood-in.md).
+    The system is at fault. Found on c988abf, once, and since mended in part as [bug 287](bugs/287-a-successor-was-held-and-another-tasks-adapter-stood-in.md).
 34. **Devices with `--memory-mb 110` sat out a night as `too_small`** (seed 107001: three devices, four times). What such a device offered for training fell by about 4 MB a night while its process ran, though it peaked under 85 MB.
     Each said so, as documented, and lost nothing: one's 792 examples were trained the next night. In 13 more nights such a process grew from 80 to 84 MB and no further, so 110 leaves it just too little. No device with 120 MB or more was refused.
 35. **Flags of c988abf that are the check's own doing.** F4 and F13: each other device had been told `too_few_examples` or `fits_no_cluster`, or `impossible_gradient` after the check's own poison. D2 and D3: five examples of a retired task were too few, and their device said that they wait.

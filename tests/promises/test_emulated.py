@@ -1,6 +1,5 @@
 """Small fixed seeds of the campaign in benchmarks/robustness/faults.py, and falsehoods that the checker must find."""
 
-import platform
 import shutil
 from base64 import b64encode
 from copy import copy, deepcopy
@@ -9,11 +8,9 @@ import numpy as np
 import pytest
 
 from tests.promises.checker import breaches
-from tests.promises.commands_trial import CommandsTrial
 from tests.promises.emulated.trials import Trial
 from tests.promises.histories.delays import faults_cost_little
 from tests.promises.record import Record, file_of
-from tests.support.slow_disks import needs_slow_disks
 
 ROOMY = Trial(seed=11, devices=20, examples=100, faults=10, window_s=400, nights=1, split_servers=2)
 RACING = Trial(seed=12, devices=20, examples=100, faults=6, window_s=20, split_servers=2, window_allows=False)
@@ -38,15 +35,6 @@ def test_the_promises_hold_when_updates_race_the_close(tmp_path):
     record = recorded(RACING, tmp_path)
     assert breaches(record, RACING.window_allows) == []
     assert any(line["carried"] for line in record.events("acked"))
-
-
-@needs_slow_disks
-@pytest.mark.skipif(platform.machine() != "x86_64", reason="the store's clock is set wrong by changing x86 code")
-def test_the_promises_hold_through_the_real_commands(tmp_path):
-    CommandsTrial(seed=13, devices=4, examples=1500, nights=2, actions=("wrong_clock",)).run(tmp_path)
-    record = Record(tmp_path / "workload", tmp_path / "run")
-    assert breaches(record, emulated=False) == []
-    assert {fault["action"] for fault in record.faults} == {"wrong_clock"}
 
 
 def merges(record):

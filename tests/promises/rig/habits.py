@@ -7,8 +7,8 @@ from pathlib import Path
 LIVE = "day.jsonl"
 
 
-def append(folder: Path, lines: bytes) -> None:
-    with (folder / LIVE).open("ab") as file:
+def append(folder: Path, lines: bytes, name: str = LIVE) -> None:
+    with (folder / name).open("ab") as file:
         file.write(lines)
 
 
@@ -19,9 +19,7 @@ def rename_and_begin_again(folder: Path, lines: bytes) -> None:
 
 def compress_and_begin_again(folder: Path, lines: bytes) -> None:
     if old := rotate(folder):
-        (packed := old.with_name(f"{old.name}.gz")).write_bytes(gzip.compress(old.read_bytes()))
-        shutil.copystat(old, packed)
-        old.unlink()
+        compress(old)
     append(folder, lines)
 
 
@@ -44,8 +42,16 @@ def rotate(folder: Path) -> Path | None:
     return (folder / LIVE).rename(_next_name(folder)) if (folder / LIVE).exists() else None
 
 
+def compress(path: Path) -> None:
+    (packed := path.with_name(".packing")).write_bytes(gzip.compress(path.read_bytes()))
+    shutil.copystat(path, packed)
+    path.unlink()
+    packed.rename(f"{path}.gz")
+
+
 def _next_name(folder: Path) -> Path:
     return folder / f"{LIVE}.{1 + len(list(folder.glob(f'{LIVE}.*')))}"
 
 
-HABITS = append, rename_and_begin_again, compress_and_begin_again, copy_and_truncate, overwrite, erase_the_oldest_half
+KEEPING = append, rename_and_begin_again, compress_and_begin_again, copy_and_truncate
+ERASING = overwrite, erase_the_oldest_half

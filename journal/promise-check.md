@@ -1,0 +1,77 @@
+# The promise check
+
+## The problem
+
+Release 0.1.0 had two lists of promises and two harnesses. `tests/promises/` read the ledger and devices' own histories, from the emulator and from
+three machines on loopback. The other recorded every call that devices made, could cut links and fill disks, and found most of the later bugs. But it was
+not in the repository, and its last saved copy was 1,300 dense lines from commit `850ef65`, with two faults of its own. Neither list contained the other.
+
+## The options
+
+| Option | Why it lost or won |
+| --- | --- |
+| Keep only the recorded calls | It cannot run hundreds of devices or the emulator's hostile ones, and the sabotaged systems of `tests/lab/audit/` need the histories' checks. |
+| Keep only the histories | A history is the device's own word, dies with its disk, and does not say which examples were in a pass. |
+| **One list, one checker, one rig for the real commands; the emulator stays as a second source of records** | The rig's tap copies each history out of the disk, so a rig's run gets both kinds of check. The loopback trial became two kinds of night. |
+| Plant falsehoods in a committed record | It would take a second, but the record would go on passing after the formats had changed. They are planted in the one small run that CI made anyway. |
+
+## The harness's two faults
+
+- **An old disk with a replaced key got no token.** Seen again on `82db1b2` (seed 201): one device was restarted 821 times, and its round never closed.
+  The rig now remembers which keys a later token may have replaced, and gives a disk that holds one a new token, as the manual tells an operator to.
+- **The closing probe could take a token that nobody had used**, and then rightly got in. It now takes one whose `Join` a tap saw answered. It also ran in another
+  device's data folder, whose note of a former name could refuse it for the wrong reason. It now has an empty folder, and the refusal must be about the token.
+
+## Where each old check went
+
+The harness that recorded calls. Its limits, chances, delays and kinds of night are unchanged, and a seed gives the same data. `checker.py` has the table from rows to functions.
+
+| Its part | Rows | Now, in `calls/` | Differences |
+| --- | --- | --- | --- |
+| `updates` | U1 to U3, U5 to U11, U13, R5; G4's count | `updates.py`; `gradients.no_step_is_skipped` | U10 also compares tokens. |
+| `examples_once` | U4; D1 to D3, P6 | `updates.positions_follow_on`; `examples.py` | D4 only counted cases, and is no longer shown as checked. |
+| `tasks` | D5, R10, R11 | `examples.py` | |
+| `versions`, and the reader | V1 to V4, V6 to V8, R9 | `versions.py` | |
+| `gradients`, `allowance` | G1 to G6, S1 | `gradients.py` | |
+| `secrets` | P1 to P4 | `examples.py` | P3 also seeks the start of every example. **P4**: the tap now notes each fingerprint's examples, and none may be in two. A second fingerprint of one backlog passes only if it is shown to be of others ([finding 18](promise-runs.md#findings)). |
+| `stalls` | F2, F3, F5, F6, F12, F15, D7 | `stalls.py` | |
+| `rounds` | F4, F11, F13, R3's verdict; F8, R4 | `stalls.py`; `commands.py` | **F13** takes a refused device as done, as its row always said ([finding 15](promise-runs.md#findings)). F4 still flags that device. |
+| `operator` | R7, R8, R12, F10, S2; V5, R3 | `commands.py`; `releases.py` | |
+| `adapters` | U12, R1, V5's exports; R2 | `adapters.py`; `releases.py` | |
+| `plant.py`, 30 falsehoods | | `falsehoods.py`, with more | Those that needed a probe to have happened by chance now add one. They are judged only by the checks of the calls, as before. |
+
+The list of `tests/promises/`. Its functions are unchanged, in `histories/`. Those marked * need the emulator's workload, and the rig has the check beside them.
+
+| Was | Is | Was | Is |
+| --- | --- | --- | --- |
+| 1a | U1, U2 | 3a to 3c | G2, G4 |
+| 1b | U2, U14 | 3d, 3e | G1, G4 |
+| 1c * | U4. Rig: U4, U10, D1 and D2, on each example's identity | 3f | G7 |
+| 1d * | G5. Rig: its own poisons | 4a to 4c | U6, U8 |
+| 1e | U15 | 5a * | P3. Rig: the same search |
+| 1f | U5 | 5b * | P1 |
+| 1g | U17 | 6a * | F4. Rig: F4, with devices that lost disks too in `machines` and `clock` |
+| 1h | U16 | 6b * | R15, F11 |
+| 1i | R13 | 6c | F13 |
+| 1j | V9 | 6d | F16 |
+| 1k | G6 | 6e * | F17. Rig: the same waits, in `machines` and `clock` |
+| 1l | U18 | 6f | F18 |
+| 1m | R14 | 6g | F3 |
+| 1n | Gone, with the cautious steps that it described | 7, 8 | F19 |
+| 2a to 2c | V1, V2, V8, V11 | 2d | V4, R2 |
+
+Its trial on loopback is the rig's nights `machines` and `clock`: the same nine faults under the store's leader, with the same lengths, and the same six habits with files.
+CI's run and the campaign's keep their seeds, sizes and settings. What differs: there are four machines; a third of the devices misbehave;
+a killed device may get an old disk too; and the examples are the rig's, with one broken line a night and none over the token limit, which the emulator's runs still have.
+Without `nft` and `ip` CI's run is skipped, and `.ci/run` installs them.
+
+## What nothing here checks
+
+- Only their authors' tests check: that a replica's update holds just the steps that it names; that padding adds no weight; the scaling of a pass; who may call a step;
+  that a fingerprint hides its text; a retry's answer beyond a run's rounds; one vote for each device; that each outcome's reason is true; that a step equals PEFT's; and tokens' expiry.
+- Only benchmarks check: colluding devices' cost; stalls on separate machines at peak; slow devices' delay to others; coverage at 40,000 devices; and data efficiency.
+- Nothing checks that split servers store no activations: P3 looks for text and token ids.
+- The harness's later extras ([the table after "a plus"](promise-runs.md)) were never saved. Of those, damage is back.
+
+## Runs
+

@@ -1,0 +1,141 @@
+"""What became of each example that the rig wrote. The ids are those of docs/promises.md."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from tests.promises.calls.run import Cases, Run, grouped, unless
+
+STRAYS = 16
+"""A run of one task is told from the next only roughly, so a leg may have this many of another's examples."""
+FIELDS = {"stamp", "ticket", "receipt", "round", "version", "hidden", "columns", "fingerprint", "factors"}
+"""What the brief lets leave a device, and the envelopes."""
+
+
+def acknowledged_once(run: Run) -> Cases:
+    """D1."""
+    seen = set()
+    for line in run.updates():
+        what = (
+            f"{line['device']} had examples counted twice, the second time in {line['update']}, night {line['night']}"
+        )
+        for example in run.examples_in(line):
+            yield unless(example not in seen, what)
+            seen.add(example)
+            if example not in run.written or run.written[example].device != line["device"]:
+                yield f"{line['update']} has an example that {line['device']} was never given"
+
+
+def none_is_skipped(run: Run) -> Cases:
+    """D2."""
+    for device, examples, missing, unsure in _accounts(run):
+        nights = dict(Counter(run.written[example].night for example in missing))
+        yield unless(len(missing) <= unsure, f"{device} never trained {nights} (night: examples); {unsure} are unsure")
+        yield from [None] * (len(examples) - 1)
+
+
+def lost_disks_lose_nothing(run: Run) -> Cases:
+    """D3."""
+    for device, examples, missing, unsure in _accounts(run):
+        if run.disks_lost(device):
+            is_once = all(run.trained[example] < 2 for example in examples)
+            yield unless(len(missing) <= unsure and is_once, f"{device} lost a disk: see D1 and D2")
+
+
+def held_back_are_not_trained(run: Run) -> Cases:
+    """P6."""
+    for call in run.every("Predict"):
+        for example in call["examples"] if "got" in call else ():
+            what = f"{call['device']} measured on an example and trained it: {run.written.get(example)}"
+            yield unless(example not in run.trained, what)
+
+
+def none_is_sent(run: Run) -> Cases:
+    """P1."""
+    for call in run.every():
+        yield unless("leak" not in call, f"a {call['call']} of {call['device']} holds the canary")
+
+
+def none_is_stored(run: Run) -> Cases:
+    """P3."""
+    for search in run.noted("searched"):
+        yield from search["found"]
+        yield from [None] * (search["searched"] - len(search["found"]))
+
+
+def in_one_fingerprint(run: Run) -> Cases:
+    """P4. A second fingerprint of the same backlog must be of other examples. A disk that is lost forgets."""
+    for device, lines in run.records.items():
+        made, entered = {line["fingerprint"]: line["of"] for line in lines if "of" in line}, {}
+        sent = [c for c in run.calls[device] if c["call"] == "CheckIn" and "fingerprint" in c["sent"]]
+        for before, call in pairwise(sent[:1] + sent):
+            own, is_wiped = call["sent"]["fingerprint"], run.disks_lost(device, before["t0"], call["t"])
+            if is_wiped:
+                entered.clear()
+            is_known = own in made or own == before["sent"]["fingerprint"] or is_wiped
+            is_fresh = all(entered.setdefault(example, own) == own for example in made.get(own, ()))
+            is_kept = is_fresh and (is_known or before["sent"]["backlog"] != call["sent"]["backlog"])
+            yield unless(is_kept, f"{device} sent a second fingerprint of some examples at {call['t']:.0f}")
+
+
+def fields_beyond_the_brief(run: Run) -> list[str]:
+    """P2, which the documents admit to be broken."""
+    calls = run.every("Backward", "HandIn", "Measure")
+    return sorted({f"{call['call']}.{field}" for call in calls for field in call["sent"].keys() - FIELDS})
+
+
+def in_their_tasks_cluster(run: Run) -> Cases:
+    """D5."""
+    tasks = task_of_each_cluster(run)
+    for leg, count in _tasks_in_each_leg(run).items():
+        ticket = run.tickets[leg]
+        what = f"u{leg} of {ticket['device']} in night {ticket['night']} put {dict(count)} into {ticket['cluster']}"
+        yield unless(count.total() - count[tasks.get(ticket["cluster"])] <= STRAYS, what)
+
+
+def one_cluster_for_each_task(run: Run) -> Cases:
+    """R10."""
+    tasks = task_of_each_cluster(run)
+    for task in {each.task for each in run.written.values()}:
+        homes = [cluster for cluster, its in tasks.items() if its == task and cluster not in _retired(run)]
+        yield unless(len(homes) == 1, f"{task} has the clusters {homes}: {dict(_tasks_in_each_cluster(run))}")
+
+
+def retired_work_is_merged(run: Run) -> Cases:
+    """R11."""
+    retired = _retired(run)
+    for leg in run.acknowledged:
+        if run.tickets[leg]["cluster"] in retired:
+            yield unless(len(run.named[f"u{leg}"]) == 1, f"u{leg}, of a retired cluster, is not in one version")
+
+
+def task_of_each_cluster(run: Run) -> dict[str, str]:
+    """The one of which it trained most."""
+    return {cluster: count.most_common(1)[0][0] for cluster, count in _tasks_in_each_cluster(run).items() if count}
+
+
+def _tasks_in_each_leg(run: Run) -> dict[int, Counter[str]]:
+    return {
+        line["leg"]: Counter(run.written[one].task for one in run.examples_in(line) if one in run.written)
+        for line in run.updates()
+    }
+
+
+def _tasks_in_each_cluster(run: Run) -> dict[str, Counter[str]]:
+    totals = defaultdict(Counter)
+    for leg, count in _tasks_in_each_leg(run).items():
+        totals[run.tickets[leg]["cluster"]] += count
+    return totals
+
+
+def _retired(run: Run) -> set[str]:
+    return {name for line in run.lines("regrouped") if "operator" in line["why"] for name in line["ended"]}
+
+
+def _accounts(run: Run) -> Iterator[tuple[str, list[str], list[str], int]]:
+    """Each device with its examples, those that are neither trained nor held back, and how many it calls unsure."""
+    for device, examples in grouped(run.written, lambda example: run.written[example].device).items():
+        if device not in run.revoked:
+            held = run.held_back_by(device)
+            missing = [example for example in examples if example not in run.trained and example not in held]
+            yield device, examples, missing, run.last_check_in(device)["sent"].get("lines", {}).get("unsure", 0)

@@ -1,0 +1,106 @@
+"""Each pass, as its device saw it. The ids are those of docs/promises.md.
+
+A stamp is [leg, version, step, replica, the replica's step].
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from statistics import median_high
+
+from tests.promises.calls.run import Cases, Run, unless
+from tests.promises.calls.updates import merged
+from tests.promises.histories.passes import ALLOWANCE_TIMES, FEWEST_USUAL
+from tests.promises.record import Line
+
+
+def meet_their_predictions(run: Run) -> Cases:
+    """G1."""
+    for leg in list(run.legs):
+        predicted, applied = None, set()
+        for call in _own_calls(run, leg):
+            stamp, got = call["sent"]["stamp"], call.get("got")
+            if call["call"] == "Forward" and got:
+                predicted = got["stamp"]
+            elif call["call"] == "Backward":
+                applied.add(tuple(stamp[2:]))
+                if got:
+                    is_same = predicted == stamp == got["stamp"] and stamp[:2] == [leg, run.tickets[leg]["version"]]
+                    yield unless(
+                        is_same, f"leg {leg} predicted under {predicted}, and got a gradient for {got['stamp']}"
+                    )
+        if predicted and run.legs[leg][-1]["call"] == "Forward":  # a device that is killed in a call cannot note it
+            applied.add(tuple(predicted[2:]))
+        stored = [(update["replica"], step) for update, part in run.stored[leg] for step in part["steps"]]
+        for k, step in enumerate(stored):
+            yield unless(
+                (k, *step) in applied, f"pass {k} of leg {leg} went into step {step}, which did not predict it"
+            )
+
+
+def stale_are_refused(run: Run) -> Cases:
+    """G2."""
+    return _are_refused(run, "stale")
+
+
+def repeats_get_the_same_reply(run: Run) -> Cases:
+    """G3."""
+    for leg, calls in run.legs.items():
+        last = None
+        for call in calls:
+            if call.get("probe") != "repeat":
+                last = call.get("got")
+            elif (answer := call.get("got") or call.get("refused")) not in (None, "no_slot"):
+                yield unless(answer == last, f"a repeated {call['call']} of leg {leg} got {answer}")
+
+
+def no_step_is_skipped(run: Run) -> Cases:
+    """G4."""
+    for leg in list(run.legs):
+        due = 0
+        for call in (each for each in _own_calls(run, leg) if each.get("got")):
+            step = call["sent"]["stamp"][2]
+            if call["call"] == "Forward":
+                yield unless(step <= due and call["got"]["stamp"][2] <= step, f"leg {leg} skipped to step {step}")
+                due = call["got"]["stamp"][2]
+            elif call["call"] == "Backward":
+                due = step + 1
+    for each in merged(run):
+        passes = run.passes(each.line["leg"], each.receipt["steps"])
+        yield unless(None not in passes, f"{each.name} counts a step that was never taken")
+
+
+def poisons_are_refused(run: Run) -> Cases:
+    """G5."""
+    return _are_refused(run, "poison")
+
+
+def forgeries_are_refused(run: Run) -> Cases:
+    """S1."""
+    return _are_refused(run, "forged")
+
+
+def pulls_are_within_the_allowance(run: Run) -> Cases:
+    """G6. A usual night is the upper median of what the cluster's devices had to train."""
+    had, members, pulls = Counter(), defaultdict(set), Counter()
+    for call in run.every("CheckIn"):
+        backlog, key = call["sent"].get("backlog", {}), (call["device"], call["sent"]["round"])
+        had[key] = max(had[key], backlog.get("total", 0) - backlog.get("position", 0))
+    for ticket in run.tickets.values():
+        device, cluster, night = ticket["device"], ticket["cluster"], ticket["night"]
+        members[cluster, night].add(device)
+        examples = sum(part["examples"] for _, part in run.stored[ticket["leg"]])
+        pulls[device, cluster, night] += ticket.get("weight", 0) * examples
+    for (device, cluster, night), pull in pulls.items():
+        usual = max(FEWEST_USUAL, median_high(had[each, night] for each in members[cluster, night]))
+        what = f"{device} counted for {pull:.0f} examples in {cluster} in night {night}, where {usual} are usual"
+        yield unless(pull <= ALLOWANCE_TIMES * usual, what)
+
+
+def _own_calls(run: Run, leg: int) -> Iterator[Line]:
+    return (call for call in run.legs[leg] if "probe" not in call)
+
+
+def _are_refused(run: Run, probe: str) -> Cases:
+    for call in run.every():
+        if call.get("probe") == probe and "no_answer" not in call:
+            yield unless("refused" in call, f"a {probe} {call['call']} of {call['sent']} got {call.get('got')}")

@@ -1,0 +1,173 @@
+"""How long devices waited, and what became of a night's work. The ids are those of docs/promises.md."""
+
+import re
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+from tests.promises.calls.run import Cases, Run, describe, grouped, unless
+from tests.promises.histories import liveness
+
+PAUSE_S, STALL_S, VERSION_S = 60, 30, 15
+OWN_FAULT_S, SERVER_FAULT_S = 62, 20
+"""For how long after its end a fault counts as near."""
+HELD_BACK = 8
+IN_TURN = ("machines", "clock")
+"""The nights whose faults come one at a time, and so excuse nothing."""
+TRACEBACK = re.compile(
+    r"Traceback \(most recent call last\):.*?(?:\n|\\n)([\w.]+(?:Error|Exception|Group)\b[^\n\\]{0,90})", re.S
+)
+
+
+class Stall(NamedTuple):
+    start: float
+    seconds: float
+    faults: int
+    """Of servers, near it. One that strikes several machines counts as two."""
+    what: str
+
+
+def stalls(run: Run) -> Iterator[Stall]:
+    """From one answered gradient or hand-in to the next, for a device with work left and no fault of its own."""
+    for device, calls in run.calls.items():
+        steps = [c for c in calls if c["call"] in ("Backward", "HandIn") and "got" in c and "probe" not in c]
+        check_ins = (call for call in calls if call["call"] == "CheckIn")
+        rests = [c["t"] for c in check_ins if "finished" in c.get("got", {}) or "pause" in c["sent"]]
+        for start, end in pairwise(call["t"] for call in steps):
+            if end - start < 1 or any(start < t < end for t in rests) or run.during(start - OWN_FAULT_S, end, device):
+                continue
+            faults = run.during(start - SERVER_FAULT_S, end)
+            what = f"{device} waited {end - start:.0f} s from {start:.0f}, with {list(map(describe, faults))}"
+            count = len(faults) + any(len(fault["on"]) > 1 for fault in faults)
+            yield Stall(start=start, seconds=end - start, faults=count, what=what)
+
+
+def one_fault_pauses_briefly(run: Run) -> Cases:
+    """F2."""
+    return (unless(each.seconds < PAUSE_S, each.what) for each in stalls(run) if each.faults < 2)
+
+
+def one_fault_stalls_nobody(run: Run) -> Cases:
+    """F3."""
+    return (unless(each.seconds < STALL_S, each.what) for each in stalls(run) if each.faults < 2)
+
+
+def silent_devices_stall_nobody(run: Run) -> Cases:
+    """F5."""
+    silences = [fault for fault in run.strikes if fault["fault"] in ("device_pause", "cut_depot")]
+    for each in stalls(run):
+        if not each.faults and any(fault["t0"] < each.start < fault["t"] for fault in silences):
+            yield unless(each.seconds < STALL_S, each.what)
+
+
+def nothing_waits_long(run: Run) -> Cases:
+    """F17."""
+    for wait in liveness.waits(run):
+        if _kind_of_night_at(run, wait.start) in IN_TURN:
+            yield unless(wait.seconds <= liveness.PAUSE_S, f"{wait.what} for {wait.seconds:.0f} s")
+
+
+def versions_come_soon(run: Run) -> Cases:
+    """F6."""
+    for line in run.updates():
+        for version, _ in run.named[line["update"]][:1]:
+            if not line["carried"] and not run.during(line["t"] - SERVER_FAULT_S, version["t"]):
+                wait_s = version["t"] - line["t"]
+                yield unless(wait_s < VERSION_S, f"{line['update']} waited {wait_s:.0f} s for a version")
+
+
+def silent_servers_are_given_up(run: Run) -> Cases:
+    """F15. A server may hold a Close with signs of life, which F2 and F3 count."""
+    for call in run.every():
+        is_failure = "no_answer" in call and "probe" not in call and call["call"] != "Close"
+        if is_failure and not run.during(call["t0"], call["t"], call["device"]):
+            wait_s = call["t"] - call["t0"]
+            yield unless(wait_s < STALL_S, f"{call['call']} to {call['to']} took {wait_s:.0f} s to fail")
+
+
+def devices_stop_and_resume(run: Run) -> Cases:
+    """D7."""
+    for fault in run.strikes:
+        device, end = fault["on"][0], fault["t"]
+        if fault["fault"] == "device_full" and not run.during(end, end + STALL_S, device):
+            calls = run.calls[device]
+            was_training = any(c["call"] == "Backward" and fault["t0"] - 3 < c["t"] < end for c in calls)
+            idle_s = min((c["t0"] for c in calls if c["t"] > end), default=end) - end
+            yield unless(
+                not was_training or idle_s < STALL_S, f"{device} idled for {idle_s:.0f} s once its disk had room"
+            )
+        elif fault["fault"] == "device_stop":
+            what = f"{device} ended {fault['ended'] - fault['t0']:.0f} s after SIGTERM, with {fault['code']}"
+            yield unless(fault["code"] in (0, 77, -15), what)  # 77 is the tap's own death
+
+
+def restarts_lose_no_leg(run: Run) -> Cases:
+    """F12. A leg that the tap has poisoned ends by design."""
+    poisoned = {
+        c["sent"]["stamp"][0] for c in run.every("Backward") if c.get("refused") == "not_finite" and "probe" in c
+    }
+    for fault in (each for each in run.strikes if each["fault"] == "restart"):
+        for leg, ticket in run.tickets.items():
+            is_under_way = fault["t0"] < ticket["t"] < fault["t"] and run.legs[leg]
+            if is_under_way and not run.during(ticket["t"], fault["t"] + PAUSE_S, ticket["device"]):
+                what = f"leg {leg} of {ticket['device']} was lost in the restart of {fault['on'][0]}"
+                yield unless(leg in run.acknowledged or leg in poisoned, what)
+
+
+def rounds_close_when_all_are_done(run: Run) -> Cases:
+    """F13."""
+    for close, device, saved in _at_each_close(run):
+        said = run.last_check_in(device, before=close["t"])
+        is_done = saved >= said["sent"]["backlog"].get("total", 0) or "refused" in said
+        is_kept = said["sent"]["round"] == close["night"] and is_done
+        yield unless(is_kept, f"night {close['night']} closed before {device} was done or refused")
+
+
+def devices_are_merged_in_full(run: Run) -> Cases:
+    """F4. A device holds examples back each night, and again after each lost disk."""
+    yield from _overdue(run, "close")
+    written = grouped(run.written.values(), lambda each: each.device)
+    for close, device, saved in _at_each_close(run):
+        night, disks_lost = close["night"], run.disks_lost(device, last=close["t"])
+        if not disks_lost or all(run.nights[each] in IN_TURN for each in range(1, night + 1)):
+            had = sum(each.night <= night for each in written[device])
+            why = run.last_check_in(device, before=close["t"]).get("refused", "not refused")
+            what = f"{device} had {saved} of {had} saved when night {night} closed ({why})"
+            yield unless(saved >= had - HELD_BACK * (night + disks_lost), what)
+
+
+def verdicts_come(run: Run) -> Cases:
+    """R3."""
+    return _overdue(run, "verdict")
+
+
+def nothing_crashes(run: Run) -> Cases:
+    """F11. A join that fails ends the command, with one line."""
+    for end in (each for each in run.strikes if each["fault"] == "ended"):
+        [name] = end["on"]
+        calls = [each["call"] for each in run.calls.get(name, []) if each["t"] < end["t"]]
+        yield unless(
+            calls[-1:] == ["Join"] or name in run.revoked, f"{name} ended with {end['code']} at {end['t']:.0f}"
+        )
+    for path in sorted(run.run.glob("logs/*.log")):
+        errors = Counter(TRACEBACK.findall(path.read_text(errors="replace")))
+        yield unless(not errors, f"{path.name} has tracebacks: {dict(errors)}")
+
+
+def _overdue(run: Run, what: str) -> Cases:
+    for each in run.noted("overdue"):
+        if each["overdue"] == what:
+            yield f"night {each['night']}: no {what}; it waits for {each['status'].get('waiting_for')}"
+
+
+def _at_each_close(run: Run) -> Iterator[tuple[dict, str, int]]:
+    """Each close that neither the operator nor the window made, with each device and its examples saved by then."""
+    updates = grouped(run.updates(), lambda line: line["device"])
+    for close in (line for line in run.lines("closed") if not re.search("operator|window", line["why"])):
+        for device in sorted(run.devices.keys() - run.revoked.keys()):
+            yield close, device, sum(line["examples"] for line in updates[device] if line["t"] < close["t"])
+
+
+def _kind_of_night_at(run: Run, t: float) -> str:
+    return [each["begins"] for each in run.noted("begins") if each["t"] <= t][-1]

@@ -1,0 +1,105 @@
+"""The examples that devices get each night. Each has a serial number and the canary, so no two are alike."""
+
+import hashlib
+import json
+import random
+from pathlib import Path
+
+import numpy as np
+from tokenizers import Tokenizer
+
+from tests.promises.record import Example
+from tests.promises.rig import habits
+from tests.promises.rig.options import Options
+from tests.promises.rig.shell import Operator
+
+CANARY = "Qx7Zk"
+TASKS = ("damage", "chat", "route")
+POOL = Path("pool", "heldout")
+UNSEEN = 200
+"""So many of each task's pool go to no device. The checker measures adapters on them."""
+HEAVY_TIMES, SLOW_TIMES = 8, 0.25
+BROKEN_LINE = b'{"prompt": "no answer\n'
+
+
+def example_id(tokens: list[int]) -> str:
+    """As the tap names the examples of a pass."""
+    return hashlib.sha256(np.array(tokens, "<i4").tobytes()).hexdigest()[:12]
+
+
+def pool_of(task: str, run: Path = Path()) -> list[dict]:
+    return [json.loads(line) for line in (run / POOL / f"{task}.jsonl").read_text().splitlines()]
+
+
+class Data:
+    def __init__(self, operator: Operator, options: Options, names: list[str], slow: set[str], model: Path) -> None:
+        self._operator, self._options, self._names, self._slow = operator, options, names, slow
+        self._tokenizer = Tokenizer.from_file(str(model / "tokenizer.json"))
+        self._eos = json.loads((model / "config.json").read_text())["eos_token_id"]
+        self._task = {name: TASKS[0 if n % 2 else 1 if n % 6 else 2] for n, name in enumerate(names)}
+        self.heavy: list[str] = []
+        """The two devices with most data tonight."""
+        self.written: list[Example] = []
+        operator.run("workload", POOL.parent, "--easy", "--devices", 1, "--heldout", 4000, "--seed", options.seed)
+        operator.note(devices=names, slow=sorted(slow), model=str(model))
+        self._pool = {task: pool_of(task)[UNSEEN:] for task in TASKS}
+        for name in names:
+            self.folder_of(name).mkdir(parents=True)
+
+    def folder_of(self, name: str) -> Path:
+        return Path("data", name)
+
+    def options_of(self, name: str) -> list:
+        """For `fleettune device`."""
+        return ["--data", self.folder_of(name)]
+
+    def switch_of(self, name: str) -> Path:
+        """While this file exists, the device is told "not now"."""
+        return self.folder_of(name) / ".off"
+
+    def tokens_of(self, text: str) -> list[int]:
+        return self._tokenizer.encode(text, add_special_tokens=False).ids
+
+    def write_uneven(self, names: list[str], times: int = 1, shuffled: str = "") -> None:
+        """Some devices have nothing, two have many times the usual, and two do a second task as well.
+
+        The task `shuffled` gets other examples' answers.
+        """
+        seed, night, usual = self._options.seed, self._operator.night, self._options.examples
+        dice = random.Random(f"{seed} data {night}")
+        self.heavy, drifting = dice.sample(sorted(set(self._names) - self._slow), 2), dice.sample(self._names, 2)
+        for name in names:
+            dice = random.Random(f"{seed} {name} {night}")
+            size = usual * dice.lognormvariate(0, 0.6) * (dice.random() > 0.1) * self._share_of(name)
+            size = HEAVY_TIMES * usual if name in self.heavy else size * times
+            others = [task for task in TASKS if task != self._task[name]]
+            tasks = [self._task[name], *([dice.choice(others)] if name in drifting else [])]
+            for task in tasks:
+                lines = self._lines(name, task, round(size / len(tasks)), dice, task == shuffled)
+                file = f"{task}.jsonl" if dice.random() < 0.5 else f"{task}-{night}.jsonl"
+                habits.append(self.folder_of(name), lines, file)
+
+    def write_even(self, names: list[str], finished: list[str]) -> None:
+        """With a broken line, and by any of an application's habits. Only a `finished` device's lines are erased."""
+        for name in names:
+            dice = random.Random(f"{self._options.seed} {name} {self._operator.night}")
+            lines = self._lines(name, self._task[name], round(self._options.examples * self._share_of(name)), dice)
+            habit = dice.choice(habits.KEEPING + habits.ERASING * (name in finished))
+            habit(self.folder_of(name), BROKEN_LINE + lines)
+
+    def _share_of(self, name: str) -> float:
+        return SLOW_TIMES if name in self._slow else 1
+
+    def _lines(self, name: str, task: str, count: int, dice: random.Random, is_shuffled: bool = False) -> bytes:
+        """New examples, which are noted with their lengths in tokens."""
+        examples = []
+        for n in range(count):
+            source, other = dice.choices(self._pool[task], k=2)
+            prompt = f"{source['prompt']} {CANARY} {name}.{self._operator.night}.{n}"
+            completion = (other if is_shuffled else source)["completion"]
+            answer = [*self.tokens_of(completion), self._eos]
+            ids = self._tokenizer.encode(prompt + "\n").ids + answer  # with the start token, if it adds one
+            examples.append(Example(prompt, completion, ids, len(answer), n))
+        self.written += examples
+        self._operator.note(data=name, task=task, examples={example_id(e.ids): len(e.ids) for e in examples})
+        return "".join(json.dumps({"prompt": e.prompt, "completion": e.completion}) + "\n" for e in examples).encode()

@@ -1,0 +1,154 @@
+"""A real deployment in the current folder: four machines that run `fleettune up`, and tapped devices in depots."""
+
+import json
+import random
+import sys
+import time
+from collections import defaultdict
+from contextlib import suppress
+from importlib.resources import files
+from pathlib import Path
+
+from tests.promises.rig import clocks, disks
+from tests.promises.rig.data import CANARY, Data
+from tests.promises.rig.network import DEPOTS, FIRST_PORT, HOSTS, HUBS, Lan
+from tests.promises.rig.options import Options
+from tests.promises.rig.processes import Processes, beside, paused
+from tests.promises.rig.shell import Operator, wait
+
+TAP = Path(__file__).with_name("tap.py")
+TAP_DIED = 77
+SMALL_MODEL = Path(str(files("fleettune") / "model" / "small"))
+MEMORY_MB = (160, 160, 160, 320, 640)
+REAL_MODEL_MB = 400
+"""What each device gets on top of that for a real model."""
+TROUBLES = {"probes": 0.02, "deaths": 0.04, "lost_replies": 0.01, "poisons": 0.002}
+"""The chances of the tap's troubles, on every third device."""
+DELAY_S, SLOW_DELAY_S, SLOW_SHARE = 0.06, 0.6, 0.15
+
+
+class Fleet:
+    def __init__(self, options: Options) -> None:
+        self.options, self.dice = options, random.Random(options.seed)
+        self.names = [f"d{n:02}" for n in range(options.devices)]
+        self.slow = set(self.dice.sample(self.names, round(SLOW_SHARE * options.devices) * options.has_links))
+        self.revoked: set[str] = set()
+        self.skews_s = dict.fromkeys(HOSTS, 0)
+        self.deck: list = []
+        """The faults that `in_turn` has yet to deal."""
+        self.used_token = ""
+        """One with which a device has joined."""
+        self._latest_tokens: dict[str, str] = {}
+        self._replaced_keys: dict[str, set[bytes | None]] = defaultdict(lambda: {None})
+        self._starts, self._is_over = 0, False
+        for folder in ("logs", "records", "histories", "moments", "adapters", disks.OLD):
+            Path(folder).mkdir()
+        self.lan, self.operator = Lan(), Operator(options.old_python)
+        self.processes = Processes(self.lan)
+        self._init()
+        self.data = Data(self.operator, options, self.names, self.slow, options.model or SMALL_MODEL)
+
+    @property
+    def enrolled(self) -> list[str]:
+        return [name for name in self.names if name not in self.revoked]
+
+    def switch_on(self) -> None:
+        """Returns once every device has joined."""
+        for host in HOSTS:
+            self.power_on(host)
+        for name in self.names:
+            self.start_device(name)
+        wait(lambda: sum(self.operator.status().get("stages", {}).values()) == len(self.names), 120, every_s=2)
+        beside(self._watch)
+
+    def switch_off(self) -> None:
+        self._is_over = True
+        with self.processes.reserve(*HOSTS, *self.names):
+            for name in (*self.names, *HOSTS):
+                self.processes.kill(name)
+
+    def power_on(self, host: str, *options: str) -> None:
+        slowable = [sys.executable, "-m", "fleettune.lab.emulator.faults.slow_disk", self.sync_file(host)]
+        command = [*slowable * ("machines" in self.options.nights), *self.operator.fleettune, "up", "--machine", host]
+        self.processes.start(host, host, [*command, *options], clocks.environment(self.skews_s[host]))
+
+    def sync_file(self, host: str) -> Path:
+        """It says how many seconds each of that machine's syncs takes."""
+        return Path(f"{host}.sync_s").resolve()
+
+    def depot_of(self, name: str) -> str:
+        n = self.names.index(name)
+        return DEPOTS[n % 3 - n % 2]
+
+    def start_device(self, name: str) -> None:
+        n, self._starts = self.names.index(name), self._starts + 1
+        memory_mb = MEMORY_MB[n % len(MEMORY_MB)] + REAL_MODEL_MB * bool(self.options.model)
+        options = [*self._joining(name), *self.data.options_of(name), "--state", disks.of_device(name)]
+        options += ["--not-now", self.data.switch_of(name), "--memory-mb", memory_mb]
+        tap = self.tap(name, **TROUBLES if n % 3 == 1 else {})
+        self.processes.start(name, self.depot_of(name), [*self.tapped, "device", *options], tap)
+
+    @property
+    def tapped(self) -> list[str]:
+        """`fleettune`, with its calls recorded."""
+        return [self.operator.python, "-P", str(TAP)]
+
+    def tap(self, name: str, **chances: float) -> dict[str, str]:
+        """The environment for `tapped`."""
+        tap = {"run": str(Path.cwd()), "name": name, "state": str(disks.of_device(name)), "chances": chances}
+        tap |= {"canary": CANARY, "canary_ids": self.data.tokens_of(" " + CANARY)}
+        tap |= {"delay_s": SLOW_DELAY_S if name in self.slow else DELAY_S * self.options.has_links}
+        return {"TAP": json.dumps(tap | {"seed": f"{self.options.seed} {name} {self._starts} {self.operator.night}"})}
+
+    def has_seen(self, moment: str) -> bool:
+        """Whether any tap has, in this night."""
+        return Path("moments", f"{moment}-{self.operator.night}").exists()
+
+    def has_finished(self, *names: str) -> bool:
+        """Those devices, or else all."""
+        return all(self.has_seen(f"finished-{name}") for name in names or self.enrolled)
+
+    def keep_old_disks(self) -> None:
+        for host in HUBS:
+            with paused(self.processes.of(host, "store")):
+                disks.keep_copy(disks.of_store(host))
+        for name in self.names:
+            with paused(self.processes.of(name)):
+                disks.keep_copy(disks.of_device(name))
+
+    def _init(self) -> None:
+        words = [*(f"--host={host}" for host in HOSTS), *(f"--set={each}" for each in self.options.settings)]
+        words += [f"--model={self.options.model}"] if self.options.model else []
+        assert self.operator.run("init", *words, "--port", FIRST_PORT, "--cores", 2), "see events.jsonl"
+        for disk in [*(d for host in HOSTS for d in disks.of_machine(host)), *map(disks.of_device, self.names)]:
+            disks.mount(disk)
+
+    def _joining(self, name: str) -> list[str]:
+        """A new token, if the disk has no key, or is an old one whose key a later token may have replaced."""
+        if _key_on(disks.of_device(name)) not in self._replaced_keys[name]:
+            return []
+        self._replaced_keys[name].add(_key_on(disks.OLD / name))
+        self._latest_tokens.pop(name, None)
+        Path("moments", f"joined-{name}").unlink(missing_ok=True)
+        self._latest_tokens[name] = token = self.operator.run("enroll", name, tries=30).strip()
+        return ["--join", token]
+
+    def _watch(self) -> None:
+        """Starts again any device or `fleettune up` that has ended by itself, as systemd would."""
+        while not self._is_over:
+            for name, token in list(self._latest_tokens.items()):
+                if Path("moments", f"joined-{name}").exists():
+                    self.used_token = token
+            for name in [each for each in (*self.enrolled, *HOSTS) if self.processes[each].poll() is not None]:
+                with self.processes.claim(name) as is_free:
+                    if is_free and not self._is_over and (code := self.processes[name].poll()) is not None:
+                        fault = "device_died" if code == TAP_DIED else "ended"
+                        self.operator.note(fault=fault, on=[name], t0=time.time() - 1, code=code)
+                        self.power_on(name) if name in HOSTS else self.start_device(name)
+            time.sleep(0.5)
+
+
+def _key_on(disk: Path) -> bytes | None:
+    with suppress(FileNotFoundError):
+        return (disk / "keys" / "certificate.pem").read_bytes()
+    return None

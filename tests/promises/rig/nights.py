@@ -1,0 +1,199 @@
+"""The kinds of night. Each function takes one from its data until only the morning is left."""
+
+import json
+import time
+from pathlib import Path
+
+from tests.promises.calls.releases import SHUFFLED
+from tests.promises.rig import disks, faults, in_turn, morning
+from tests.promises.rig.fleet import Fleet
+from tests.promises.rig.network import HOSTS, HUBS, address_set
+from tests.promises.rig.night import OF_A_STORM, Night
+from tests.promises.rig.options import Options
+from tests.promises.rig.shell import wait
+
+
+def live_through(options: Options) -> None:
+    """A whole run, in the current folder."""
+    fleet = Fleet(options)
+    fleet.switch_on()
+    for kind in (*options.nights, "last"):
+        print(time.strftime("%T"), f"night {fleet.operator.night + 1}, {kind}: {KINDS[kind].__doc__}", flush=True)
+        KINDS[kind](night := Night(fleet, kind))
+        night.end()
+    morning.wind_up(fleet)
+
+
+def calm(night: Night) -> None:
+    """No fault."""
+    night.write_data()
+    night.open()
+
+
+def early(night: Night) -> None:
+    """No fault, but the devices with most data are on before the rest."""
+    night.write_data()
+    fleet = night.fleet
+    switches = [fleet.data.switch_of(name) for name in fleet.names if name not in fleet.data.heavy]
+    for switch in switches:
+        switch.touch()
+    night.open()
+    wait(lambda: any(map(fleet.has_finished, fleet.data.heavy)), night.dice.uniform(50, 70))
+    for switch in switches:
+        switch.unlink()
+
+
+def single(night: Night) -> None:
+    """One server fault at a time, each of 40 s."""
+    night.write_data(times=3)
+    night.open()
+    for _ in range(4):
+        if night.fleet.has_finished():
+            return
+        time.sleep(15)
+        night.strike(night.dice.choice(faults.OF_SERVERS), 40)
+        time.sleep(10)
+
+
+def storm(night: Night) -> None:
+    """Overlapping faults of servers, disks, links and devices, also at the opening, the close and the release."""
+    night.write_data()
+    night.open_in_a_storm()
+
+
+def closed(night: Night) -> None:
+    """A storm in which the operator closes the round early."""
+    storm(night)
+    night.sleep(20, 50)
+    night.operator.run("close", tries=5)
+
+
+def window(night: Night) -> None:
+    """A storm in a window too short for the night's data."""
+    night.write_data()
+    night.open_in_a_storm("--window", "70s")
+
+
+def retire(night: Night) -> None:
+    """A storm in which the operator retires a cluster."""
+    storm(night)
+    night.sleep(10, 25)
+    night.operator.run("retire", f"c{night.dice.randint(1, 3)}", tries=5)
+
+
+def operator(night: Night) -> None:
+    """A storm, with a revocation and a rollback."""
+    storm(night)
+    night.sleep(15, 30)
+    night.fleet.revoked.add(victim := night.dice.choice(night.fleet.data.heavy))
+    night.operator.run("revoke", victim, tries=5)
+    night.sleep(5, 20)
+    if released := [each for each in night.operator.releases().items() if each[1]]:
+        night.operator.run("rollback", *night.dice.choice(released), "--json")
+
+
+def wrong(night: Night) -> None:
+    """A storm, and one task's labels are shuffled."""
+    night.write_data(shuffled=SHUFFLED)
+    night.open_in_a_storm()
+
+
+def damage(night: Night) -> None:
+    """A storm in which one store node's files, of the ledger and of blobs, are also damaged as it runs."""
+    night.write_data()
+    night.open_in_a_storm(decks=(*OF_A_STORM, [faults.store_damage]))
+
+
+def devices(night: Night) -> None:
+    """Faults of devices only, several a second."""
+    calm(night)
+    night.storm([faults.OF_DEVICES], pace=5)
+
+
+def marooned(night: Night) -> None:
+    """One fault: a cluster's owner's machine is cut off from the other servers for 75 s."""
+    night.write_data(times=3)
+    night.open()
+    if host := wait(lambda: _host_of_a_leg_and_its_owner(night.fleet), 120):
+        began, others = time.time(), address_set(set(HOSTS) - {host})
+        facts = night.fleet.lan.drop(host, 75, f"ip saddr {others}", f"ip daddr {others}")
+        night.operator.note(fault="cut", on=[host], t0=began, **facts)
+
+
+def blackout(night: Night) -> None:
+    """Two store nodes down, then all their disks full, then the power cut everywhere."""
+    calm(night)
+    time.sleep(15)
+    night.strike_together(faults.power, 20, night.dice.sample(HUBS, 2))
+    time.sleep(30)
+    night.strike(faults.all_full, 30)
+    time.sleep(30)
+    night.strike_together(faults.power, 3, HOSTS)
+
+
+def rolling(night: Night) -> None:
+    """`fleettune restart` on each machine in turn, and no other fault."""
+    calm(night)
+    for host in HOSTS:
+        night.strike(faults.restart, host=host)
+
+
+def machines(night: Night) -> None:
+    """The store's leader has one fault after another: a slow disk, a wrong clock, no power. Files are rewritten."""
+    in_turn.strike_until_the_close(night, in_turn.LENGTHS_S)
+
+
+def clock(night: Night) -> None:
+    """The same, with wrong clocks only."""
+    in_turn.strike_until_the_close(night, [faults.wrong_clock])
+
+
+def restore(night: Night) -> None:
+    """A backup in mid-round, which is later restored by the runbook's steps."""
+    calm(night)
+    time.sleep(15)
+    fleet, backup = night.fleet, f"backup-{night.operator.night}"
+    with fleet.processes.reserve(*HOSTS):
+        night.operator.run("backup", backup, "--json", tries=5)
+        time.sleep(15)
+        night.operator.run("archive", "archive", tries=5)  # so that the checker can tell what was lost
+        began = time.time()
+        for host in HOSTS:
+            fleet.processes.kill(host)
+        for host in HUBS:
+            disks.replace(disks.of_store(host), "empty")
+            fleet.power_on(host, "--only", "store")
+        night.operator.run("restore", backup, "--json", tries=5)
+        for host in HUBS:
+            fleet.processes.kill(host)
+        for host in HOSTS:
+            fleet.power_on(host)
+    manifest = json.loads(Path(backup, "manifest.json").read_text())
+    night.operator.note(fault="restore", on=HOSTS, t0=began, backup=manifest)
+
+
+def last(night: Night) -> None:
+    """No new data and no fault, for whatever was carried or left. Every run ends with one."""
+    night.open()
+
+
+def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
+    """A machine on which a device is making passes, and which also runs its cluster's owner."""
+    clusters = fleet.operator.status().get("clusters", [])
+    owners = {each["name"]: (each["owner"] or "").partition("-")[0] for each in clusters}
+    for name in set(fleet.names) - fleet.slow:
+        lines = [json.loads(each) for each in Path("records", f"{name}.jsonl").read_text().split("\n")[-40:-1]]
+        tickets = [each.get("got", {}).get("ticket") for each in lines[::-1] if each.get("call") == "CheckIn"]
+        for ticket in filter(None, tickets) if "Backward" in str(lines[-2:]) else ():
+            if (host := ticket["server"].partition("-")[0]) == owners.get(ticket["cluster"]):
+                return host
+    return None
+
+
+KINDS = {
+    kind.__name__: kind
+    for kind in (
+        *(calm, early, single, storm, closed, window, retire, operator, wrong, damage, devices),
+        *(marooned, blackout, rolling, machines, clock, restore, last),
+    )
+}

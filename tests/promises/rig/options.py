@@ -1,0 +1,22 @@
+"""What a run of the rig is asked for."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class Options:
+    seed: int
+    """It fixes the data and the list of faults, but not their timing."""
+    nights: tuple[str, ...]
+    devices: int
+    examples: int
+    """Of a usual device, in a night."""
+    model: Path | None
+    """None for the small model that ships."""
+    old_python: Path | None
+    """An earlier release's. It runs the deployment until the night `upgrade`."""
+    has_links: bool
+    """Whether calls to split servers are delayed, and some devices' ten times as much."""
+    settings: tuple[str, ...]
+    """For `fleettune init --set`."""

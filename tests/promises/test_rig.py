@@ -1,0 +1,43 @@
+"""One small run of the rig, through the real commands; and the falsehoods that its checks must catch."""
+
+import platform
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.promises import checker, falsehoods
+from tests.promises.rig.trial import RigTrial
+
+TRIAL = RigTrial(seed=13, devices=4, examples=1500, nights=("clock", "clock"))
+OF_CHANCE = ("D5", "R10", "U12", "R1")
+"""Where four devices are placed, and what they then learn. `make promises` judges these on a fleet of some size."""
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    if platform.machine() != "x86_64" or not (shutil.which("nft") and shutil.which("ip")):
+        pytest.skip("the rig needs nft and ip, and sets the store's clock wrong by changing x86 code")
+    TRIAL.run(folder := tmp_path_factory.mktemp("rig") / "run")
+    return folder
+
+
+def test_the_promises_hold_through_the_real_commands(folder):
+    run = TRIAL.read(folder)
+    assert checker.judge(run, left_out=OF_CHANCE).breaches == []
+    assert {fault["action"] for fault in run.faults} == {"wrong_clock"}
+
+
+@pytest.mark.parametrize("falsehood", falsehoods.ROWS, ids=lambda each: each.__name__)
+def test_a_falsehood_in_the_calls_is_found(folder, falsehood):
+    assert falsehoods.is_caught(falsehood, folder)
+
+
+def test_the_list_of_promises_names_the_runs_that_check_each_row():
+    text = (Path(__file__).parents[2] / "docs" / "promises.md").read_text()
+    rows = re.findall(r"^\| ([A-Z]\d+) \|.*\| (.*) \|$", text, re.MULTILINE)
+    tables = {"rig": checker.OF_THE_RIG.keys() | {"R8"}, "emulator": checker.OF_THE_EMULATOR.keys()}
+    for name, own in tables.items():
+        assert {row for row, checks in rows if name in checks.split(", ")} == own | checker.OF_ANY_RUN.keys()
+    assert len(dict(rows)) == len(rows)
