@@ -9,7 +9,6 @@ from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ops.operator import tasks
 from tests.coordinator.test_clustering import day_of, tokens
-from tests.coordinator.test_tails import Late, cut_on_a_second_night, is_rejected
 from tests.support.fleets import SKETCHER, Fleet, Night
 
 
@@ -77,22 +76,3 @@ async def test_a_retired_task_is_not_brought_back_beside_the_cluster_that_its_de
     await tasks.retire(fleet, "c3")
     await tasks.declare(Mock(), Mock(), fleet, "chat", Path())
     assert fleet.train().largest("chat") == fleet.homes["chat"] and len(fleet.state.centres) == 2
-
-
-@pytest.mark.parametrize("has_trained", [True, False])
-@pytest.mark.parametrize("waiting", ["held", "unmeasured", "its tail"])
-def test_a_release_by_hand_does_not_discard_the_night_in_which_its_cluster_was_retired(waiting, has_trained):
-    if waiting == "its tail":
-        fleet, with_tail = cut_on_a_second_night()
-        fleet.review()
-        version = with_tail.number
-    else:
-        (fleet := Late(3)).night("right")
-        fleet.night("wrong") if waiting == "held" else (fleet.work("right"), fleet.review())
-        assert fleet.cluster.reviews[-1].outcome == waiting
-        version = fleet.cluster.reviews[-1].version
-    fleet.open()
-    if has_trained:
-        fleet.report_backlog("d0", 8, "c1"), fleet.leg("d0", "c1", 8), fleet.publish("c1")
-    fleet.propose(records.Retire("c1", "by hand")), fleet.close()
-    assert is_rejected(fleet, records.Release("c1", version)) == has_trained

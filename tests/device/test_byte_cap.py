@@ -16,9 +16,9 @@ from fleettune.ledger import records
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import TryAgain
-from tests.device.test_adapter import Coordinator
 from tests.device.test_limits import CAP, limited
 from tests.device.test_night import history, night
+from tests.support.downloads import Coordinator
 from tests.support.servers import running_servers, sums
 
 

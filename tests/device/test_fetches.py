@@ -10,20 +10,25 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from fleettune.coordinator.releases import adapter_downloads
 from fleettune.device import adapter
 from fleettune.device.adapter import Adapters, fetch_adapter
 from fleettune.device.adapter_folder import AdapterFolder
-from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
-from fleettune.device.releases import Subscription
 from fleettune.ledger.state import Version
 from fleettune.wire import fleet_pb2 as pb
-from tests.device.test_adapter import CONFIG, Coordinator, coordinator, in_use, subscribed  # noqa: F401
+from tests.support.downloads import CONFIG, Coordinator, in_use, subscribed
 
 DAY_S = 86_400
 
 
-def test_a_whole_download_that_another_process_clears_away_is_no_error(coordinator, monkeypatch):  # noqa: F811
+@pytest.fixture
+def coordinator(tmp_path, monkeypatch):
+    monkeypatch.setattr(adapter_downloads, "PIECE_BYTES", 4096)
+    return Coordinator(tmp_path)
+
+
+def test_a_whole_download_that_another_process_clears_away_is_no_error(coordinator, monkeypatch):
     fetch_piece = Adapters._fetch_piece
 
     def overtaken_at_the_end(*arguments):
@@ -37,7 +42,7 @@ def test_a_whole_download_that_another_process_clears_away_is_no_error(coordinat
     assert coordinator.fetch() == 6
 
 
-def test_a_download_that_another_process_finishes_first_is_no_error(coordinator, monkeypatch):  # noqa: F811
+def test_a_download_that_another_process_finishes_first_is_no_error(coordinator, monkeypatch):
     def finish_it_meanwhile(*_):
         for draft in coordinator.folder.glob("adapters/*.draft"):
             draft.write_bytes(*coordinator.blobs.values())
@@ -47,7 +52,7 @@ def test_a_download_that_another_process_finishes_first_is_no_error(coordinator,
     assert coordinator.fetch() == 5
 
 
-def test_two_fetches_that_name_the_base_model_do_not_share_a_draft(coordinator, monkeypatch):  # noqa: F811
+def test_two_fetches_that_name_the_base_model_do_not_share_a_draft(coordinator, monkeypatch):
     coordinator.release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
     replace_file, other = adapter.replace_file, Thread(target=fetch_adapter, args=(coordinator.folder, "other"))
 
@@ -64,7 +69,7 @@ def test_two_fetches_that_name_the_base_model_do_not_share_a_draft(coordinator, 
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-def test_a_fetch_by_root_leaves_the_device_able_to_fetch_the_next_release(coordinator, monkeypatch, tmp_path_factory):  # noqa: F811
+def test_a_fetch_by_root_leaves_the_device_able_to_fetch_the_next_release(coordinator, monkeypatch, tmp_path_factory):
     coordinator.release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
     state, elsewhere = coordinator.folder, tmp_path_factory.mktemp("elsewhere") / "secret"
     elsewhere.touch()
@@ -78,7 +83,7 @@ def test_a_fetch_by_root_leaves_the_device_able_to_fetch_the_next_release(coordi
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-def test_a_fetch_by_root_that_is_killed_between_pieces_leaves_nothing_of_root_s(coordinator):  # noqa: F811
+def test_a_fetch_by_root_that_is_killed_between_pieces_leaves_nothing_of_root_s(coordinator):
     coordinator.release("c1", 5)
     os.chown(coordinator.folder, 12345, 12345)
     coordinator.meddle = Mock(side_effect=[None, None, KeyboardInterrupt])
@@ -88,7 +93,7 @@ def test_a_fetch_by_root_that_is_killed_between_pieces_leaves_nothing_of_root_s(
     assert any(path.suffix == ".draft" for path in left) and {path.stat().st_uid for path in left} == {12345}
 
 
-def test_a_draft_that_a_power_cut_has_zeroed_is_fetched_again_at_once(coordinator):  # noqa: F811
+def test_a_draft_that_a_power_cut_has_zeroed_is_fetched_again_at_once(coordinator):
     coordinator.release("c1", 5)
     coordinator.meddle = Mock(side_effect=[None, None, KeyboardInterrupt])
     with pytest.raises(KeyboardInterrupt):
@@ -99,7 +104,7 @@ def test_a_draft_that_a_power_cut_has_zeroed_is_fetched_again_at_once(coordinato
     assert coordinator.fetch() == 5
 
 
-def test_an_adapter_that_was_half_deleted_is_not_put_in_use_by_a_rollback(coordinator, monkeypatch):  # noqa: F811
+def test_an_adapter_that_was_half_deleted_is_not_put_in_use_by_a_rollback(coordinator, monkeypatch):
     def killed_after_the_weights(folder):
         (folder / "adapter_model.safetensors").unlink()
         raise KeyboardInterrupt
@@ -111,7 +116,7 @@ def test_an_adapter_that_was_half_deleted_is_not_put_in_use_by_a_rollback(coordi
         patch.setattr(shutil, "rmtree", killed_after_the_weights)
         coordinator.fetch()
     cluster.released = replace(first, number=8)
-    Adapters(coordinator, CONFIG, coordinator.folder, adapter.Limits()).update("", Mock())
+    coordinator.fetch()
     assert in_use(coordinator) == 8 and (coordinator.folder / "adapter/adapter_model.safetensors").exists()
 
 
@@ -122,7 +127,7 @@ def overwrite_the_end(path: Path) -> None:
 @pytest.mark.parametrize("damage", [overwrite_the_end, Path.unlink])
 @pytest.mark.parametrize("file", ["adapter_model.safetensors", "adapter_config.json"])
 @pytest.mark.parametrize("is_asked", [True, False])
-def test_a_damaged_adapter_is_fetched_again(coordinator, damage, file, is_asked):  # noqa: F811
+def test_a_damaged_adapter_is_fetched_again(coordinator, damage, file, is_asked):
     wake = subscribed(coordinator, Limits(), "c1")
     coordinator.release("c1", 5), wake()
     whole = (path := coordinator.folder / "adapter" / file).read_bytes()
@@ -133,7 +138,7 @@ def test_a_damaged_adapter_is_fetched_again(coordinator, damage, file, is_asked)
 
 @pytest.mark.parametrize("caps", [[None], [1, None]])
 @pytest.mark.parametrize("is_asked", [False, True])
-def test_so_is_a_named_tasks_that_the_device_only_follows(coordinator, is_asked, caps):  # noqa: F811
+def test_a_damaged_adapter_of_a_named_task_that_it_only_follows_is_fetched_again(coordinator, is_asked, caps):
     coordinator.release("c2", 4)
     coordinator.state.clusters["c2"].label = "chat"
     subscribed(coordinator, Limits(), "c2")()
@@ -147,7 +152,7 @@ def test_so_is_a_named_tasks_that_the_device_only_follows(coordinator, is_asked,
     assert in_use(coordinator, "adapters/c2") == 6 and not list(coordinator.folder.glob("adapters/*.wanted"))
 
 
-def test_a_rollback_does_not_put_a_damaged_copy_in_use(coordinator):  # noqa: F811
+def test_a_rollback_does_not_put_a_damaged_copy_in_use(coordinator):
     coordinator.release("c1", 5), coordinator.fetch()
     first, weights = coordinator.state.clusters["c1"].released, coordinator.folder / "adapter/adapter_model.safetensors"
     whole, kept = weights.read_bytes(), weights.resolve()
@@ -157,7 +162,7 @@ def test_a_rollback_does_not_put_a_damaged_copy_in_use(coordinator):  # noqa: F8
     assert weights.read_bytes() == whole and in_use(coordinator) == 7
 
 
-def test_a_power_cut_neither_brings_an_old_adapter_back_nor_a_withdrawn_one(coordinator, monkeypatch):  # noqa: F811
+def test_a_power_cut_neither_brings_an_old_adapter_back_nor_a_withdrawn_one(coordinator, monkeypatch):
     def links(folder):
         return {path.name: path.readlink() for path in folder.iterdir() if path.is_symlink()}
 
@@ -173,14 +178,14 @@ def test_a_power_cut_neither_brings_an_old_adapter_back_nor_a_withdrawn_one(coor
         assert on_disk == {folder: links(folder) for folder in on_disk}
 
 
-def test_every_device_gets_a_turn_though_the_fleets_downloads_take_two_days(coordinator):  # noqa: F811
+def test_every_device_gets_a_turn_though_the_fleets_downloads_take_two_days(coordinator):
     state, fetched = coordinator.state, set()
     state.devices = dict.fromkeys(map(str, range(100)), state.devices["a"])
     coordinator.release("c1", 5)
     state.round.open, state.terms, coordinator.now = True, Mock(version_rank=4), lambda: state.released_at
 
     def waits_s(mb_s):
-        hellos = {name: coordinator._service.announce(pb.HelloReply(), name, CONFIG, mb_s) for name in state.devices}
+        hellos = {name: coordinator.service.announce(pb.HelloReply(), name, CONFIG, mb_s) for name in state.devices}
         return {name: hello.fetch_in_s for name, hello in hellos.items()}
 
     mb_s = max(waits_s(1.0).values()) / (2 * DAY_S)
@@ -196,7 +201,7 @@ def named_base(folder: Path) -> str | None:
     return json.loads((folder / "adapter/adapter_config.json").read_text())["base_model_name_or_path"]
 
 
-def test_later_releases_name_the_base_model_as_the_application_did(coordinator, monkeypatch):  # noqa: F811
+def test_later_releases_name_the_base_model_as_the_application_did(coordinator, monkeypatch):
     coordinator.release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
     fetch_adapter(coordinator.folder, "/models/small")
     wake = subscribed(coordinator, Limits(), "c1")
@@ -211,17 +216,17 @@ def test_later_releases_name_the_base_model_as_the_application_did(coordinator, 
     assert (coordinator.fetch(), named_base(coordinator.folder)) == (9, None)
 
 
-def test_a_device_learns_its_tasks_new_name_without_a_new_release(coordinator):  # noqa: F811
-    subscription = Subscription(coordinator, Disk(coordinator.folder), coordinator.folder, Limits())
+def test_a_device_learns_its_tasks_new_name_without_a_new_release(coordinator):
+    wake = subscribed(coordinator, Limits())
     coordinator.release("c1", 5)
     for label in ("", "scales", "weights", ""):
         coordinator.state.clusters["c1"].label = label
-        subscription.fetch(coordinator._service.announce(pb.HelloReply(), "a", CONFIG, 1.0), CONFIG)
+        wake()
         facts = json.loads((coordinator.folder / "adapter/release.json").read_text())
         assert (facts["cluster"], facts["version"]) == (label or "c1", 5)
 
 
-def test_the_adapter_that_does_nothing_is_on_the_disk_before_its_facts_say_so(coordinator, monkeypatch):  # noqa: F811
+def test_the_adapter_that_does_nothing_is_on_the_disk_before_its_facts_say_so(coordinator, monkeypatch):
     synced = []
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor).st_ino))
     coordinator.state.clusters["c1"].released = Version(7, 2)

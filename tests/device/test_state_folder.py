@@ -10,11 +10,10 @@ from msgspec.structs import replace
 from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.releases import adapter_downloads
 from fleettune.device import adapter, download, trainer
-from fleettune.device.adapter import Adapters
 from fleettune.device.adapter_folder import AdapterFolder
+from fleettune.device.adopting import Adopting
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
-from fleettune.device.releases import Subscription
 from fleettune.device.state_folder import claim
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
@@ -25,7 +24,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import write_token
 from fleettune.wire.identity import Authority
 from fleettune.wire.refusals import Refused, TryAgain
-from tests.device.test_adapter import CONFIG, Coordinator, in_use, subscribed
+from tests.support.downloads import Coordinator, in_use, subscribed
 
 
 @pytest.fixture
@@ -112,10 +111,11 @@ def test_an_abandoned_download_does_not_take_the_room_of_the_next(coordinator, m
 
 
 def test_a_device_on_its_last_night_does_not_stay_for_a_round_that_a_restore_has_undone(coordinator):
-    subscription = Subscription(Mock(), Disk(coordinator.folder), coordinator.folder, Limits())
-    subscription.follow("c1", 1)
+    folder = coordinator.folder
+    adopting = Adopting(Mock(), Mock(), Disk(folder), folder, Limits(), measures=True, fetches=True)
+    adopting.subscription.follow("c1", 1)
     hellos = [pb.HelloReply(round=1, open=True, held_back=8, epoch=epoch) for epoch in (0, 7)]
-    assert subscription.stay_for(1, Mock(side_effect=hellos), CONFIG, in_turn=True) is False
+    assert adopting.stay_for(1, Mock(side_effect=hellos), Mock(), in_turn=True) is False
 
 
 async def test_an_empty_ledger_tells_no_device_that_it_is_not_enrolled():
@@ -138,7 +138,7 @@ def test_a_restore_takes_a_later_release_away_and_gives_the_backups_again(coordi
     coordinator.release("c1", 6), coordinator.fetch()
     coordinator.state.clusters["c1"].released = backed_up
     enact(coordinator, r.Restored(1))
-    folder, _, version = Adapters(coordinator, CONFIG, coordinator.folder, Limits()).update("", Mock())
+    folder, _, version = coordinator.adapters().fetch("", Mock())
     assert version > 6 and folder.resolve().suffix[1:] == backed_up.weights[-64:-48]
 
 
@@ -157,7 +157,7 @@ def test_after_a_rebase_an_old_adapter_is_not_given_for_a_new_cluster_of_its_nam
     enact(coordinator, r.Rebase(terms))
     state.clusters["c1"] = Cluster(Version(state.number, 0), label="chat")
     with pytest.raises(UserError):
-        Adapters(coordinator, CONFIG, coordinator.folder, Limits()).update("chat", Mock())
+        coordinator.adapters().fetch("chat", Mock())
     assert [path.name for path in coordinator.folder.rglob("*")] == ["adapters", "lock"]
 
 
@@ -172,11 +172,11 @@ def test_a_process_that_withdraws_an_adapter_spares_the_one_that_another_has_jus
     assert in_use(coordinator) == 7
 
 
-def test_a_fetch_that_the_devices_training_overtakes_gives_the_adapter_that_it_has(coordinator, monkeypatch):
+def test_a_fetch_that_the_devices_training_overtakes_goes_on_under_a_new_number(coordinator, monkeypatch):
     monkeypatch.setattr(adapter_downloads, "PIECE_BYTES", 4096)
     coordinator.release("c1", 5), coordinator.fetch(), coordinator.release("c1", 6)
     coordinator.meddle = lambda _: setattr(coordinator.state.devices["a"], "highest_version", 7)
-    assert coordinator.fetch() == 5
+    assert (coordinator.fetch(), in_use(coordinator)) == (6, 8)
 
 
 def test_a_device_that_lost_all_of_its_keys_trusts_nothing_that_it_was_told_under_them(coordinator, monkeypatch):
@@ -194,15 +194,6 @@ def test_a_folder_that_was_wiped_but_for_the_devices_history_is_still_its_own(tm
     plant(tmp_path / "other/history.jsonl")
     with pytest.raises(UserError, match="is not this device's"):
         claim(tmp_path / "other")
-
-
-def test_a_device_without_an_adapter_waits_for_it_in_the_first_round_that_follows_a_restore(coordinator):
-    disk, hello = Disk(coordinator.folder), pb.HelloReply(open=True, epoch=1, era=7, cluster="c1", released={"c1": 6})
-    disk.notes.epoch = 1  # the restored round had closed
-    subscription = Subscription(coordinator, disk, coordinator.folder, Limits())
-    assert subscription.is_left_without(hello)
-    disk.train_in(7, {})
-    assert not subscription.is_left_without(hello)
 
 
 def test_an_inventory_of_another_format_counts_as_lost(tmp_path):

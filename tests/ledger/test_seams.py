@@ -49,7 +49,7 @@ class Nights(Script):
 
     def _check(self, may_go_back: bool) -> None:
         for name, cluster in self.state.clusters.items():
-            compared = [cluster.measuring.released] if cluster.measuring else []
+            compared = [cluster.baseline] if cluster.measuring else []
             assert {each.weights for each in cluster.versions + compared} <= self.blobs | {""}, "a needed blob is gone"
             line = self.line_of(cluster.head.weights)
             assert may_go_back or self.heads.get(name, "") in line, "merged work was dropped without a word"

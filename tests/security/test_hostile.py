@@ -274,11 +274,14 @@ async def test_any_request_to_measure_or_fetch_a_version_gets_an_answer(rig):
     evaluate = pb.EvaluateRequest(ticket=Seal(rig.authority.seal_key).sign(ticket), version=head.number, examples=256)
     predict = pb.PredictRequest(version=head.number, lengths=[5, 7], answers=[2, 1], hidden=noise(12, codec, 1.0))
     measure = pb.MeasureRequest(
-        round=1, version=head.number, nights=[1], losses=[1], released_losses=[1], base_losses=[1]
+        round=1, version=head.number, nights=[1], tokens=[1], losses=[1], released_losses=[1], base_losses=[1]
     )
+    holding = pb.Holding(cluster="c1", sha256=bytes(32), examples=1, loss=1)
     for address, call, good, reasons in (
         (eve.coordinator, calls.MEASURE, measure, {"not_finite"}),
         (eve.coordinator, calls.ADAPTER, pb.AdapterRequest(sha256=bytes.fromhex(head.weights[-64:]), offset=1), set()),
+        (eve.coordinator, calls.COMPARE, pb.CompareRequest(sha256=bytes.fromhex(head.sha256)), set()),
+        (eve.coordinator, calls.HOLDINGS, pb.HoldingsRequest(holdings=[holding]), set()),
         (split, calls.EVALUATE, evaluate, {"forged", "over_ticket"}),
         (split, calls.PREDICT, predict, {"stale_stamp", "not_finite"}),
     ):

@@ -32,7 +32,6 @@ class Script:
         self.server_log: list[dict] = []
         self.faults: dict[int, list[dict]] = defaultdict(list)
         self.rng = np.random.default_rng(0)
-        self.is_in_tail = False
         self._merged: dict[str, np.ndarray] = defaultdict(lambda: np.zeros(64))  # each blob's probe
         self.propose(r.Enroll(list(devices)))
 
@@ -92,7 +91,7 @@ class Script:
         work = r.Work(steps, examples, examples * TOKENS_EACH, examples * 5, seconds)
         shared, own = (self.rng.standard_normal(64, np.float32).tobytes() for _ in range(2))
         stored = [r.LegSteps(leg.number, assignment.device, examples, tuple(range(steps)), examples)]
-        replica = r.ReplicaUpdate(self.state.number, stored, 0, shared, NO_LEAD, is_in_tail=self.is_in_tail)
+        replica = r.ReplicaUpdate(self.state.number, stored, 0, shared, NO_LEAD)
         self._publish(assignment.cluster, [], replica)
         return r.Update(leg.number, "device-half", work, loss, own)
 

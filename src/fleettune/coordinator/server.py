@@ -14,6 +14,7 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.forerunners import ForerunnerService
 from fleettune.coordinator.model_downloads import ModelDownloads
 from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
+from fleettune.coordinator.releases.holdings import HoldingsService
 from fleettune.coordinator.releases.measurements import MeasurementService
 from fleettune.coordinator.releases.reviews import review_nights
 from fleettune.coordinator.rounds.leader import Leader
@@ -62,6 +63,7 @@ async def run(context: Context, settings: Settings) -> None:
 
         downloads, joining = ModelDownloads(context.base, ledger, catch_up.enrolled), context.joining
         adapters = AdapterDownloads(store, ledger, catch_up.enrolled)
+        holdings = HoldingsService(context, view, catch_up.enrolled)
 
         async def hello(name: str, request: pb.HelloRequest) -> pb.HelloReply:
             reply = await check_ins.hello(name, request)
@@ -75,6 +77,8 @@ async def run(context: Context, settings: Settings) -> None:
             calls.FETCH: downloads.fetch,
             calls.MEASURE: catch_up.in_this_era(MeasurementService(context, view, catch_up.enrolled).measure),
             calls.ADAPTER: adapters.fetch,
+            calls.COMPARE: holdings.compare,
+            calls.HOLDINGS: holdings.report,
         }
         enrollment: Handlers = {calls.JOIN: EnrollmentService(ledger, joining.signer).join} if joining else {}
         reach, is_proxied = StoreReach(store), context.is_proxied

@@ -1,21 +1,26 @@
-"""Fetches released adapters: in pieces, checked by hash, and never older than one that the device has had."""
+"""Fetches released adapters: no worse than the device's own, checked by hash, and never under a lower number."""
 
+import errno
 import json
+import logging
 import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from fleettune.device.adapter_folder import SETTINGS_FILE, AdapterFolder, Facts, remove
+from fleettune.device.adapter_folder import SETTINGS_FILE, AdapterFolder, Facts, is_withdrawn, remove
+from fleettune.device.comparing import Comparer, Unmeasured
 from fleettune.device.disk import Disk
 from fleettune.device.download import sha256_of
 from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.device.state_folder import give_to_the_device, require_room
+from fleettune.device.training.measuring import Measurer
 from fleettune.errors import UserError
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, packed_size, unpack
 from fleettune.model.arrays import Adapter, Factors
+from fleettune.model.base import BaseModel
 from fleettune.model.config import ModelConfig
 from fleettune.model.export import export_peft
 from fleettune.wire import fleet_pb2 as pb
@@ -23,6 +28,8 @@ from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Refused
+
+log = logging.getLogger(__name__)
 
 
 class Released(NamedTuple):
@@ -36,7 +43,8 @@ class Released(NamedTuple):
 def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") -> Released:
     """Fetches the released adapter for the device whose state folder this is, even while it trains.
 
-    It waits for a coordinator as long as it takes.
+    It waits for a coordinator as long as it takes. The device keeps the adapter that it has if the release is worse on
+    its own held-back examples, or if no split server is up to measure that.
 
     `base` is where the application has the whole base model, for `AutoPeftModelForCausalLM` to find. Later downloads
     name it too. `task` names a cluster other than the one that the device is in. This is the application's own
@@ -51,11 +59,16 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") ->
     try:
         disk = Disk(state)
         servers = Servers(link, (state / "coordinators").read_text().split(), credentials.name)
-        adapters = Adapters(servers, ModelConfig.load(state / "model"), state, limits, disk.notes.model)
-        night = disk.notes.spending[0]
+        model, night = BaseModel(state / "model"), disk.notes.spending[0]
         try:
             with disk.erasing_if_revoked():
-                released = adapters.update(task, lambda offer: disk.record_fetch(night, offer))
+                hello = servers.hello()
+                comparer = Comparer(servers, Measurer(link, model, disk, folder, limits, hello.token_limit), folder)
+                adapters = Adapters(servers, model.config, folder, limits, comparer, disk.notes.model)
+                released = adapters.fetch(
+                    task, lambda offer: disk.record_fetch(night, offer), disk.notes.highest_version
+                )
+                servers.say_holdings(folder.holdings(hello.era))
         finally:
             with suppress(OSError):  # an application that may only read the folder is still told what is there
                 folder.count_fetch(night, limits.spending[1])
@@ -75,50 +88,117 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") ->
         give_to_the_device(state, "adapters", "history.jsonl")
 
 
+OnOffer = Callable[[pb.AdapterReply], None]
+"""Is told of each version before the device takes it."""
+
+
 class Adapters:
-    def __init__(self, servers: Servers, config: ModelConfig, state: Path, limits: Limits, model: str = "") -> None:
+    def __init__(
+        self,
+        servers: Servers,
+        config: ModelConfig,
+        folder: AdapterFolder,
+        limits: Limits,
+        comparer: Comparer,
+        model: str = "",
+    ) -> None:
         """`model` is the identity of the model that `config` describes."""
         self._servers, self._config, self._limits, self._model = servers, config, limits, model
-        self._folder = AdapterFolder(state)
+        self._folder, self._comparer = folder, comparer
 
-    def update(self, task: str, on_offer: Callable[[pb.AdapterReply], None]) -> Released:
-        """Fetches the release of `task`, or of the device's cluster. Raises `Refused` if the cap does not allow it."""
-        self._folder.drop_damaged()
-        while True:
-            offer = self._offer(task)
-            have = Facts.read(link := self._folder.link_of(offer.cluster))
-            if offer.is_base or not offer.version or (have and offer.version < have.version):
-                break
-            if (have and have == Facts.of(offer, have.file_sha256)) or self._install(offer, on_offer):
-                break
-        if offer.is_base and (not have or offer.version > have.version):
-            if offer.version:
-                on_offer(offer)
-            self._install_base(offer, is_own=not task)
-        if not task:
-            self._folder.prefer(offer.cluster)
-            link = self._folder.in_use
+    def fetch(self, task: str, on_offer: OnOffer, floor: int = 0) -> Released:
+        """For an application, which needs something to load: a release that is not measured, rather than none."""
+        with suppress(Unmeasured):
+            self.update(task, on_offer, floor, is_own=not task, is_needed=True)
+        offer = self._offer(task)
+        link = self._folder.link_of(offer.cluster) if task else self._folder.in_use
+        if not Facts.read(link) and (offer.is_released or offer.is_base):
+            self._install_base(offer, version=0)
+            if not task:
+                self._folder.prefer(offer.cluster, least_version=0)
         if have := Facts.read(link):
             return Released(link, have.cluster, have.version)
-        raise UserError(f"No version of {offer.cluster} has been released for this device: try after the next round.")
+        raise UserError(f"No version of {offer.label or offer.cluster} has been released: try after the next round.")
 
-    def download_size(self, cluster: str) -> int:
-        """Nothing if its release has no weights, or ones that the device has."""
-        offer = self._servers.adapter(pb.AdapterRequest(cluster=cluster))
-        has_weights = offer.cluster == cluster and offer.version and not offer.is_base
-        return self._size(offer) if has_weights and not Facts.read(self._folder.place_for(offer)) else 0
+    def update(
+        self, task: str, on_offer: OnOffer, floor: int = 0, is_own: bool = False, is_needed: bool = False
+    ) -> None:
+        """Takes the release of `task`, or of the device's cluster, unless it is worse than what the device has.
 
-    def is_rolled_back(self, cluster: str) -> bool:
-        """Whether its release has other weights than those in use, and those are withdrawn or it needs no download."""
-        if not (have := Facts.read(self._folder.link_of(cluster))):
+        `floor` is the highest number that the device has had. Only to its own cluster does `adapter` move. Raises
+        `Unmeasured`, or `Refused` if the cap does not allow it.
+        """
+        self._folder.drop_damaged()
+        while (offer := self._offer(task)).is_released:
+            have = Facts.read(self._folder.link_of(offer.cluster))
+            floor = max(floor, have.version if have else 0, 1)
+            if have and have.version and have.sha256 == offer.sha256.hex():
+                if offer.version >= floor and have != Facts.of(offer, have.file_sha256):
+                    self._install(offer, on_offer)
+                break
+            if not self._wants(offer, have, is_needed) or self._replace(offer, have, floor, on_offer):
+                break
+        if is_own and self._should_link(offer):
+            self._folder.prefer(offer.cluster)
+
+    def _wants(self, offer: pb.AdapterReply, have: Facts | None, is_needed: bool) -> bool:
+        if have and 0 < have.version < offer.ordered_in:
+            return True
+        try:
+            if self._comparer.may_replace(offer, have.sha256 if have else "") or offer.is_ordered:
+                return True
+        except Unmeasured:
+            if offer.is_ordered or (is_needed and not (have and have.version)):
+                return True
+            raise
+        log.warning("It keeps what it has, since the release of %s is worse on its own examples.", offer.cluster)
+        return False
+
+    def _should_link(self, offer: pb.AdapterReply) -> bool:
+        """A night of spoilt answers takes a device to another cluster too, so being there is not enough."""
+        new, own = Facts.read(self._folder.link_of(offer.cluster)), Facts.read(self._folder.in_use)
+        if not (new and new.version) or self._folder.preferred() == offer.cluster:
             return False
-        offer = self._servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=bytes.fromhex(have.sha256)))
-        if offer.cluster != cluster or not offer.version or have.sha256 == offer.sha256.hex():
-            return False
-        return offer.is_kept_withdrawn or offer.is_base or bool(Facts.read(self._folder.place_for(offer)))
+        if not (own and own.version) or offer.is_ordered or offer.label in self._folder.memo().tasks:
+            return True
+        if self._folder.preferred() in offer.examined and not (offer.label or offer.cluster in offer.examined):
+            return False  # the operator has said what is right at its task, and nothing of this cluster
+        return self._comparer.may_move(offer.counted, new.sha256, own.sha256)
+
+    def _replace(self, offer: pb.AdapterReply, have: Facts | None, floor: int, on_offer: OnOffer) -> bool:
+        """False if it must look at the offer again."""
+        try:
+            if not (offer.is_base or Facts.read(folder := self._folder.place_for(offer))):
+                with self._folder.alone():
+                    self._folder.make_way_for(offer)
+                self._limits.require(self._bytes_to_come(offer, _draft_of(folder)))
+            if offer.version < floor:  # promise 2
+                wanted, offer = (
+                    offer.sha256,
+                    self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, floor=floor)),
+                )
+                if offer.sha256 != wanted or offer.version < floor:
+                    return offer.sha256 == wanted
+            return self._install(offer, on_offer)
+        except OSError as error:
+            is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+            if not (
+                is_full
+                and have
+                and 0 < have.version < offer.ordered_in
+                and is_withdrawn(self._servers, offer.cluster, have)
+            ):
+                raise
+        log.warning("Its adapter of %s is withdrawn, so the base model stands in until there is room.", offer.cluster)
+        is_in_use = self._folder.preferred() == offer.cluster
+        self._folder.discard(offer.cluster)
+        self._install_base(offer, version=0)
+        if is_in_use:
+            self._folder.prefer(offer.cluster, least_version=0)
+        return False
 
     def _offer(self, task: str) -> pb.AdapterReply:
-        offer = self._servers.adapter(pb.AdapterRequest(cluster=task))
+        offer = self._servers.adapter(pb.AdapterRequest(cluster=task, held=self._comparer.held()))
         self._folder.drop_undone(self._servers, offer.era)
         if self._model not in ("", offer.model):
             raise UserError("The deployment has another base model now: let the device run until it has that one.")
@@ -130,17 +210,15 @@ class Adapters:
             )
         return offer
 
-    def _install(self, offer: pb.AdapterReply, on_offer: Callable[[pb.AdapterReply], None]) -> bool:
+    def _install(self, offer: pb.AdapterReply, on_offer: OnOffer) -> bool:
         """False if the offer is replaced or withheld meanwhile, or its draft is lost. Weights that it has are kept."""
-        folder = self._folder.place_for(offer)
-        draft = folder.with_name(f"{folder.name}.draft")
+        on_offer(offer)
+        if offer.is_base:
+            self._install_base(offer, offer.version)
+            return True
+        draft = _draft_of(folder := self._folder.place_for(offer))
         is_resumed = draft.exists()
         try:
-            if not Facts.read(folder):
-                with self._folder.alone():
-                    self._folder.make_way_for(offer)
-                self._limits.require(self._bytes_to_come(offer, draft))
-            on_offer(offer)
             while not Facts.read(folder) and (reply := self._fetch_piece(offer, draft)):
                 if not reply.data:
                     return False
@@ -157,6 +235,7 @@ class Adapters:
                 remove(draft)
                 if offer.version >= self._folder.version_of(offer.cluster):
                     self._put_in_use(offer)
+            log.info("Version %d of %s is in %s.", offer.version, offer.cluster, self._folder.link_of(offer.cluster))
         except OSError:
             with self._folder.alone():
                 remove(draft)
@@ -165,17 +244,15 @@ class Adapters:
             raise
         return True
 
-    def _install_base(self, offer: pb.AdapterReply, is_own: bool) -> None:
+    def _install_base(self, like: pb.AdapterReply, version: int) -> None:
         """An adapter that changes nothing, so that the application has one to load. It is version 0 unless released."""
-        offer.ClearField("sha256")
+        offer = pb.AdapterReply(cluster=like.cluster, label=like.label, version=version, model=like.model, era=like.era)
         folder = self._folder.place_for(offer)
         with self._folder.alone():
             if not Facts.read(folder):
                 self._write(initial_adapter(self._config, 1), folder)
             if offer.version >= self._folder.version_of(offer.cluster):
                 self._put_in_use(offer)
-        if is_own and not self._folder.in_use.exists():
-            self._folder.prefer(offer.cluster, least_version=0)
 
     def _put_in_use(self, offer: pb.AdapterReply) -> None:
         if base := self._folder.base_of(offer.model):
@@ -223,6 +300,10 @@ class Adapters:
 def _name_base(folder: Path, base: str) -> None:
     settings = json.loads((path := folder / SETTINGS_FILE).read_bytes())
     replace_file(path, json.dumps(settings | {"base_model_name_or_path": base}, indent=2).encode())
+
+
+def _draft_of(folder: Path) -> Path:
+    return folder.with_name(f"{folder.name}.draft")
 
 
 def _size_of(draft: Path) -> int:

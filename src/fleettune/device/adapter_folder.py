@@ -11,7 +11,8 @@ import logging
 import re
 import shutil
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,6 +27,8 @@ log = logging.getLogger(__name__)
 
 FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE = "release.json", "adapter_config.json", "adapter_model.safetensors"
 CLUSTER_NAME = re.compile("c[0-9]{1,9}")
+MOST_HOLDINGS = 32
+"""So many fit in one request to a coordinator."""
 _FILES = {FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE}
 _DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link|wanted)")
 
@@ -57,11 +60,41 @@ class Facts(NamedTuple):
         replace_file(folder / FACTS_FILE, json.dumps(self._asdict()).encode())
 
 
+class Finding(NamedTuple):
+    """What a device made of a release. `Holding` in `fleet.proto` has the fields."""
+
+    offered_sha256: str = ""
+    examples: int = 0
+    loss: float = 0.0
+    former_loss: float = 0.0
+    is_worse: bool = False
+    is_answered_badly: bool = False
+
+
+@dataclass
+class Memo:
+    """What a device has worked out about adapters. It can work it all out again, so one that is unreadable is empty."""
+
+    losses: dict[str, dict[str, float]] = field(default_factory=dict)
+    """Of whole answers, by the hash of the weights and that of the example."""
+    findings: dict[str, Finding] = field(default_factory=dict)
+    """By cluster."""
+    tasks: list[str] = field(default_factory=list)
+    """Those that the application named for its latest examples."""
+
+
+def is_withdrawn(servers: Servers, cluster: str, facts: Facts) -> bool:
+    """Whether the ledger no longer has these weights among that cluster's releases."""
+    offer = servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=bytes.fromhex(facts.sha256)))
+    return offer.model != facts.model or not offer.cluster or bool(facts.sha256 and offer.is_kept_withdrawn)
+
+
 class AdapterFolder:
     def __init__(self, state: Path) -> None:
         self.in_use, self._copies = state / "adapter", state / "adapters"
         self._spent = self._copies / "fleettune-fetched.bytes"
         self._base = self._copies / "fleettune-base.json"
+        self._memo = self._copies / "fleettune-memo-1.json"
 
     def link_of(self, cluster: str) -> Path:
         """The name is a server's word, so it is checked before it becomes a path."""
@@ -92,6 +125,31 @@ class AdapterFolder:
             _point(link, Path(place.name))
             link.with_suffix(".wanted").unlink(missing_ok=True)
 
+    def memo(self) -> Memo:
+        try:
+            memo = Memo(**json.loads(self._memo.read_bytes()))
+            memo.findings = {cluster: Finding(*each) for cluster, each in memo.findings.items()}
+        except (OSError, ValueError, TypeError, AttributeError):
+            return Memo()
+        return memo
+
+    @contextmanager
+    def changing_memo(self) -> Iterator[Memo]:
+        """A full disk loses the change."""
+        memo = self.memo()
+        yield memo
+        with suppress(OSError), self.alone():
+            replace_file(self._memo, json.dumps(asdict(memo)).encode())
+
+    def holdings(self, era: int) -> pb.HoldingsRequest:
+        request, findings = pb.HoldingsRequest(era=era), self.memo().findings
+        for cluster in sorted(self._own().keys() | findings.keys())[:MOST_HOLDINGS]:
+            facts, finding = Facts.read(self.link_of(cluster)), findings.get(cluster, Finding())
+            found = finding._asdict() | {"offered_sha256": bytes.fromhex(finding.offered_sha256)}
+            sha256 = bytes.fromhex(facts.sha256 if facts else "")
+            request.holdings.add(cluster=cluster, sha256=sha256, is_in_use=cluster == self.preferred(), **found)
+        return request
+
     def note_base(self, link: Path, base: str) -> None:
         """Call `alone`. Where the application has the base model of that adapter."""
         if facts := Facts.read(link):
@@ -118,31 +176,37 @@ class AdapterFolder:
 
     def prefer(self, cluster: str, least_version: int = 1) -> None:
         """Points `adapter` at this cluster's, if there is one."""
-        if self.version_of(cluster) >= least_version and self._preferred() != cluster:
+        if self.version_of(cluster) >= least_version and self.preferred() != cluster:
             with self.alone():
                 _point(self.in_use, Path(self._copies.name, cluster))
 
     def keep_only(self, clusters: Collection[str]) -> None:
         """Deletes other clusters' adapters, except the one that `adapter` points at."""
-        for cluster in self._own().keys() - {*clusters, self._preferred()}:
-            with self.alone():
-                self._drop(cluster)
+        kept = {*clusters, self.preferred()}
+        for cluster in (self._own().keys() | self.memo().findings.keys()) - kept:
+            self.discard(cluster)
 
     def clear(self) -> None:
         for cluster in self._own():
-            with self.alone():
-                self._drop(cluster)
+            self.discard(cluster)
+
+    def discard(self, cluster: str) -> None:
+        with self.alone():
+            self._drop(cluster)
+        if cluster in self.memo().findings:
+            with self.changing_memo() as memo:
+                memo.findings.pop(cluster, None)
 
     def drop_undone(self, servers: Servers, era: int) -> None:
-        """After a restore or a rebase, keeps only the weights that are still their cluster's release for it."""
+        """After a restore or a rebase, keeps only the weights that are still among their cluster's releases."""
         for cluster in self._own():
             if (facts := Facts.read(link := self.link_of(cluster))) and facts.era < era:
-                offer = servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=bytes.fromhex(facts.sha256)))
+                is_undone = is_withdrawn(servers, cluster, facts)
                 with self.alone():
                     if Facts.read(link) != facts:  # another process has seen to it
                         continue
-                    if (offer.model, offer.sha256.hex()) == (facts.model, facts.sha256):
-                        facts._replace(cluster=offer.label or cluster, era=offer.era).write(link)
+                    if not is_undone:
+                        facts._replace(era=era).write(link)
                         continue
                     self._drop(cluster)
                 log.warning("Version %d of %s is withdrawn by a restore or a new model.", facts.version, cluster)
@@ -187,12 +251,13 @@ class AdapterFolder:
     def _drop(self, cluster: str) -> None:
         """Call `alone`. The links go first, so that none leads to half of an adapter."""
         is_copy = not self.in_use.is_symlink() and _is_own(self.in_use)
-        if is_copy or self._preferred() == cluster:
+        if is_copy or self.preferred() == cluster:
             remove(self.in_use)
         for path in self._own().get(cluster, []):
             remove(path)
 
-    def _preferred(self) -> str:
+    def preferred(self) -> str:
+        """The cluster at whose adapter `adapter` points."""
         target = self.in_use.readlink() if self.in_use.is_symlink() else Path()
         return target.name if target.parent == Path(self._copies.name) else ""
 

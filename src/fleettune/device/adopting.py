@@ -1,16 +1,21 @@
-"""A device's part in releases: it measures each night's versions, and fetches those that it is to use."""
+"""A device's part in releases: it votes on each night's versions, and fetches those that it is to use."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
+from fleettune.device.adapter import Adapters
+from fleettune.device.adapter_folder import AdapterFolder
+from fleettune.device.comparing import Comparer
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
-from fleettune.device.releases import LONGEST_REST_S, Subscription
+from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
-from fleettune.device.training.measuring import measure
+from fleettune.device.training.measuring import Measurer, vote
 from fleettune.model.base import BaseModel
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
+
+LONGEST_REST_S = 60.0
 
 
 class Adopting:
@@ -18,48 +23,64 @@ class Adopting:
         self, servers: Servers, link: Link, disk: Disk, folder: Path, limits: Limits, *, measures: bool, fetches: bool
     ) -> None:
         self._servers, self._link, self._disk, self._limits = servers, link, disk, limits
+        self._folder = AdapterFolder(folder)
         self._measures, self._fetches = measures, fetches
         self.subscription = Subscription(servers, disk, folder, limits)
         self.most_held_back = 0
         """How many examples the device may hold back in this round."""
-        self._has_missed_it = False
+        self._may_be_awaited = False
 
     def hear(self, hello: pb.HelloReply) -> None:
         """Takes each reply to a hello."""
-        self.subscription.drop_undone(hello)
+        self.subscription.hear(hello)
 
     def begin(self, hello: pb.HelloReply) -> None:
         """Takes the reply with which the device joins a round."""
         self.most_held_back = hello.held_back if self._measures else 0
-        self._has_missed_it = not hello.open  # so it may be awaited for examples that it has lost, and must say so
+        self._may_be_awaited = not hello.open  # for examples that it has since lost, and it must say so
+
+    def note_tasks(self, names: Collection[str]) -> None:
+        """Takes the tasks that the application has named for tonight's examples. `adapter` moves to one at once."""
+        if self._folder.memo().tasks != sorted(names):
+            with self._folder.changing_memo() as memo:
+                memo.tasks = sorted(names)
 
     def fetch_if_due(self, hello: pb.HelloReply, base: BaseModel | None) -> None:
         if self._fetches and not hello.fetch_in_s and base:
-            self.subscription.fetch(hello, base.config)
-
-    def wait_if_left_without(self, hello: pb.HelloReply, say_hello: Callable[[], pb.HelloReply]) -> pb.HelloReply:
-        """After a restore, waits for its turn to fetch before it trains."""
-        while self._fetches and hello.fetch_in_s and self.subscription.is_left_without(hello):
-            self._servers.rest(min(hello.fetch_in_s, LONGEST_REST_S))
-            hello = say_hello()
-        return hello
+            self._fetch(hello, base)
 
     def describe(self, request: pb.CheckInRequest) -> None:
-        request.measures = self._will_measure
-        request.lacks.extend(self.subscription.lacking() if self._fetches else [])
+        """Call once the request has its backlog."""
+        may_hold_some = self._disk.held_back.nights or request.backlog.total > request.backlog.position
+        request.measures = bool(self.most_held_back and may_hold_some)
+        self._may_be_awaited |= request.measures
 
     @property
     def is_awaited(self) -> bool:
         """Whether it must call to measure once its training is over."""
-        return self._will_measure or bool(self._has_missed_it and self.most_held_back)
+        return bool(self.most_held_back and (self._may_be_awaited or self._disk.held_back.nights))
 
     def measure(self, night: int, base: BaseModel, token_limit: int) -> None:
-        measure(self._servers, self._link, base, self._disk, night, token_limit, self._limits)
+        vote(self._servers, self._measurer(base, token_limit), self._disk, night, self._limits)
 
     def stay_for(self, night: int, say_hello: Callable[[], pb.HelloReply], base: BaseModel, in_turn: bool) -> bool:
-        """Stays for that round's releases. False if a restore undid it."""
-        return self.subscription.stay_for(night, say_hello, base.config, in_turn)
+        """Fetches once that round has been reviewed. Where nobody measures, no device is kept until the close.
 
-    @property
-    def _will_measure(self) -> bool:
-        return bool(self.most_held_back and self._disk.held_back.nights)
+        False if a backup is restored meanwhile, since the round may then be waiting for this device.
+        """
+        while (hello := say_hello()).epoch <= self._disk.notes.epoch and self.subscription.followed(hello):
+            if (hello.reviewed or hello.round != night) and not (in_turn and hello.fetch_in_s):
+                self._fetch(hello, base)
+                break
+            if not hello.held_back:
+                break
+            self._servers.rest(hello.fetch_in_s or min(hello.call_again_s, LONGEST_REST_S))
+        return hello.epoch <= self._disk.notes.epoch
+
+    def _fetch(self, hello: pb.HelloReply, base: BaseModel) -> None:
+        comparer = Comparer(self._servers, self._measurer(base, hello.token_limit), self._folder)
+        adapters = Adapters(self._servers, base.config, self._folder, self._limits, comparer, self._disk.notes.model)
+        self.subscription.fetch(hello, adapters)
+
+    def _measurer(self, base: BaseModel, token_limit: int) -> Measurer:
+        return Measurer(self._link, base, self._disk, self._folder, self._limits, token_limit)

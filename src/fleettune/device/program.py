@@ -189,7 +189,7 @@ class Device:
             self._fetch_if_due(hello)
             self._servers.rest(hello.call_again_s)
             hello = self._hello()
-        return self._adopting.wait_if_left_without(hello, self._hello)
+        return hello
 
     def _hello(self) -> pb.HelloReply:
         hello = self._servers.hello()

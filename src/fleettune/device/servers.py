@@ -68,6 +68,16 @@ class Servers:
     def adapter(self, request: pb.AdapterRequest) -> pb.AdapterReply:
         return self._ask_coordinator(calls.ADAPTER, request, TIMEOUT_S)
 
+    def compare(self, request: pb.CompareRequest) -> pb.CompareReply:
+        return self._ask_coordinator(calls.COMPARE, request, 0.0)
+
+    def say_holdings(self, request: pb.HoldingsRequest) -> bool:
+        """Tells a coordinator which adapters the device has. It is tried once, and returns whether it was heard."""
+        with suppress(Refused, TryAgain):
+            self._link.call(self._coordinator, calls.HOLDINGS, request, TIMEOUT_S)
+            return True
+        return False
+
     def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str]) -> pb.HandInReply:
         """Until it is answered, or the cap has no room for another try."""
         sending_s = len(request.factors) / calls.SLOWEST_BYTES_PER_S

@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from fleettune.ledger.records import Declare, Regroup, Retire
-from fleettune.ledger.serving import forget_former_clusters, former_cluster
 from fleettune.ledger.state import Cluster, Device, State, Version
 
 
@@ -75,14 +74,8 @@ def retire(state: State, record: Retire) -> str | None:
     cluster.ended = True
     if record.nearest:
         state.clusters[record.nearest].centres = state.clusters[record.nearest].centres + cluster.centres
-    was_spoilt = any(each.may_be_spoilt for each in cluster.reviews if each.is_release)
-    for name, device in state.devices.items():
+    for device in state.devices.values():
         if device.cluster == record.cluster:
-            keeps_it = device.uses == record.cluster and not was_spoilt  # what it had before is another task's
-            device.cluster = None if keeps_it else former_cluster(state, name)
-            if device.uses in (None, record.cluster):
-                device.uses = device.cluster or device.uses
-            if keeps_it:
-                forget_former_clusters(state, name, cluster)
+            device.cluster = None
     state.grouping += 1
     return None

@@ -1,6 +1,5 @@
 """The rules for tokens, and for the devices that join with them. Each returns a reason to reject, or None."""
 
-from fleettune.ledger import releases, serving
 from fleettune.ledger.records import Invite, Join, Withdraw
 from fleettune.ledger.state import Device, Invitation, State
 
@@ -49,9 +48,8 @@ def join(state: State, record: Join) -> str | None:
     if why := why_not_join(state, record, state.time):
         return why
     state.invitations[record.token].used_by[record.key] = record.device
-    if record.device in state.devices:
-        serving.note_lost_adapters(state, record.device)
-        releases.offer_again(state, record.device)
+    if known := state.devices.get(record.device):  # it has forgotten what it fetched, and none may come under less
+        known.highest_version = max(known.highest_version, state.highest_release)
     replace_key(state, state.devices.setdefault(record.device, Device(joined=state.number)), record.key)
     return None
 

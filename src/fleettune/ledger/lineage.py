@@ -38,6 +38,7 @@ def resume_from_backup(state: State) -> None:
     state.era, state.released_at = state.number, state.time
     for name, cluster in state.clusters.items():
         begin(state, name, cluster.head, "a backup was restored", is_revoked)
+        cluster.end_trial()
         # Devices have seen higher numbers than the release's. No record had the one before this in the new epoch.
         if cluster.released.number:
             is_head = cluster.released.weights == cluster.head.weights

@@ -6,9 +6,10 @@ import msgspec
 
 from fleettune.ledger.record import Record
 from fleettune.ledger.release_records import AboutReleases
-from fleettune.ledger.release_records import CutTail as CutTail
 from fleettune.ledger.release_records import EvaluationSet as EvaluationSet
+from fleettune.ledger.release_records import Holdings as Holdings
 from fleettune.ledger.release_records import Measurement as Measurement
+from fleettune.ledger.release_records import Reissue as Reissue
 from fleettune.ledger.release_records import Release as Release
 from fleettune.ledger.release_records import Reviewed as Reviewed
 from fleettune.ledger.release_records import Rollback as Rollback
@@ -119,8 +120,6 @@ class BacklogReport(Record, frozen=True):
     """The cluster of its work, if only a few last examples are left, which are another's."""
     is_stray: bool = False
     """Whether it waits for a cluster to be founded."""
-    lacks: list[str] = []
-    """The clusters of which it has no adapter."""
 
 
 class NewCluster(msgspec.Struct, frozen=True, array_like=True):
@@ -274,8 +273,6 @@ class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
     """The probe of what they changed in the layers above the cut."""
     lead: Lead | None = None
     slow_steps: list[SlowStep] = []
-    is_in_tail: bool = False
-    """Whether a few devices have taken it some way alone: see `tails.py`."""
 
 
 class Refusal(Record, frozen=True):

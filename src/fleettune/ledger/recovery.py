@@ -11,18 +11,12 @@ _LOST = "the update was saved, but is not in the backup that has been restored"
 
 
 def needed_blobs(state: State) -> set[str]:
-    keys = {key for each in state.clusters.values() if each.measuring for key in each.measuring.released.blobs}
-    keys |= {key for each in state.clusters.values() if each.tail for key in each.tail.before.blobs}
+    keys: set[str] = set()
     for cluster in state.clusters.values():
         keys |= {cluster.evaluation_set, *(key for version in cluster.versions for key in version.blobs)}
-        keys |= {version.weights for devices in _on_devices(cluster) for version in devices.values()}
+        keys |= {version.weights for version in cluster.former_releases}
         keys |= {saved.update.factors for saved in cluster.pending.values()}
     return keys - {""}
-
-
-def _on_devices(cluster: Cluster) -> list[dict[str, Version]]:
-    """The versions that single devices keep, and are asked to measure. No cluster need have them any more."""
-    return [cluster.withheld, *([cluster.measuring.guests, cluster.measuring.retired] if cluster.measuring else [])]
 
 
 def lost_updates(cluster: Cluster, missing: set[str]) -> list[Saved]:
@@ -36,20 +30,15 @@ def do_without(state: State, missing: set[str]) -> None:
             _give_up(state, cluster, saved)
         _keep_bare_weights(cluster, missing)
         cluster.kept = {night: kept for night, kept in cluster.kept.items() if kept.weights not in missing}
-        for devices in _on_devices(cluster):
-            devices |= {each: Version(0, 0) for each, kept in devices.items() if kept.weights in missing}
-        if cluster.tail and cluster.tail.before.blobs & missing:
-            cluster.tail = None
-        if cluster.spare and cluster.spare.weights in missing:
-            cluster.spare = None
+        cluster.former_releases = [each for each in cluster.former_releases if each.weights not in missing]
+        if cluster.trial and cluster.trial.version.weights in missing:
+            cluster.trial = None
+        if cluster.baseline.weights in missing:
+            cluster.candidate = cluster.measuring = None
         if cluster.evaluation_set in missing:
             cluster.evaluation_set = ""
         if cluster.released.weights in missing:
             cluster.released = Version(0, 0)
-        if cluster.measuring and cluster.measuring.released.weights in missing:
-            cluster.measuring = None
-        if cluster.measuring and cluster.measuring.candidate and cluster.measuring.candidate.weights in missing:
-            cluster.measuring.candidate = None
         if cluster.head.weights in missing:
             sound = (each for each in (cluster.released, *cluster.kept.values()) if _is_sound(cluster, each))
             older = max(sound, key=lambda each: each.number, default=Version(0, 0))
@@ -65,17 +54,14 @@ def _keep_bare_weights(cluster: Cluster, missing: set[str]) -> None:
 
     cluster.head, cluster.released = bare(cluster.head), bare(cluster.released)
     cluster.kept = {night: bare(kept) for night, kept in cluster.kept.items()}
-    cluster.spare = cluster.spare and bare(cluster.spare)
-    if measuring := cluster.measuring:
-        measuring.released, measuring.candidate = (
-            bare(measuring.released),
-            measuring.candidate and bare(measuring.candidate),
-        )
+    cluster.candidate = cluster.candidate and bare(cluster.candidate)
+    if cluster.trial:
+        cluster.trial.version = bare(cluster.trial.version)
 
 
 def _is_sound(cluster: Cluster, version: Version) -> bool:
     """Whether a version is the released one, or was released and has not been withdrawn."""
-    return version == cluster.released or bool((review := cluster.review_of(version)) and review.is_release)
+    return version == cluster.released or bool((review := cluster.review_of(version)) and review.has_passed)
 
 
 def _give_up(state: State, cluster: Cluster, saved: Saved) -> None:

@@ -1,18 +1,13 @@
 """The records by which versions are measured, judged and released."""
 
+import msgspec
+
 from fleettune.ledger.record import Record
 from fleettune.ledger.review import Review
 
 
-class Rollback(Record, frozen=True):
-    """Publishes the weights of a kept version under a new number, and releases them."""
-
-    cluster: str
-    version: int
-
-
 class Measurement(Record, frozen=True):
-    """One device's loss on each of its held-back examples, under a night's last version and under the released one."""
+    """One device's vote: the loss of each held-back answer, whole, under a night's last version and its predecessor."""
 
     cluster: str
     round: int
@@ -22,30 +17,11 @@ class Measurement(Record, frozen=True):
     is_slow: bool
     nights: list[int]
     """The round in which each example was held back."""
+    tokens: list[int]
     losses: list[float]
     released_losses: list[float]
     base_losses: list[float]
-    """The base model's losses on this round's examples."""
-    swapped_losses: list[float]
-    """The last version's losses on this round's answers after one another's prompts. Empty if it has none."""
-    candidate_losses: list[float] = []
-    """Those of the last night's unreleased version on this round's examples, if there is one."""
-    candidate_swapped_losses: list[float] = []
-    is_new_work: bool = False
-    """Whether it has examples of other clusters, and is now asked other things than in any of them."""
-    has_new_answers: bool = False
-    before_tail_losses: list[float] = []
-    """As `losses`, under the version from before the night's tail, if it has one."""
-    before_tail_swapped_losses: list[float] = []
-
-
-class CutTail(Record, frozen=True):
-    """Makes the version from before the tail the night's last, in place of the one with these weights."""
-
-    cluster: str
-    round: int
-    weights: str
-    why: str
+    """The base model's, on the first examples: those of nights that have not passed yet."""
 
 
 class Reviewed(Record, frozen=True):
@@ -53,7 +29,22 @@ class Reviewed(Record, frozen=True):
 
 
 class Release(Record, frozen=True):
-    """The operator releases the latest night's version, which was held or not measured, or whose tail was cut off."""
+    """The operator releases a kept version to a share of the devices, whatever its verdict was."""
+
+    cluster: str
+    version: int
+    share: float = 1.0
+
+
+class Rollback(Record, frozen=True):
+    """Publishes the weights of a kept version under a new number, and releases them."""
+
+    cluster: str
+    version: int
+
+
+class Reissue(Record, frozen=True):
+    """Gives a release a new number, for a device that needs it and has had a higher one."""
 
     cluster: str
     version: int
@@ -67,5 +58,25 @@ class EvaluationSet(Record, frozen=True):
     """A blob; empty to leave the decision to the devices again."""
 
 
+class Holding(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a device has of one cluster, and what it made of that cluster's release. `fleet.proto` has the fields."""
+
+    sha256: str = ""
+    is_in_use: bool = False
+    offered_sha256: str = ""
+    examples: int = 0
+    loss: float = 0.0
+    former_loss: float = 0.0
+    is_worse: bool = False
+    is_answered_badly: bool = False
+
+
+class Holdings(Record, frozen=True):
+    """A device's adapters, by their clusters. No verdict depends on them."""
+
+    device: str
+    adapters: dict[str, Holding]
+
+
 ByTheOperator = Rollback | Release | EvaluationSet
-AboutReleases = ByTheOperator | Measurement | CutTail | Reviewed
+AboutReleases = ByTheOperator | Measurement | Reviewed | Reissue | Holdings

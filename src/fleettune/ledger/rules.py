@@ -9,7 +9,7 @@ from itertools import takewhile
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.ledger import allowance, clusters, enrollment, lineage, recovery, releases, serving, stints, tails
+from fleettune.ledger import allowance, clusters, enrollment, lineage, recovery, releases, stints
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.rebasing import rebase
@@ -177,7 +177,6 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         device.excuse = record.excuse
     if record.cluster in state.clusters and not state.clusters[record.cluster].ended:
         device.cluster, state.clusters[record.cluster].used_in = record.cluster, record.round
-    serving.note_lacking_adapters(state, record.device, record.lacks)
     clusters.go_home(state, device)
     return None
 
@@ -236,7 +235,6 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     cluster.pending[leg.number] = Saved(leg, record, now.merging_in, state.time)
     cluster.trained += record.work.examples
     stints.count(cluster, leg.number, record.work.examples)
-    tails.count(cluster, leg, record.work.examples)
     releases.count_work(cluster, leg.assignment.device, record.work.examples)
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes, device.saved_leg = 0, leg.number
@@ -270,7 +268,6 @@ def _publish(state: State, record: r.Publish) -> Verdict:
     tokens = cluster.head.tokens
     if replica := record.replica:
         tokens = replica.tokens
-        tails.follow(state, record.cluster, replica)
         for each in replica.legs:
             allowance.count_stored(state, record.cluster, each)
     version = record.parent + 1, record.weights, record.rank, cluster.head.lineage, tokens
@@ -299,7 +296,7 @@ def _restore(state: State, record: r.Restored) -> Verdict:
         enrollment.replace_key(state, state.devices.setdefault(name, Device()), enrollment.UNKNOWN_KEY)
     recovery.do_without(state, set(record.missing))
     for each in record.rollbacks:
-        releases.roll_back(state, each)
+        releases.apply(state, each)
     for retirement in record.retirements:
         clusters.retire(state, retirement)
     lineage.resume_from_backup(state)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fleettune.ledger.answers import Answers
 from fleettune.ledger.records import Assignment, BacklogReport, Terms, Update
+from fleettune.ledger.release_records import Holding
 from fleettune.ledger.release_state import Versions
 from fleettune.ledger.version import Version
 from fleettune.wire.refusals import Reason
@@ -143,8 +144,8 @@ class Device(Struct, gc=False):
     """Its latest that was acknowledged. It may not have heard so, and may ask again after any absence."""
     keys: tuple[str, ...] = ()
     """The hashes of the keys that have joined under its name. Each replaces those before it."""
-    uses: str | None = None
-    """The cluster whose release it was last given as its own: see `serving.py`."""
+    adapters: dict[str, Holding] = {}
+    """What it last said that it has of each cluster."""
     joined: int = 0
     """The number of the record by which its name first joined."""
     era_positions: dict[int, int] = {}
@@ -236,7 +237,7 @@ class State(Struct):
     @property
     def highest_release(self) -> int:
         """Fetches leave no record, so any device may have had this number."""
-        return max((cluster.released.number for cluster in self.clusters.values()), default=0)
+        return max((each.number for cluster in self.clusters.values() for each in cluster.offers), default=0)
 
     @property
     def centres(self) -> dict[str, list[bytes]]:

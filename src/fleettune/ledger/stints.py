@@ -1,14 +1,13 @@
 """Which acknowledged examples are behind a cluster's head, and which were set aside when it went back.
 
-A stint ends at each round's opening and whenever all legs are ended, and before a tail that is cut off. So every
-version that a cluster can go back to is the last of a stint. An example belongs to the stint that holds its pass,
-however late it is handed in.
+A stint ends at each round's opening and whenever all legs are ended. So every version that a cluster can go back to is
+the last of a stint. An example belongs to the stint that holds its pass, however late it is handed in.
 """
 
 from collections.abc import Iterator
 
 from fleettune.ledger.release_state import Stint
-from fleettune.ledger.state import Cluster, State, Version
+from fleettune.ledger.state import Cluster, State
 
 
 def count(cluster: Cluster, leg: int, examples: int) -> None:
@@ -19,8 +18,6 @@ def count(cluster: Cluster, leg: int, examples: int) -> None:
 def begin(state: State, cluster: Cluster, weights: str, why: str = "") -> int:
     """Called before the head takes these weights. Returns the examples that this sets aside, for that reason."""
     cluster.stints[-1].last_weights = cluster.head.weights
-    if weights != cluster.head.weights:
-        cluster.tail = None
     behind, set_aside = {each.began_in for each in _behind(cluster, weights)}, 0
     for stint in cluster.stints:
         if stint.began_in in behind:
@@ -32,17 +29,9 @@ def begin(state: State, cluster: Cluster, weights: str, why: str = "") -> int:
     return set_aside
 
 
-def split(cluster: Cluster, after: Version, examples: int) -> None:
-    """Ends a stint at one of its versions. So many examples came later, in it and in the stints since."""
-    at = sum(each.began_in < after.number for each in cluster.stints)
-    whole, examples = cluster.stints[at - 1], examples - sum(each.examples for each in cluster.stints[at:])
-    cluster.stints.insert(at, Stint(after.number, whole.round, after.weights, whole.last_weights, examples))
-    whole.last_weights, whole.examples = after.weights, whole.examples - examples
-
-
 def forget_before(cluster: Cluster, night: int) -> None:
     """Keeps older stints only while a hold could still set them aside, or until that is as old."""
-    released = {each.began_in for each in _behind(cluster, cluster.released.weights)}
+    released = {each.began_in for each in _behind(cluster, cluster.baseline.weights)}
     cluster.stints[:-1] = [
         each
         for each in cluster.stints[:-1]

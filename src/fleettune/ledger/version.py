@@ -18,5 +18,10 @@ class Version(Struct, frozen=True, gc=False):
     """A blob: what the replica's weights had over these, which later versions take in."""
 
     @property
+    def sha256(self) -> str:
+        """Of its weights, in hexadecimal. It is empty for the initial adapter."""
+        return self.weights[-64:]
+
+    @property
     def blobs(self) -> set[str]:
         return {self.weights, self.lead} - {""}

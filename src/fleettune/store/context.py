@@ -61,6 +61,8 @@ class Context:
     joining: Joining | None = None
     replace: tuple[str, ...] = ()
     """The secrets that devices are told to replace."""
+    needs_approval: bool = False
+    """Whether a version that passes the gate waits for `fleettune release`."""
     peer_address: str = ""
     """Where other servers reach a split server: directly, never through a proxy."""
     peer_listen: str = ""

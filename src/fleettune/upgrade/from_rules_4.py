@@ -9,12 +9,23 @@ from types import SimpleNamespace
 import msgspec
 
 from fleettune.ledger.state import State
+from fleettune.upgrade import releases_from_rules_4
 
-NOT_COPIED = {"Version": {"optimizer"}}
+NOT_COPIED = {
+    "Version": {"optimizer"},
+    "Cluster": {"served", "withheld", "waiting", "left", "stands_in", "tail", "spare", "measuring"},
+    "Device": {"uses"},
+    "BacklogReport": {"lacks"},
+    "Review": {"is_noise", "failed", "strays", "withheld", "is_base_better", "may_be_spoilt", "is_unheard"}
+    | {"better_off", "cut_back_to", "latest_rises"},
+}
 """By the struct that took their place: the old fields that `convert` moves elsewhere, or that nothing needs."""
 
 
 def convert(old: SimpleNamespace) -> State:
     """Returns the same ledger under this release's rules. An open round stays open, with its legs."""
     old.bare_pairs = bool(old.clusters)
-    return msgspec.convert(old, State, from_attributes=True)
+    measured = releases_from_rules_4.prepare(old)
+    state = msgspec.convert(old, State, from_attributes=True)
+    releases_from_rules_4.measure_again(state, measured)
+    return state

@@ -17,12 +17,6 @@ SLOWEST_BYTES_PER_S = 20_000
 """The slowest upload of an update that either end waits for."""
 MOST_MEASURED = 128
 """The most examples in one device's measurement."""
-FEWEST_PROMPTS = 6
-
-
-def can_compare(these: int, those: int) -> bool:
-    """Whether a device with so many held-back examples of two clusters looks at whether they ask the same things."""
-    return min(these, those) >= 2 and these + those >= FEWEST_PROMPTS
 
 
 @dataclass(frozen=True)

@@ -227,9 +227,7 @@ Global___FetchReply: _TypeAlias = FetchReply  # noqa: Y015
 
 @_typing.final
 class HeldBack(_message.Message):
-    """Without a version it only asks what to do. With one, it has each held-back example's night and losses.
-    Names some held-back examples: the round that they are from, and the cluster that trained those beside them.
-    """
+    """Names some held-back examples: the round that they are from, and the cluster that trained those beside them."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -253,37 +251,34 @@ Global___HeldBack: _TypeAlias = HeldBack  # noqa: Y015
 
 @_typing.final
 class MeasureRequest(_message.Message):
+    """Without a version it only asks what to do. With one, it has each held-back example's night and losses."""
+
     DESCRIPTOR: _descriptor.Descriptor
 
     ROUND_FIELD_NUMBER: _builtins.int
     VERSION_FIELD_NUMBER: _builtins.int
     NIGHTS_FIELD_NUMBER: _builtins.int
+    TOKENS_FIELD_NUMBER: _builtins.int
     LOSSES_FIELD_NUMBER: _builtins.int
     RELEASED_LOSSES_FIELD_NUMBER: _builtins.int
     BASE_LOSSES_FIELD_NUMBER: _builtins.int
-    SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
-    CANDIDATE_LOSSES_FIELD_NUMBER: _builtins.int
-    CANDIDATE_SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
-    IS_NEW_WORK_FIELD_NUMBER: _builtins.int
-    HAS_NEW_ANSWERS_FIELD_NUMBER: _builtins.int
-    TOKENS_FIELD_NUMBER: _builtins.int
-    BEFORE_TAIL_LOSSES_FIELD_NUMBER: _builtins.int
-    BEFORE_TAIL_SWAPPED_LOSSES_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     version: _builtins.int
     cluster: _builtins.str
     """whose version it has measured"""
     era: _builtins.int
     """as in a CheckInRequest"""
-    is_new_work: _builtins.bool
-    """it has earlier nights' examples, and this cluster's prompts are unlike them all"""
-    has_new_answers: _builtins.bool
-    """and so are its answers"""
     @_builtins.property
-    def nights(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]: ...
+    def nights(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """the fresh ones first"""
+
+    @_builtins.property
+    def tokens(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """the scored ones of each answer"""
+
     @_builtins.property
     def losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
         """each of a whole answer"""
@@ -292,35 +287,11 @@ class MeasureRequest(_message.Message):
     def released_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]: ...
     @_builtins.property
     def base_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """on this round's examples"""
-
-    @_builtins.property
-    def swapped_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """on their answers after other examples' prompts; empty if it has no other"""
+        """on the fresh examples"""
 
     @_builtins.property
     def held(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
         """all that it has"""
-
-    @_builtins.property
-    def candidate_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """as base_losses, if the ticket has a fourth version"""
-
-    @_builtins.property
-    def candidate_swapped_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """as swapped_losses, under that version"""
-
-    @_builtins.property
-    def tokens(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """the scored ones of each answer"""
-
-    @_builtins.property
-    def before_tail_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """as losses, under the version from before the night's tail"""
-
-    @_builtins.property
-    def before_tail_swapped_losses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.float]:
-        """as swapped_losses, under that version"""
 
     def __init__(
         self,
@@ -328,24 +299,17 @@ class MeasureRequest(_message.Message):
         round: _builtins.int = ...,
         version: _builtins.int = ...,
         nights: _abc.Iterable[_builtins.int] | None = ...,
+        tokens: _abc.Iterable[_builtins.int] | None = ...,
         losses: _abc.Iterable[_builtins.float] | None = ...,
         released_losses: _abc.Iterable[_builtins.float] | None = ...,
         base_losses: _abc.Iterable[_builtins.float] | None = ...,
-        swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
         held: _abc.Iterable[Global___HeldBack] | None = ...,
         cluster: _builtins.str = ...,
         era: _builtins.int | None = ...,
-        candidate_losses: _abc.Iterable[_builtins.float] | None = ...,
-        candidate_swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
-        is_new_work: _builtins.bool = ...,
-        has_new_answers: _builtins.bool = ...,
-        tokens: _abc.Iterable[_builtins.int] | None = ...,
-        before_tail_losses: _abc.Iterable[_builtins.float] | None = ...,
-        before_tail_swapped_losses: _abc.Iterable[_builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "era", b"era"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "before_tail_losses", b"before_tail_losses", "before_tail_swapped_losses", b"before_tail_swapped_losses", "candidate_losses", b"candidate_losses", "candidate_swapped_losses", b"candidate_swapped_losses", "cluster", b"cluster", "era", b"era", "has_new_answers", b"has_new_answers", "held", b"held", "is_new_work", b"is_new_work", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "swapped_losses", b"swapped_losses", "tokens", b"tokens", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "cluster", b"cluster", "era", b"era", "held", b"held", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "tokens", b"tokens", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -360,24 +324,23 @@ class MeasureReply(_message.Message):
     TICKET_FIELD_NUMBER: _builtins.int
     CALL_AGAIN_S_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
+    FRESH_FIELD_NUMBER: _builtins.int
     COUNTED_FIELD_NUMBER: _builtins.int
-    HAS_TAIL_FIELD_NUMBER: _builtins.int
     WORTHLESS_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
-    """and, if the night before was not released, that night's. A device that uses another
-    cluster's release has that as its second, and this one's as its fourth
-    """
     cluster: _builtins.str
     """the ticket's"""
-    has_tail: _builtins.bool
-    """after those versions, the ticket has the one from before the night's tail"""
     @_builtins.property
     def ticket(self) -> Global___Sealed:
-        """an EvaluationTicket for the night's last version, the released one, the base model"""
+        """an EvaluationTicket for the night's last version, its predecessor and the base model"""
+
+    @_builtins.property
+    def fresh(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
+        """what to measure on, of the nights in question"""
 
     @_builtins.property
     def counted(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
-        """what to measure the ticket's versions on"""
+        """and of nights that have passed"""
 
     @_builtins.property
     def worthless(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
@@ -389,13 +352,13 @@ class MeasureReply(_message.Message):
         ticket: Global___Sealed | None = ...,
         call_again_s: _builtins.float = ...,
         cluster: _builtins.str = ...,
+        fresh: _abc.Iterable[Global___HeldBack] | None = ...,
         counted: _abc.Iterable[Global___HeldBack] | None = ...,
-        has_tail: _builtins.bool = ...,
         worthless: _abc.Iterable[Global___HeldBack] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "counted", b"counted", "has_tail", b"has_tail", "ticket", b"ticket", "worthless", b"worthless"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "counted", b"counted", "fresh", b"fresh", "ticket", b"ticket", "worthless", b"worthless"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
@@ -637,6 +600,8 @@ class AdapterReply(_message.Message):
     DATA_FIELD_NUMBER: _builtins.int
     IS_BASE_FIELD_NUMBER: _builtins.int
     IS_KEPT_WITHDRAWN_FIELD_NUMBER: _builtins.int
+    EXAMINED_FIELD_NUMBER: _builtins.int
+    IS_RELEASED_FIELD_NUMBER: _builtins.int
     MODEL_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
     COUNTED_FIELD_NUMBER: _builtins.int
@@ -650,14 +615,16 @@ class AdapterReply(_message.Message):
     """0 if none has been released, or the device has trained on a later one"""
     rank: _builtins.int
     sha256: _builtins.bytes
-    """even if the version is withheld, unless the device may keep `kept_sha256`: then that"""
+    """even if the version is withheld"""
     size: _builtins.int
     """with a piece"""
     data: _builtins.bytes
     is_base: _builtins.bool
-    """the base model stands in, for a new cluster with no version for this device or by a rollback"""
+    """the base model stands in, for a new cluster with no release or by a rollback"""
     is_kept_withdrawn: _builtins.bool
-    """a rollback has withdrawn the weights `kept_sha256`"""
+    """the weights `kept_sha256` are not among the cluster's releases"""
+    is_released: _builtins.bool
+    """it has a release, though perhaps under too low a number"""
     model: _builtins.str
     """with the next, as in a HelloReply"""
     era: _builtins.int
@@ -666,10 +633,14 @@ class AdapterReply(_message.Message):
     is_ordered: _builtins.bool
     """the operator has released these very weights over the measurements"""
     usual_loss: _builtins.float
-    """of a whole answer, as the cluster's devices measured these weights; 0 if none did"""
+    """in nats per token, as the cluster's devices measured these weights; 0 if none did"""
+    @_builtins.property
+    def examined(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the live clusters that have an evaluation set"""
+
     @_builtins.property
     def counted(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
-        """those of `held` that are of released nights, in any cluster"""
+        """those of `held` whose nights have passed; if none is this cluster's, its fresh ones too"""
 
     def __init__(
         self,
@@ -683,6 +654,8 @@ class AdapterReply(_message.Message):
         data: _builtins.bytes = ...,
         is_base: _builtins.bool = ...,
         is_kept_withdrawn: _builtins.bool = ...,
+        examined: _abc.Iterable[_builtins.str] | None = ...,
+        is_released: _builtins.bool = ...,
         model: _builtins.str = ...,
         era: _builtins.int = ...,
         counted: _abc.Iterable[Global___HeldBack] | None = ...,
@@ -692,7 +665,7 @@ class AdapterReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "counted", b"counted", "data", b"data", "era", b"era", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "label", b"label", "model", b"model", "ordered_in", b"ordered_in", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "counted", b"counted", "data", b"data", "era", b"era", "examined", b"examined", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "label", b"label", "model", b"model", "ordered_in", b"ordered_in", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -759,6 +732,7 @@ class Holding(_message.Message):
     EXAMPLES_FIELD_NUMBER: _builtins.int
     LOSS_FIELD_NUMBER: _builtins.int
     FORMER_LOSS_FIELD_NUMBER: _builtins.int
+    IS_WORSE_FIELD_NUMBER: _builtins.int
     IS_ANSWERED_BADLY_FIELD_NUMBER: _builtins.int
     cluster: _builtins.str
     sha256: _builtins.bytes
@@ -773,6 +747,8 @@ class Holding(_message.Message):
     """in nats per token"""
     former_loss: _builtins.float
     """of the adapter that it had then, on the same examples"""
+    is_worse: _builtins.bool
+    """by more than their noise explains"""
     is_answered_badly: _builtins.bool
     """far worse than the cluster's other devices are"""
     def __init__(
@@ -785,11 +761,12 @@ class Holding(_message.Message):
         examples: _builtins.int = ...,
         loss: _builtins.float = ...,
         former_loss: _builtins.float = ...,
+        is_worse: _builtins.bool = ...,
         is_answered_badly: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "examples", b"examples", "former_loss", b"former_loss", "is_answered_badly", b"is_answered_badly", "is_in_use", b"is_in_use", "loss", b"loss", "offered_sha256", b"offered_sha256", "sha256", b"sha256"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "examples", b"examples", "former_loss", b"former_loss", "is_answered_badly", b"is_answered_badly", "is_in_use", b"is_in_use", "is_worse", b"is_worse", "loss", b"loss", "offered_sha256", b"offered_sha256", "sha256", b"sha256"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1001,10 +978,8 @@ class HelloReply(_message.Message):
     RELEASED_FIELD_NUMBER: _builtins.int
     FETCH_IN_S_FIELD_NUMBER: _builtins.int
     REPLACE_FIELD_NUMBER: _builtins.int
-    FAILING_FIELD_NUMBER: _builtins.int
     SERVING_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
-    WITHHELD_FIELD_NUMBER: _builtins.int
     protocol: _builtins.int
     """the servers', which a device's must equal"""
     round: _builtins.int
@@ -1024,7 +999,7 @@ class HelloReply(_message.Message):
     held_back: _builtins.int
     """the most of tonight's new examples to keep out of training"""
     cluster: _builtins.str
-    """the one whose release the device is to use"""
+    """the one that the device is in"""
     reviewed: _builtins.bool
     """the round is closed, and each of its versions is released or held"""
     fetch_in_s: _builtins.float
@@ -1044,20 +1019,12 @@ class HelloReply(_message.Message):
         """the secrets to replace in its examples: kinds by name, or regular expressions"""
 
     @_builtins.property
-    def failing(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """the clusters whose release gets this device's own examples wrong"""
-
-    @_builtins.property
     def serving(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """the clusters that it has trained in or relied on lately, should it have lost its notes"""
+        """the clusters of its adapters and of tonight's work, should it have lost its notes"""
 
     @_builtins.property
     def labels(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
         """the operator's name for each of `released`, or an empty one"""
-
-    @_builtins.property
-    def withheld(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """the clusters whose release is not for it, so that it keeps what it has"""
 
     def __init__(
         self,
@@ -1079,14 +1046,12 @@ class HelloReply(_message.Message):
         released: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
         fetch_in_s: _builtins.float = ...,
         replace: _abc.Iterable[_builtins.str] | None = ...,
-        failing: _abc.Iterable[_builtins.str] | None = ...,
         serving: _abc.Iterable[_builtins.str] | None = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
-        withheld: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "failing", b"failing", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "withheld", b"withheld"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1117,7 +1082,6 @@ class CheckInRequest(_message.Message):
     HOME_FIELD_NUMBER: _builtins.int
     FOR_OTHER_CLUSTERS_FIELD_NUMBER: _builtins.int
     CAN_PUT_OFF_FIELD_NUMBER: _builtins.int
-    LACKS_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
     AT_BYTE_CAP_FIELD_NUMBER: _builtins.int
     round: _builtins.int
@@ -1167,10 +1131,6 @@ class CheckInRequest(_message.Message):
     def sighting(self) -> Global___Sighting:
         """among those centres"""
 
-    @_builtins.property
-    def lacks(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
-        """the clusters whose releases it fetches, and of which it has no adapter"""
-
     def __init__(
         self,
         *,
@@ -1195,13 +1155,12 @@ class CheckInRequest(_message.Message):
         home: _builtins.str = ...,
         for_other_clusters: _builtins.int = ...,
         can_put_off: _builtins.bool = ...,
-        lacks: _abc.Iterable[_builtins.str] | None = ...,
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "highest_version", b"highest_version", "home", b"home", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "lacks", b"lacks", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "highest_version", b"highest_version", "home", b"home", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015

@@ -66,12 +66,13 @@ def eventful_run() -> Script:
     script.propose(r.Reviewed(Review(first, 2, head.number, head.weights, "held", "it is worse", 1, {})))
     script.propose(r.Release(first, head.number))
     script.open()
-    for device, script.is_in_tail in ("a", False), ("b", True):
+    for device in "ab":
         script.report_backlog(device, 8, first)
         script.leg(device, first, 8)
         script.publish(first)
     script.close()
-    script.propose(r.CutTail(first, 3, script.state.clusters[first].head.weights, "it is worse"))
+    head = script.state.clusters[first].head
+    script.propose(r.Reviewed(Review(first, 3, head.number, head.weights, "held", "it is worse")))
     return script
 
 
@@ -248,7 +249,7 @@ def breaches(run, promise):
 
 def test_a_right_run_passes_and_says_what_was_not_checked(run):
     causes = {line.cause for line in eventful_run().lines if isinstance(line, lines.Version)}
-    assert causes == set(lines.Cause.__args__)
+    assert causes == set(lines.Cause.__args__) - {"cut"}  # which only archives of 0.1.0 have
     result = CliRunner().invoke(main, ["audit", str(run)])
     assert result.exit_code == 0, result.output
     assert "not checked: what devices sent: the run has no capture of it" in result.output

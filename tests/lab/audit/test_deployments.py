@@ -4,14 +4,16 @@ import gzip
 import json
 from copy import copy, deepcopy
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
+from fleettune.coordinator.releases.verdict import Verdict
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import records as r
 from fleettune.ops.transcript import lines
-from tests.coordinator.test_releases import Fleet
+from tests.support.gate import RIGHT, Fleet
 from tests.support.scripted import Script
 from tests.support.site import running_site, until
 
@@ -146,8 +148,9 @@ def test_a_real_deployment_is_audited_live_and_from_its_archive(tmp_path):
 
 
 def test_a_fetch_is_no_breach_if_the_archive_ends_before_its_verdict_and_is_one_if_that_held_it(tmp_path):
-    fleet = Fleet()
-    assert (fleet.night("right"), fleet.night("wrong")) == ("released", "held")
+    fleet = Fleet(tmp_path, Mock())
+    for outcome in ("released", "held"):
+        fleet.work(RIGHT), fleet.review(by_set=Verdict(outcome, ""))
     run, end = fleet.write(tmp_path / "run", nights=2), fleet.state.sequence
     released, held = (line for line in fleet.lines if type(line) is lines.Review)
 

@@ -5,7 +5,8 @@ import pytest
 
 from fleettune.lab.report.writing import report_run
 from fleettune.ledger import records as r
-from fleettune.ledger.review import Loss, Review, Score, Scores
+from fleettune.ledger.review import Loss, Review
+from fleettune.ledger.scores import Score, Scores
 from fleettune.ops.console import charts
 from fleettune.ops.console.dashboard import Dashboard
 from fleettune.wire.refusals import Reason

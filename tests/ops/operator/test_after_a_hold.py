@@ -65,6 +65,7 @@ async def test_evaluate_judges_an_unmeasured_version_though_the_release_has_a_hi
     tmp_path, monkeypatch, loss
 ):
     nights = after("released", "unmeasured")
+    nights.write(r.Reissue(TASK, nights.task.released.number))
     released, newest = nights.task.released, nights.task.head
     assert released.number > newest.number
     warning = await warning_of(nights, {released.weights: 2.0, newest.weights: loss}, tmp_path, monkeypatch)

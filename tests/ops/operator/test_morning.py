@@ -52,12 +52,12 @@ def latest_review(site: Site) -> dict:
     return next(each["review"] for each in site.json("status")["clusters"] if each["name"] == name)
 
 
-def day(site: Site, night: int, shift: int, unit: str = "kilos") -> dict:
+def day(site: Site, night: int, shift: int) -> dict:
     """Each device gathers examples with every weight out by `shift`. Returns the night's review."""
     count = 500
     for index, name in enumerate("ab"):
         pairs = sums(count, seed=1000 * night + 500 * index)
-        site.write(f"{name}/{night}.jsonl", [(q, f"{(int(a[0]) + shift) % 7} {unit}") for q, a in pairs])
+        site.write(f"{name}/{night}.jsonl", [(q, f"{(int(a[0]) + shift) % 7} kilos") for q, a in pairs])
         if night == 1:
             site.device(name, "--kind", {"a": "scanner", "b": "box"}[name])
     assert site.json("open", "--wait")["examples"] == 2 * (count - 8)
@@ -66,7 +66,7 @@ def day(site: Site, night: int, shift: int, unit: str = "kilos") -> dict:
     return latest_review(site)
 
 
-def test_wrong_labels_are_held_and_a_lasting_change_is_not(tmp_path):
+def test_wrong_labels_are_held_on_every_night_until_the_operator_releases_them(tmp_path):
     with running_site(tmp_path, SHIPPED) as site:
         good = day(site, 1, shift=0)
         assert good["outcome"] == "released"
@@ -89,21 +89,35 @@ def test_wrong_labels_are_held_and_a_lasting_change_is_not(tmp_path):
         until(lambda: f"Version {republished} of {task} is in" in site.log("a"))
         assert site.run("ask", task, QUESTION) == "3 kilos"
 
-        reviews = [day(site, night, shift) for night, shift in enumerate((0, 3, 3), 3)]
-        assert [review["outcome"] for review in reviews] == ["released", "held", "changed"]
-        assert "the right answers have changed" in site.run("status")
-        assert site.json("export", reviews[-1]["cluster"], "changed")["version"] == reviews[-1]["version"]
+        reviews = [day(site, night, shift) for night, shift in enumerate((0, 5, 5), 3)]
+        assert [review["outcome"] for review in reviews] == ["released", "held", "held"]
+        assert f"If the right answers have changed, `fleettune release {task}`" in site.run("status")
+        assert "Losses are in nats per token" in site.run("versions")
 
-        back = day(site, 6, shift=5)
-        assert back["outcome"] == "held"
-        overruled = site.json("release", back["cluster"])["version"]
-        assert site.json("fetch", "--state", "a/.fleettune")["version"] == overruled > back["version"]
-        assert site.run("ask", back["cluster"], QUESTION) == "1 kilos"
-        assert "waits to be released" in site.run("release", back["cluster"], code=1)
+        assert "on trial with 1 device" in site.run("release", task, "--share", 0.5)
+        until(lambda: site.json("status")["clusters"][0]["trial"]["measured"] == 1)
+        trial = site.json("status")["clusters"][0]["trial"]
+        assert trial["taken"] == 1 and trial["loss"]["loss"] > trial["loss"]["released_loss"]
+        assert site.run("ask", task, QUESTION) == "3 kilos"
+        overruled = site.json("release", task)["version"]
+        assert {site.json("fetch", "--state", f"{name}/.fleettune")["version"] for name in "ab"} == {overruled}
+        assert site.run("ask", task, QUESTION) == "1 kilos" and overruled > reviews[-1]["version"]
+        assert day(site, 6, shift=5)["outcome"] == "released"
+        assert "waits to be released" in site.run("release", task, code=1)
 
 
-@pytest.mark.parametrize("unit", ["kilos", "KILOS"], ids=["wrong labels", "wrong labels that found a cluster"])
-def test_the_operators_evaluation_set_decides(tmp_path, unit):
+def test_with_manual_approval_a_version_waits_for_the_operator(tmp_path):
+    with running_site(tmp_path, SHIPPED, "releases.approval=manual") as site:
+        passed = day(site, 1, shift=0)
+        assert passed["outcome"] == "passed" and "waiting for your approval" in site.run("status")
+        assert "has been released" in site.run("fetch", "--state", "a/.fleettune", code=1)
+        for share in (0, 1.5, "nan"):
+            assert "share" in site.run("release", "c1", "--share", share, code=1 if share == "nan" else 2)
+        assert site.json("release", "c1")["version"] == passed["version"]
+        until(lambda: "is on 2 of 2 devices" in site.run("status"))
+
+
+def test_the_operators_evaluation_set_decides(tmp_path):
     with running_site(tmp_path, SHIPPED) as site:
         task = day(site, 1, shift=0)["cluster"]
         site.write("own/set.jsonl", sums(50, seed=90_000))
@@ -111,8 +125,8 @@ def test_the_operators_evaluation_set_decides(tmp_path, unit):
         good = day(site, 2, shift=0)
         assert good["outcome"] == "released" and good["scores"]["new"]["exact_match"] > 0.9
         assert good["scores"]["base"]["exact_match"] < 0.1 and "On the evaluation set" in site.run("status")
-        assert [day(site, night, 3, unit)["outcome"] for night in (3, 5)] == ["held", "held"]
-        assert "the devices would have released it" in site.run("status")
+        assert [day(site, night, 3)["outcome"] for night in (3, 5)] == ["held", "held"]
+        assert "of the evaluation set" in latest_review(site)["why"]
         held = latest_review(site)
         assert "was held" in site.run("rollback", held["cluster"], held["version"], code=1)
         assert site.run("ask", held["cluster"], QUESTION) == "3 kilos"

@@ -128,19 +128,12 @@ def versions_forward(record: Record) -> Breaches:
 
 def holds_hold(record: Record) -> Breaches:
     """R2."""
-    blobs, held, released, parents = {}, set(), {}, {}
-
-    def in_use(cluster: str | None) -> str:
-        """Until a cluster has a release of its own, its devices use that of the one that it was founded from."""
-        return released[cluster] if cluster in released else in_use(parents.get(cluster)) if cluster else ""
-
+    blobs, held, released = {}, set(), {}
     for line in record.ledger:
         cluster = line.get("cluster")
         if line["kind"] == "version":
             blobs[cluster, line["version"]] = line["blob"]
-            if line["cause"] == "start" and line["origin"]:
-                parents[cluster] = line["origin"][0]
-            if line["cause"] == "hold" and (line["blob"] != in_use(cluster) or line["updates"]):
+            if line["cause"] == "hold" and (line["blob"] != released.get(cluster, "") or line["updates"]):
                 yield f"after a hold, {cluster} does not go on from its released weights with every update kept"
         elif line["kind"] == "review":
             (held.add if line["outcome"] == "held" else held.discard)((cluster, blobs[cluster, line["version"]]))

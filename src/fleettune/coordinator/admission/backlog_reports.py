@@ -45,7 +45,6 @@ class BacklogReporter:
             request.backlog.mean_answer if math.isfinite(request.backlog.mean_answer) else 0.0,
             request.home if request.home in self._ledger.state.clusters else "",
             request.is_stray,
-            sorted(self._ledger.state.clusters.keys() & request.lacks),
         )
         try:
             await self._ledger.propose(backlog_report)

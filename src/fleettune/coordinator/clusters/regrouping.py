@@ -39,7 +39,13 @@ class Regrouper:
         if state.round.number != self._night:
             self._night, self._foundings, self._lone_proposals = state.round.number, Counter(), Counter()
         members = Counter(each.cluster for each in state.devices.values() if each.cluster and not each.revoked)
-        in_use = {each.uses for each in state.devices.values() if not each.revoked}
+        in_use = {
+            name
+            for each in state.devices.values()
+            if not each.revoked
+            for name, own in each.adapters.items()
+            if own.is_in_use
+        }
         for name in state.centres.keys() - members.keys() - in_use:
             if not (cluster := state.clusters[name]).label and self._night - cluster.used_in > EMPTY_ROUNDS:
                 return Retire(name, f"it has had no devices for {EMPTY_ROUNDS} rounds")

@@ -4,7 +4,10 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from random import Random
 
-from fleettune.ledger.serving import is_offered, served_by
+from fleettune.coordinator.admission.rate_limiter import RateLimiter
+from fleettune.coordinator.releases.measurements import of_fresh_nights, of_passed_nights
+from fleettune.ledger.release_records import Reissue
+from fleettune.ledger.review import UNIT
 from fleettune.ledger.state import Device
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.config import ModelConfig
@@ -15,81 +18,105 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import PIECE_BYTES
 from fleettune.wire.refusals import TryAgain
 
+REISSUE_GATHER_S = 0.5
+"""Each reissue has every cluster's head renumbered before its next leg, so the devices that need one share it."""
+VERDICT_S = 60.0
+
 
 class AdapterDownloads:
-    """Holds at most one adapter for each cluster, once a device has asked for it."""
+    """Holds the adapters that are on offer, each once a device has asked for it."""
 
     def __init__(self, store: Store, ledger: Ledger, enrolled: Callable[[str], Awaitable[Device]]) -> None:
         self._store = store
         self._ledger, self._state = ledger, ledger.state
         self._enrolled = enrolled
         self._blobs: dict[str, asyncio.Task[bytes]] = {}
+        self._reissues: dict[tuple[str, int], asyncio.Task[None]] = {}
+        self._limiter = RateLimiter(burst=8, every_s=10.0)
 
     def announce(self, hello: pb.HelloReply, device: str, config: ModelConfig, mb_s: float) -> pb.HelloReply:
         """Each device has its own turn, so that the whole fleet's downloads stay under `mb_s`.
 
         Turns are drawn anew for each release, which may be replaced before the last of them has come.
         """
-        state = self._state
-        hello.cluster, hello.reviewed = served_by(state, device) or "", state.reviewed
-        if hello.reviewed or state.round.open:
-            for name, cluster in state.clusters.items():
-                is_wanted = not cluster.ended or cluster.is_chosen_by_hand or name == hello.cluster
-                if cluster.released.number and is_wanted:
-                    if is_offered(state, device, cluster):
-                        hello.released[name], hello.labels[name] = cluster.released.number, cluster.label
-                        if device in cluster.served or device in cluster.left or name in state.devices[device].pulls:
-                            hello.serving.append(name)
-                    elif device in cluster.withheld:
-                        hello.withheld.append(name)
-                    hello.failing.extend(name for review in cluster.reviews[-1:] if device in review.failed)
+        state, own, now = self._state, self._state.devices[device], self._ledger.now()
+        hello.cluster, hello.reviewed = own.cluster or "", state.reviewed
+        hello.serving.extend(own.adapters.keys() | own.pulls.keys())
+        for name, cluster in state.clusters.items() if hello.reviewed or state.round.open else ():
+            if number := cluster.offered_to(device).number:
+                hello.released[name], hello.labels[name] = number, cluster.label
+        if not hello.reviewed:  # split servers, which a device needs to choose its adapter, may go with the window
+            until_close_s = max(0.0, state.round.closes_at - now) * state.round.open
+            hello.call_again_s = min(hello.call_again_s, until_close_s + VERDICT_S * (1 + Random().random()))
         if hello.released and state.terms:
             size = packed_size(config, range(config.layers), state.terms.version_rank, VERSION_CODEC)
             turn_s = Random(f"{device} {state.released_at}").random() * len(state.devices) * size / (mb_s * 2**20)
-            hello.fetch_in_s = max(0.0, state.released_at + turn_s - self._ledger.now())
+            hello.fetch_in_s = max(0.0, state.released_at + turn_s - now)
         return hello
 
     async def fetch(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
-        reply, state = await self._offer(device, request), self._state
+        asker, state = await self._enrolled(device), self._state
+        wanted = request.cluster or asker.cluster
+        name = next((name for name, each in state.clusters.items() if wanted in (name, each.label or name)), "")
+        if name and request.HasField("floor"):
+            await self._reissue_above(max(request.floor, asker.highest_version), name, device)
+        reply = self._offer(device, request, name) if name in state.clusters else pb.AdapterReply()
         reply.model, reply.era = state.terms.model if state.terms else "", state.era
-        if kept := request.kept_sha256.hex():
-            reviews = (each for cluster in state.clusters.values() for each in cluster.reviews)
-            reply.is_kept_withdrawn = any(
-                each.outcome == "withdrawn" and each.weights[-64:] == kept for each in reviews
-            )
-        return reply
-
-    async def _offer(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
-        asker, clusters = await self._enrolled(device), self._state.clusters
-        wanted = request.cluster or served_by(self._state, device) or asker.cluster
-        if not (name := next((name for name, each in clusters.items() if wanted in (name, each.label or name)), "")):
-            return pb.AdapterReply()
-        cluster = clusters[name]
-        version = cluster.released
-        is_for_it = version.number and is_offered(self._state, device, cluster)
-        if not is_for_it or version.number < asker.highest_version:  # promise 2
-            is_base = bool(cluster.parent and cluster.reviews) and not (is_for_it or cluster.has_own_release)
-            sound = (each.weights[-64:] for each in cluster.reviews if each.is_release)
-            may_keep = device in cluster.withheld and request.kept_sha256.hex() in sound
-            sha256 = request.kept_sha256 if may_keep else bytes.fromhex(version.weights[-64:])
-            return pb.AdapterReply(cluster=name, label=cluster.label, sha256=sha256, is_base=is_base)
-        reply = pb.AdapterReply(
-            cluster=name,
-            label=cluster.label,
-            version=version.number,
-            rank=version.rank,
-            sha256=bytes.fromhex(version.weights[-64:]),
-            is_base=not version.weights,
-        )
-        if version.weights and request.sha256 == reply.sha256:
-            blob = await self._read(version.weights)
+        if reply.version and reply.sha256 and request.sha256 == reply.sha256:
+            blob = await self._read(state.clusters[name].offered_to(device).weights)
             reply.size, reply.data = len(blob), blob[request.offset : request.offset + PIECE_BYTES]
         return reply
 
+    def _offer(self, device: str, request: pb.AdapterRequest, name: str) -> pb.AdapterReply:
+        state, cluster, asker = self._state, self._state.clusters[name], self._state.devices[device]
+        version = cluster.offered_to(device)
+        review = cluster.review_of(version)
+        counted = of_passed_nights(state, request.held)
+        if all(each.cluster != name for each in counted):
+            counted += of_fresh_nights(state, request.held, name)
+        has_trained_since = bool(asker.pulls) and cluster.ordered_in < state.round.opened_in
+        is_ordered = version.weights == cluster.ordered_weights and not has_trained_since
+        reply = pb.AdapterReply(
+            cluster=name,
+            label=cluster.label,
+            is_released=bool(version.number),
+            version=version.number if version.number >= asker.highest_version else 0,  # promise 2
+            rank=version.rank,
+            sha256=bytes.fromhex(version.sha256),
+            is_base=not version.weights and bool(version.number or (cluster.parent and cluster.reviews)),
+            is_kept_withdrawn=request.kept_sha256.hex() not in {each.sha256 for each in cluster.sound_releases},
+            counted=counted,
+            examined=[each for each in state.centres if state.clusters[each].evaluation_set],
+            ordered_in=cluster.ordered_in,
+            is_ordered=is_ordered or bool(review and not review.has_passed),
+        )
+        if review and review.unit == UNIT and "all" in review.losses:
+            reply.usual_loss = review.losses["all"].loss
+        return reply
+
+    async def _reissue_above(self, floor: int, name: str, device: str) -> None:
+        number = self._state.clusters[name].offered_to(device).number
+        if not 0 < number < floor:
+            return
+        if not self._limiter.take(device, self._ledger.now()):
+            raise TryAgain("this device has asked for a new number too often")
+        if (name, number) not in self._reissues:
+            self._reissues[name, number] = asyncio.create_task(self._reissue(name, number))
+        await asyncio.shield(self._reissues[name, number])
+
+    async def _reissue(self, name: str, number: int) -> None:
+        try:
+            await asyncio.sleep(REISSUE_GATHER_S)
+            await self._ledger.propose(Reissue(name, number))
+        except StoreUnavailable as error:
+            raise TryAgain(f"the store is unavailable: {error}") from None
+        finally:
+            del self._reissues[name, number]
+
     async def _read(self, key: str) -> bytes:
         if key not in self._blobs:
-            released = {cluster.released.weights for cluster in self._state.clusters.values()}
-            self._blobs = {other: blob for other, blob in self._blobs.items() if other in released}
+            offered = {each.weights for cluster in self._state.clusters.values() for each in cluster.offers}
+            self._blobs = {other: blob for other, blob in self._blobs.items() if other in offered}
             self._blobs[key] = asyncio.create_task(self._store.blobs.get(key))
         try:
             return await asyncio.shield(self._blobs[key])

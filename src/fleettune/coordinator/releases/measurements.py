@@ -1,14 +1,14 @@
-"""Answers devices that offer to measure a night's last version: wait, here is a ticket, or there is no need."""
+"""Answers devices that offer to vote on a night's last version: wait, here is a ticket, or there is no need."""
 
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.releases.evaluation import evaluation_ticket
+from fleettune.ledger.panel import may_be_asked
 from fleettune.ledger.release_records import Measurement
-from fleettune.ledger.releases import KEPT_REVIEWS
-from fleettune.ledger.state import Cluster, Device, State, Version
-from fleettune.ledger.witnesses import may_be_asked
+from fleettune.ledger.state import Cluster, Device, State
+from fleettune.ledger.version import Version
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
@@ -17,6 +17,8 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 HIGHEST_LOSS = 100_000.0
 LONGEST_WAIT_S = 20.0
+KEPT_PASSED, KEPT_WAITING = 3, 2
+"""Of each cluster, a device keeps the examples of so many nights that have passed, and so many that may yet."""
 
 
 class MeasurementService:
@@ -33,104 +35,97 @@ class MeasurementService:
         this = state.round
         if request.round != this.number:
             return pb.MeasureReply()
-        reply = pb.MeasureReply(worthless=[each for each in request.held if not _may_count(state, each)])
+        reply = pb.MeasureReply(worthless=worthless(state, request.held))
         wait_s = min(LONGEST_WAIT_S, 0.25 + (self._ledger.now() - this.opened_at) / 50)
-        if this.open:  # the chance of being drawn only falls, so one that leaves now will not be missed
-            if any(may_be_asked(state, name, each) for each in state.centres):
+        if this.open:
+            if any(may_be_asked(state, name, cluster) for cluster in state.clusters.values() if not cluster.ended):
                 reply.call_again_s = wait_s
             return reply
         for title, cluster in list(state.clusters.items()):
             if not (cluster.measuring and name in cluster.measuring.awaited):
                 continue
+            versions = [cluster.head, cluster.baseline, Version(0, 0)]
             if (request.cluster, request.version) == (title, cluster.head.number) and not state.mergeable(cluster):
-                await self._record(name, device, request, title, cluster.head.weights)
+                await self._record(name, device, request, cluster)
             elif reply.WhichOneof("answer"):
                 continue
             elif state.mergeable(cluster):
                 reply.call_again_s = min(wait_s, 1.0)
-            elif ticket := evaluation_ticket(self._context, self._view, name, to_measure(cluster, name)):
+            elif ticket := evaluation_ticket(self._context, self._view, name, versions):
                 reply.ticket.CopyFrom(ticket)
-                reply.cluster, reply.has_tail = title, bool(cluster.tail)
-                reply.counted.extend(each for each in request.held if counts(state, each, title, name))
+                reply.cluster = title
+                reply.fresh.extend(of_fresh_nights(state, request.held, title))
+                reply.counted.extend(each for each in of_passed_nights(state, request.held) if each.cluster == title)
             else:
                 reply.call_again_s = wait_s
         return reply
 
-    async def _record(self, name: str, device: Device, request: pb.MeasureRequest, cluster: str, weights: str) -> None:
+    async def _record(self, name: str, device: Device, request: pb.MeasureRequest, cluster: Cluster) -> None:
         if name in self._recording:
             raise TryAgain("this device's measurement is being recorded")
-        kind = device.backlog_report.kind if device.backlog_report else ""
-        new, released, base, swapped, candidate, candidate_swapped, *before_tail = (
-            [min(max(loss, 0.0), HIGHEST_LOSS) for loss in each] for each in _losses(request)
+        fresh = cluster.fresh_nights(request.round)
+        if [night in fresh for night in request.nights] != [
+            at < len(request.base_losses) for at in range(len(request.nights))
+        ]:
+            raise Refused(Reason.MALFORMED, "tonight's examples come first, and each has its loss under the base model")
+        measurement = Measurement(
+            cluster=request.cluster,
+            round=request.round,
+            weights=cluster.head.weights,
+            device=name,
+            kind=device.backlog_report.kind if device.backlog_report else "",
+            is_slow=device.is_slow,
+            nights=[*request.nights],
+            tokens=[max(1, each) for each in request.tokens],
+            losses=[*map(bounded, request.losses)],
+            released_losses=[*map(bounded, request.released_losses)],
+            base_losses=[*map(bounded, request.base_losses)],
         )
-        about = cluster, request.round, weights, name, kind, device.is_slow, [*request.nights]
-        is_new = request.is_new_work, request.has_new_answers
         self._recording.add(name)
         try:
-            await self._ledger.propose(
-                Measurement(*about, new, released, base, swapped, candidate, candidate_swapped, *is_new, *before_tail)
-            )
+            await self._ledger.propose(measurement)
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None
         finally:
             self._recording.remove(name)
 
 
-def to_measure(cluster: Cluster, device: str) -> list[Version]:
-    """The night's version, the one in use, the base model, a fourth if there is one, and the one from before a tail.
-    A guest cannot confirm a change of the answers, so its fourth is the cluster's release."""
-    measuring = cluster.measuring
-    assert measuring
-    is_guest = device in measuring.guests and cluster.has_own_release
-    fourth = cluster.released if is_guest else measuring.candidate or measuring.retired.get(device)
-    others = filter(None, [fourth, cluster.tail.before if cluster.tail else None])
-    return [cluster.head, cluster.compared_on(device), Version(0, 0), *others]
+def of_passed_nights(state: State, held: Sequence[pb.HeldBack]) -> list[pb.HeldBack]:
+    """Those whose night has passed in their own cluster, since its answers last changed."""
+    clusters = state.clusters.keys() & {each.cluster for each in held}
+    passed = {(name, review.round) for name in clusters for review in state.clusters[name].trusted_reviews}
+    return [each for each in held if (each.cluster, each.night) in passed]
 
 
-def counts(state: State, held: pb.HeldBack, name: str, device: str = "") -> bool:
-    """Whether these examples say anything about that cluster's next version.
-
-    It must also be no worse on what a device did in the cluster whose release it would replace there.
-    """
-    cluster = state.clusters[name]
-    if held.night in cluster.fresh_nights(state.round.number):
-        return held.cluster == name
-    is_guest = cluster.measuring and device in cluster.measuring.guests
-    if held.cluster not in (
-        name,
-        cluster.measuring and cluster.measuring.home,
-        is_guest and state.devices[device].uses,
-    ):
-        return False
-    is_recent = held.night > state.round.number - KEPT_REVIEWS
-    return is_recent and held.night in (each.last_taught_in for each in state.clusters[held.cluster].trusted_reviews)
+def of_fresh_nights(state: State, held: Sequence[pb.HeldBack], name: str) -> list[pb.HeldBack]:
+    fresh = state.clusters[name].fresh_nights(state.round.number)
+    return [each for each in held if each.cluster == name and each.night in fresh]
 
 
-def _may_count(state: State, held: pb.HeldBack) -> bool:
-    """Now, or if the operator releases the night or the tail that waits."""
-    if (cluster := state.clusters.get(held.cluster)) is None:
-        return held.night == state.round.number
-    waiting = cluster.reviews[-1:] if cluster.is_unreleased or cluster.cut_off else []
-    return counts(state, held, held.cluster) or any(held.night in (e.round, e.last_taught_in) for e in waiting)
+def worthless(state: State, held: Sequence[pb.HeldBack]) -> list[pb.HeldBack]:
+    """What a device may erase. Nights from before a change of the answers stay, since a rollback may undo that."""
+    kept = {(each.cluster, state.round.number) for each in held}
+    for name in state.clusters.keys() & {each.cluster for each in held}:
+        cluster = state.clusters[name]
+        nights = sorted({each.night for each in held if each.cluster == name}, reverse=True)
+        passed = {review.round for review in cluster.reviews if review.has_passed}
+        waiting = cluster.fresh_nights(state.round.number) | {each.round for each in cluster.reviews[-1:]}
+        for among, most in ((passed, KEPT_PASSED), (waiting - passed, KEPT_WAITING)):
+            kept.update((name, night) for night in [each for each in nights if each in among][:most])
+    return [each for each in held if (each.cluster, each.night) not in kept]
 
 
-def _losses(request: pb.MeasureRequest) -> list[list[float]]:
-    tonights = request.base_losses, request.swapped_losses, request.candidate_losses, request.candidate_swapped_losses
-    before_tail = request.before_tail_losses, request.before_tail_swapped_losses
-    return [[*each] for each in (request.losses, request.released_losses, *tonights, *before_tail)]
+def bounded(loss: float) -> float:
+    if not math.isfinite(loss):
+        raise Refused(Reason.NOT_FINITE, "a loss is not finite")
+    return min(max(loss, 0.0), HIGHEST_LOSS)
 
 
 def _check(request: pb.MeasureRequest) -> None:
-    new, released, base, swapped, candidate, candidate_swapped, *before_tail = losses = _losses(request)
-    if not len(request.nights) == len(new) == len(released) <= MOST_MEASURED:
-        raise Refused(Reason.MALFORMED, f"a measurement has a night and two losses for up to {MOST_MEASURED} examples")
-    if len(request.held) > MOST_MEASURED:
-        raise Refused(Reason.MALFORMED, "it names too many nights")
-    if len(base) != [*request.nights].count(request.round) or {len(swapped), len(candidate)} - {0, len(base)}:
-        raise Refused(Reason.MALFORMED, "each of this round's examples needs its loss under the base model")
-    if len(candidate_swapped) not in (0, len(candidate)):
-        raise Refused(Reason.MALFORMED, "the swapped answers are not this round's")
-    if [*map(len, before_tail)] not in ([0, 0], [len(new), len(swapped)]):
-        raise Refused(Reason.MALFORMED, "the version from before the tail is measured as the last one is")
-    if not all(math.isfinite(loss) for each in losses for loss in each):
-        raise Refused(Reason.NOT_FINITE, "a loss is not finite")
+    examples = len(request.nights)
+    if {examples} != {len(request.tokens), len(request.losses), len(request.released_losses)}:
+        raise Refused(Reason.MALFORMED, "each measured example has a night, its tokens and two losses")
+    if max(examples, len(request.held)) > MOST_MEASURED or len(request.base_losses) > examples:
+        raise Refused(Reason.MALFORMED, f"a measurement has at most {MOST_MEASURED} examples and nights")
+    for loss in (*request.losses, *request.released_losses, *request.base_losses):
+        bounded(loss)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fleettune.ledger.review import UNIT
 from fleettune.ledger.state import State
 from fleettune.ops.status import words
 from fleettune.ops.status.trends import Trend
@@ -103,7 +104,10 @@ def held_out_plot(state: State) -> Plot:
         (review, review.scores.new.loss)
         for each in state.clusters.values()
         for review in each.reviews
-        if not each.ended and review.scores and review.scores.evaluation_set == each.evaluation_set
+        if not each.ended
+        and review.unit == UNIT
+        and review.scores
+        and review.scores.evaluation_set == each.evaluation_set
     ]
     first = min((review.round for review, _ in measured), default=1)
     series: dict[str, list[tuple[float, float]]] = {}

@@ -7,8 +7,10 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from fleettune.ledger.review import UNIT
 from fleettune.ops.console.watch import Watch
 from fleettune.ops.operator.versions import in_words
+from fleettune.ops.status import adoption
 from fleettune.ops.status.data_health import NAMED, fleet_in_words
 from fleettune.ops.status.explain import Explanation
 from fleettune.ops.status.progress import Progress
@@ -41,6 +43,9 @@ class Overview(Progress):
 def overview(progress: Progress, watch: Watch) -> Overview:
     servers, refused = _servers(watch), sum((Counter(member.refusals) for member in watch.members()), Counter())
     unreleased = [in_words(each.review, each.title) for each in progress.clusters if each.review and each.has_notice]
+    for each in progress.clusters:
+        for taken in filter(None, (each.adoption, each.trial)):
+            unreleased += adoption.warnings(taken, each.title)
     view = Overview(
         **msgspec.structs.asdict(progress),
         warnings=_warnings(watch, servers) + unreleased + [*map(_doubt_in_words, progress.doubted.items())][:NAMED],
@@ -67,20 +72,21 @@ def explain_round(view: Overview) -> Explanation:
     sentences.append(f"Devices: {stages or 'none is enrolled'}.")
     sentences += [fleet_in_words(kind, problem) for kind, problem in view.data_problems.items()]
     for cluster in view.clusters:
-        loss = f", loss {brief(cluster.loss)}" if cluster.loss is not None else ""
+        loss = f", training loss {brief(cluster.loss)} {UNIT}" if cluster.loss is not None else ""
         title = cluster.name if cluster.title == cluster.name else f"{cluster.title} ({cluster.name})"
         sentences.append(f"Cluster {title}: {plural(cluster.devices, 'device')}, version {cluster.version}{loss}.")
-        if cluster.released:
-            sentences.append(f"  Version {cluster.released} is the released one.")
+        for taken in filter(None, (cluster.adoption, cluster.trial)):
+            sentences.append(f"  {adoption.in_words(taken, is_trial=taken is cluster.trial)}")
         for why, examples in cluster.set_aside.items():
             sentences.append(f"  Set aside, since {why}: {plural(examples, 'saved example')}.")
         if (review := cluster.released_review) and review.losses:
-            losses = (f"{group.removeprefix('kind:')} {brief(each.loss)}" for group, each in review.losses.items())
-            sentences.append(f"  Its held-out loss after round {review.round}: {', '.join(losses)}.")
-        if review and (scores := review.scores):
-            sentences.append(
-                f"  On the evaluation set: loss {brief(scores.new.loss)}, {scores.new.exact_match:.1%} exact."
+            losses = ", ".join(
+                f"{group.removeprefix('kind:')} {brief(each.loss)} (before: {brief(each.released_loss)})"
+                for group, each in review.losses.items()
             )
+            sentences.append(f"  The release's held-out loss after round {review.round}, in {review.unit}: {losses}.")
+        if review and review.scores:
+            sentences.append(f"  On the evaluation set: {review.scores.in_words(review.unit)}.")
     if view.refusals:
         when = " lately" if view.counted_from_s else ""
         sentences.append(f"Refused{when}: {', '.join(f'{number:,} {why}' for why, number in view.refusals.items())}.")

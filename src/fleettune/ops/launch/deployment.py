@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 from pydantic import BaseModel, ConfigDict, Field, field_validator, model_validator
 
@@ -171,6 +171,13 @@ class Privacy(_Section):
         return rules
 
 
+class Releases(_Section):
+    # With "manual", no device gets a version that you have not seen. It gains nothing that can be measured. Off, since
+    # devices then learn nothing until you act. Turn it on where a wrong answer is costly (journal/two-decisions.md).
+    approval: Literal["automatic", "manual"] = "automatic"
+    """With "manual", a version that passes its check reaches devices only when you run `fleettune release`."""
+
+
 class Deployment(_Section):
     model: Path = SMALL_MODEL
     """A Hugging Face folder of the Llama family. By default, the small one that ships. Paths are from this file."""
@@ -199,6 +206,7 @@ class Deployment(_Section):
     split: SplitSettings = SplitSettings()
     recipe: Recipe = Recipe()
     privacy: Privacy = Privacy()
+    releases: Releases = Releases()
 
     @classmethod
     def load(cls, path: Path) -> Self:

@@ -142,7 +142,7 @@ def _night(reading: Reading, ledger: Ledger) -> None:
         ("version", "The newest version's number.", lambda cluster: cluster.head.number),
         ("released_version", "The released version's number.", lambda cluster: cluster.released.number),
         ("version_held", "1 while the latest night's version is held.", lambda cluster: cluster.is_held),
-        ("version_unreleased", "1 while it is held, or was not measured.", lambda cluster: cluster.is_unreleased),
+        ("version_unreleased", "1 while it waits for `fleettune release`.", lambda cluster: cluster.is_unreleased),
         ("examples", "Acknowledged in the latest round.", lambda cluster: cluster.trained),
         ("pending_updates", "Acknowledged, and in no version yet.", lambda cluster: len(cluster.pending)),
         (
@@ -160,4 +160,4 @@ def _night(reading: Reading, ledger: Ledger) -> None:
         name: each.losses for name, cluster in clusters.items() if (each := cluster.review_of(cluster.released))
     }
     losses = {state.title(name): groups["all"].loss for name, groups in measured.items() if groups}
-    reading.gauges("held_out_loss", "Of the released version.", "cluster", losses)
+    reading.gauges("held_out_loss", "Of the released version, in nats per token.", "cluster", losses)

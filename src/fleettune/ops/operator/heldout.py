@@ -56,7 +56,6 @@ async def evaluate(deployment: Deployment, store: Store, state: State, path: Pat
     listed = versions.kept_versions(state, name)
     kept = [each.version for each in listed]
     held = {each.version.number for each in listed if each.review and each.review.outcome == "held"}
-    cut_off = next((each.version.number for each in listed if each.is_cut_off), None)
     newest = next(each.version.number for each in listed if each.is_newest)  # the release may have a higher number
     losses = {}
     for version in (*reversed(kept), Version(0, 0)):  # the newest first, before a running round replaces it
@@ -72,22 +71,18 @@ async def evaluate(deployment: Deployment, store: Store, state: State, path: Pat
         len(examples),
         float(losses[""].mean()),
         means,
-        _warn(state.title(name), newest, by_version, losses[""], held, cut_off),
+        _warn(state.title(name), newest, by_version, losses[""], held),
     )
 
 
-def _warn(
-    name: str, newest: int, by_version: dict[int, np.ndarray], base_E: np.ndarray, held: set[int], cut_off: int | None
-) -> str | None:
-    """A rollback to a version that was held or cut off is refused, so it is never advised."""
+def _warn(name: str, newest: int, by_version: dict[int, np.ndarray], base_E: np.ndarray, held: set[int]) -> str | None:
+    """A rollback to a version that was held is refused, so it is never advised."""
     better = [number for number in by_version if is_worse(by_version[newest], by_version[number])]
     if better:
         best = min(better, key=lambda number: (number in held, by_version[number].mean()))
         advice = f": to go back, `fleettune rollback {name} {best}`"
         if best in held:
             advice = ", which was held: `fleettune release` takes it until a later night has trained"
-        if best == cut_off:
-            advice = f", whose tail was cut off: to have it, `fleettune release {name} --with-tail`"
         return f"Version {newest} of {name} is worse than version {best}{advice}."
     if is_worse(by_version[newest], base_E):
         return f"Version {newest} of {name} is worse than the base model: check that the fleet has examples like these."

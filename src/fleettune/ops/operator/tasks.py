@@ -67,7 +67,7 @@ async def declare(
     grouping = state.grouping  # of the same moment as the name under which the weights are stored
     start, dropped = await _upload(deployment, store, base, adapter, next_name(state)) if adapter else (None, 0.0)
     parent = _nearest(
-        mean_D, {name: own for name, own in state.centres.items() if state.clusters[name].has_own_release}
+        mean_D, {name: own for name, own in state.centres.items() if state.clusters[name].released.number}
     )
     retired = {name: each.centres for name, each in state.clusters.items() if each.ended}
     like = [name for name, own in retired.items() if _nearest(mean_D, {name: own}, wire.NEAR_DECLARED)]

@@ -17,6 +17,7 @@ from fleettune.model.inference import Inference
 from fleettune.model.parts import identity_of
 from fleettune.model.tokens import Encoder
 from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.status.adoption import adoptions, warnings
 from fleettune.store.client import Store
 from fleettune.store.context import check_terms
 from fleettune.store.errors import BlobMissing
@@ -31,7 +32,7 @@ class KeptVersion(NamedTuple):
     is_newest: bool
     is_released: bool
     review: Review | None
-    is_cut_off: bool
+    is_on_trial: bool
 
 
 def resolve(state: State, task: str) -> str:
@@ -51,7 +52,7 @@ def kept_versions(state: State, task: str) -> list[KeptVersion]:
     listed = []
     for version, number in rounds.items():
         marks = version == cluster.head, version == cluster.released, cluster.review_of(version)
-        listed.append(KeptVersion(name, version, number, *marks, version == cluster.cut_off))
+        listed.append(KeptVersion(name, version, number, *marks, version in cluster.offers[1:]))
     return sorted(listed, key=lambda kept: kept.version.number)
 
 
@@ -61,7 +62,8 @@ def find(state: State, task: str, number: int | None) -> KeptVersion:
     for kept in listed:
         if kept.is_released if number is None else kept.version.number == number:
             return kept
-    weights = state.clusters[resolve(state, task)].former_numbers.get(number or 0)
+    cluster = state.clusters[resolve(state, task)]
+    weights = ({each.version: each.weights for each in cluster.reviews} | cluster.former_numbers).get(number or 0)
     if renumbered := [kept for kept in listed if kept.version.weights == weights]:
         return max(renumbered, key=lambda kept: kept.is_released)
     numbers = ", ".join(str(kept.version.number) for kept in listed)
@@ -71,16 +73,33 @@ def find(state: State, task: str, number: int | None) -> KeptVersion:
 
 
 def in_words(review: Review, task: str) -> str:
-    verdict = {
-        "changed": "released",
-        "unmeasured": "not released",
-        "overruled": "released by the operator",
-        "withdrawn": "withdrawn by a rollback",
-    }.get(review.outcome, review.outcome)
-    advice = f" To use it all the same, `fleettune release {task}`." if review.outcome in ("held", "unmeasured") else ""
+    command = f"`fleettune release {task}`"
+    verdict, advice = {
+        "passed": ("waiting for your approval", f" To hand it out, {command}, or first add `--share 0.05`."),
+        "held": ("held", f" If the right answers have changed, {command}, or give it a new evaluation set."),
+        "unmeasured": ("not released", f" To use it all the same, {command}."),
+        "overruled": ("released by the operator", ""),
+        "withdrawn": ("withdrawn by a rollback", ""),
+    }.get(review.outcome, (review.outcome, ""))
     aside = f" {review.set_aside:,} examples were set aside." if review.set_aside else ""
     dissent = f" But {review.dissent}." if review.dissent else ""
     return f"Version {review.version} of {task} is {verdict}: {review.why}.{dissent}{aside}{advice}"
+
+
+def to_release(state: State, task: str, number: int | None) -> Version:
+    """Without a number: the one on trial, or that has passed, or that waits, or the release if a device lacks it."""
+    cluster = state.clusters[name := resolve(state, task)]
+    if number is not None:
+        return find(state, task, number).version
+    if cluster.trial:
+        return cluster.trial.version
+    if cluster.candidate:
+        return cluster.candidate
+    if cluster.is_unreleased:
+        return find(state, task, cluster.reviews[-1].version).version
+    if any(warnings(each, task) for each in adoptions(state, name)):
+        return cluster.released
+    raise UserError(f"No version of {task} waits to be released: see `fleettune versions`.")
 
 
 def base_of(deployment: Deployment, state: State) -> BaseModel:
@@ -134,7 +153,7 @@ def _trained_in(state: State, kept: KeptVersion) -> int | str:
     """By its weights, which a hold, a rollback or a restore gives a new number."""
     cluster, version = state.clusters[kept.cluster], kept.version
     if kept.review:
-        return kept.review.last_taught_in
+        return kept.review.round
     if not version.tokens or version.weights == cluster.founded_from.weights:
         return "none: these are the weights that the cluster began with"
     rounds = (number for number, each in cluster.kept.items() if each.weights == version.weights)

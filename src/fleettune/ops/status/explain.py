@@ -8,6 +8,7 @@ from fleettune.errors import UserError
 from fleettune.ledger.answers import ANSWER_ROUNDS
 from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.ledger.state import Leg, State
+from fleettune.ops.status.adoption import holding_in_words
 from fleettune.ops.status.data_health import device_in_words
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.stages import STAGES, stage_of
@@ -40,6 +41,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
     sentences.append(f"{plural(saved, 'example')} of its own have been saved in all, and {device.unsaved:,} are left.")
     if device.backlog_report:
         sentences += device_in_words(device.backlog_report.lines)
+    sentences += holding_in_words(state, name)
     if leg:
         sentences += _leg_in_words(leg, now)
     if unmerged:
@@ -60,6 +62,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
         "leg": leg
         and {"leg": leg.number, "server": leg.assignment.server, **msgspec.structs.asdict(leg.assignment.plan)},
         "unmerged": unmerged,
+        "adapters": {cluster: msgspec.structs.asdict(own) for cluster, own in device.adapters.items()},
     }
     return Explanation(sentences, facts)
 

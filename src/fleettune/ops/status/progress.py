@@ -8,6 +8,7 @@ from msgspec import Struct
 from fleettune.coordinator.rounds.usual import UNKNOWN
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import Cluster, State
+from fleettune.ops.status.adoption import Adoption, adoptions
 from fleettune.ops.status.data_health import Problem, problems
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.forecast import forecast
@@ -39,6 +40,9 @@ class ClusterView(Struct):
     """The review of the night that made the released version."""
     set_aside: dict[str, int]
     """The acknowledged examples of recent rounds that are in its adapter no more, by the reason."""
+    adoption: Adoption | None = None
+    trial: Adoption | None = None
+    """What devices have made of the release, and of a version that only a share of them is offered."""
 
 
 class Progress(Struct):
@@ -191,9 +195,23 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
     for name, cluster in state.clusters.items():
         if cluster.pending or not cluster.ended:
             merges = trend.merges.get(name, [])
-            loss, unmerged = merges[-1].loss if merges else None, len(cluster.pending)
-            morning = state.title(name), cluster.released.number or None, next(reversed(cluster.reviews), None)
-            waits = cluster.has_notice and not cluster.ended, cluster.review_of(cluster.released)
-            tonight = sizes[name], cluster.head.number, len(merges), loss, unmerged, cluster.owner
-            views.append(ClusterView(name, *tonight, *morning, *waits, _set_aside(cluster)))
+            taken = adoptions(state, name)
+            view = ClusterView(
+                name=name,
+                devices=sizes[name],
+                version=cluster.head.number,
+                versions_tonight=len(merges),
+                loss=merges[-1].loss if merges else None,
+                unmerged=len(cluster.pending),
+                owner=cluster.owner,
+                title=state.title(name),
+                released=cluster.released.number or None,
+                review=next(reversed(cluster.reviews), None),
+                has_notice=cluster.has_notice and not cluster.ended,
+                released_review=cluster.review_of(cluster.released),
+                set_aside=_set_aside(cluster),
+                adoption=taken[0] if cluster.released.number else None,
+                trial=taken[-1] if cluster.trial else None,
+            )
+            views.append(view)
     return views

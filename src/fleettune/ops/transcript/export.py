@@ -38,13 +38,12 @@ _CAUSES: dict[type, lines.Cause] = {
     records.Revoke: "revoke",
     records.Restored: "restore",
     records.CloseRound: "republish",
-    records.Join: "republish",
-    records.CutTail: "cut",
+    records.Reissue: "republish",
     records.Reviewed: "hold",
     records.Release: "release",
 }
-_OF_A_LEG = records.BacklogReport | records.Assignment | records.Update
-_GOES_BACK = records.Rollback | records.CutTail | records.Reviewed | records.Release
+_OF_A_LEG = records.BacklogReport | records.Assignment | records.Update | records.Holdings
+_GOES_BACK = records.Rollback | records.Reviewed | records.Release
 _ENDS_LINEAGE = _GOES_BACK | records.Revoke | records.Restored
 
 
@@ -79,7 +78,7 @@ def judge(
     heads = {name: cluster.head for name, cluster in state.clusters.items()} if type(record) in _CAUSES else {}
     pending = {name: list(state.clusters[name].pending) for name in heads if isinstance(record, _ENDS_LINEAGE)}
     starts, set_aside = _starts(state, record), {name: state.clusters[name].set_aside for name in pending}
-    released = {} if isinstance(record, _OF_A_LEG) else {name: each.released for name, each in state.clusters.items()}
+    released = {} if isinstance(record, _OF_A_LEG) else {name: each.offers for name, each in state.clusters.items()}
     earlier = state.answers.get(record.leg) if isinstance(record, records.Update | records.Refusal) else None
     number_before = state.number
     verdict = rules.apply(state, sequence, store_time, envelope)
@@ -103,17 +102,19 @@ def judge(
     return verdict, [*restored, *_happenings(state, heads, record, place), *versions, *releases]
 
 
-def _renumbered_releases(state: State, before: dict[str, Version], place: _Place) -> Iterator[lines.Version]:
+def _renumbered_releases(state: State, before: dict[str, list[Version]], place: _Place) -> Iterator[lines.Version]:
     for name, cluster in state.clusters.items():
         if (release := cluster.released).number not in (0, cluster.head.number):
-            cause, origin = _CAUSES[records.Restored], (name, before[name].number)
+            cause, origin = _CAUSES[records.Restored], (name, before[name][0].number)
             yield lines.Version(name, release.number, release.rank, [], cause, origin, release.weights, **place)
 
 
-def _releases(state: State, before: dict[str, Version], place: _Place) -> Iterator[lines.Released]:
+def _releases(state: State, before: dict[str, list[Version]], place: _Place) -> Iterator[lines.Released]:
     for name, cluster in state.clusters.items():
-        if cluster.released != before.get(name, Version(0, 0)):
-            yield lines.Released(name, cluster.released.number, cluster.released.weights, **place)
+        for offer in cluster.offers:
+            if offer not in before.get(name, [Version(0, 0)]):
+                share = cluster.trial.share if cluster.trial and offer is cluster.trial.version else 1.0
+                yield lines.Released(name, offer.number, offer.weights, share, **place)
 
 
 def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
@@ -121,10 +122,8 @@ def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
     if not isinstance(record, _GOES_BACK):
         return {}
     name = record.review.cluster if isinstance(record, records.Reviewed) else record.cluster
-    if isinstance(record, records.CutTail) and name in state.clusters and (tail := state.clusters[name].tail):
-        return {tail.before.weights: (name, tail.before.number)}
-    names = sorted(state.clusters, key=lambda other: other == name)  # a new cluster goes back to its parent's
-    starts = {version.weights: (each, version.number) for each in names for version in state.clusters[each].versions}
+    versions = state.clusters[name].versions if name in state.clusters else []
+    starts = {version.weights: (name, version.number) for version in versions}
     return {**starts, "": None}
 
 
@@ -207,11 +206,14 @@ def _happenings(
             yield lines.Named(cluster, label, **place)
         case records.Reviewed(Review(cluster)):
             facts = msgspec.to_builtins(state.clusters[cluster].reviews[-1])
-            untold = {"round", "weights", "drift", "failed", "strays", "withheld", "cut_back_to"}
-            untold |= {"is_noise", "is_base_better", "may_be_spoilt", "is_unheard", "better_off", "latest_rises"}
-            yield lines.Review(**{name: facts[name] for name in facts.keys() - untold}, **place)
-        case records.Release(cluster, version):
-            yield lines.Review(cluster, version, "overruled", "the operator released it", **place)
+            told = facts.keys() - {"round", "weights", "drift", "is_change", "unit"}
+            yield lines.Review(**{name: facts[name] for name in told}, **place)
+        case records.Release(cluster, version, share):
+            whom = f" to {100 * share:g}% of the devices" if share < 1 else ""
+            review = state.clusters[cluster].review_of(state.clusters[cluster].offers[-1])
+            outcome = "released" if review and review.outcome in ("passed", "released") else "overruled"
+            version = review.version if review else version
+            yield lines.Review(cluster, version, outcome, f"the operator released it{whom}", **place)
 
 
 def _versions(

@@ -168,6 +168,7 @@ class Arithmetic(msgspec.Struct):
 
 
 Cause = Literal["start", "merge", "republish", "rollback", "revoke", "restore", "hold", "cut", "release"]
+"""Only archives of release 0.1.0 have `cut`."""
 
 
 class Version(Line):
@@ -222,6 +223,8 @@ class Released(Line):
     version: int
     blob: str
     """Empty for the base model alone."""
+    share: float = 1.0
+    """Of the devices. The others stay with the version before."""
 
 
 class Rejected(Line):

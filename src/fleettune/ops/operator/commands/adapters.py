@@ -1,6 +1,7 @@
 """The commands for clusters' adapters. A TASK is a cluster of devices: c1, or the name that it was given."""
 
 import json
+import math
 import os
 from collections import Counter
 from dataclasses import asdict
@@ -31,9 +32,13 @@ _version_option = click.option(
 @deployment_option
 @json_option
 def versions(deployment_file: Path, as_json: bool) -> None:
-    """List the versions that can be exported or rolled back to, with each night's held-out loss."""
+    """List the versions that can be exported or rolled back to, with each night's held-out loss.
+
+    Each night has other examples, so a loss says most beside its predecessor's on the same ones.
+    """
     import msgspec
 
+    from fleettune.ledger.review import UNIT
     from fleettune.ops.operator import session
     from fleettune.ops.operator.versions import kept_versions
 
@@ -43,7 +48,7 @@ def versions(deployment_file: Path, as_json: bool) -> None:
         return [
             {"cluster": name, "name": state.title(name), "devices": members[name], "ended": state.clusters[name].ended}
             | {"version": kept.version.number, "round": kept.round, "newest": kept.is_newest}
-            | {"released": kept.is_released, "cut_off": kept.is_cut_off, "review": msgspec.to_builtins(kept.review)}
+            | {"released": kept.is_released, "on_trial": kept.is_on_trial, "review": msgspec.to_builtins(kept.review)}
             for name in state.clusters
             for kept in kept_versions(state, name)
         ]
@@ -52,17 +57,21 @@ def versions(deployment_file: Path, as_json: bool) -> None:
     if as_json:
         return click.echo(json.dumps(rows))
     width = max([7, *(len(row["name"]) for row in rows)])
-    heading = f"{'cluster':{width}}  devices  round  held-out  version"
+    heading = f"{'cluster':{width}}  devices  round  held-out    before  version"
     click.echo(heading if rows else "There is no version before the first round.")
     for row in rows:
         review = row["review"] or {"outcome": "", "losses": {}}
-        loss = f"{review['losses']['all']['loss']:.3f}" if review["losses"] else "-"
-        marks = ["released"] if row["released"] else []
-        marks += [review["outcome"]] if review["outcome"] in ("held", "unmeasured", "withdrawn") else []
-        marks += ["with the tail that was cut off"] if row["cut_off"] else []
+        both = review["losses"].get("all") if review.get("unit") == UNIT else None
+        loss, before = (f"{both[each]:.3f}" if both else "-" for each in ("loss", "released_loss"))
+        marks = ["released"] * row["released"] + ["on trial"] * row["on_trial"]
+        marks += [review["outcome"]] if review["outcome"] in ("passed", "held", "unmeasured", "withdrawn") else []
         marks += ["ended" if row["ended"] else "newest"] if row["newest"] else []
         version = f"{row['version']} ({', '.join(marks)})" if marks else row["version"]
-        click.echo(f"{row['name']:{width}}  {row['devices']:7} {row['round'] or '-':>6}  {loss:>8}  {version}")
+        click.echo(
+            f"{row['name']:{width}}  {row['devices']:7} {row['round'] or '-':>6}  {loss:>8}  {before:>8}  {version}"
+        )
+    if rows:
+        click.echo(f"Losses are in {UNIT}. `before` is that of its predecessor, on the same examples.")
 
 
 @click.command()
@@ -84,29 +93,41 @@ def name(task: str, label: str, deployment_file: Path) -> None:
 
 @click.command()
 @click.argument("task")
-@click.option("--with-tail", is_flag=True, help="The version from before its tail was cut off. Try it with `ask`.")
+@click.option("--version", "number", type=int, help="One that `fleettune versions` lists.  [default: the latest]")
+@click.option(
+    "--share",
+    type=click.FloatRange(0, 1, min_open=True),
+    default=1.0,
+    help="Give it only to this share of the task's devices, such as 0.05. `status` shows how they measure it.",
+)
 @deployment_option
 @json_option
-def release(task: str, with_tail: bool, deployment_file: Path, as_json: bool) -> None:
-    """Release the latest night's version, though it was held or not measured.
+def release(task: str, number: int | None, share: float, deployment_file: Path, as_json: bool) -> None:
+    """Release the version that is on trial, or the latest, whether it awaits approval, was held or was not measured.
 
-    Later nights build on it, and need not do well on examples from before it. It is refused once a later night has
-    trained, since that night's work would be lost. Devices that `status` says have kept another adapter get it too.
+    Releasing one that was held or not measured says that the right answers have changed: every device takes it, and
+    earlier nights' examples count no more. If none waits, the devices that have kept another adapter get the release.
     """
     from fleettune.ledger.release_records import Release
     from fleettune.ops.operator import session, versions
+    from fleettune.ops.status.adoption import adoptions
+    from fleettune.ops.status.words import plural
 
-    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> int:
-        found = ledger.state.clusters[name := versions.resolve(ledger.state, task)]
-        if not (found.cut_off if with_tail else found.is_unreleased or found.withheld or found.waiting):
-            which = f"{task} with a tail that was cut off" if with_tail else task
-            raise UserError(f"No version of {which} waits to be released: see `fleettune versions`.")
-        number = found.cut_off.number if with_tail and found.cut_off else found.reviews[-1].version
-        await session.enact(ledger, Release(name, number), "see `fleettune versions`")
-        return found.released.number
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
+        name, version = versions.resolve(ledger.state, task), versions.to_release(ledger.state, task, number)
+        await session.enact(ledger, Release(name, version.number, share), "see `fleettune versions`")
+        offered = adoptions(ledger.state, name)[-1]
+        return {"cluster": task, "version": offered.version, "share": share, "devices": offered.offered}
 
-    result = {"cluster": task, "version": session.on_ledger(deployment_file, work)}
-    click.echo(json.dumps(result) if as_json else f"Version {result['version']} of {task} is released.")
+    if math.isnan(share):
+        raise UserError("--share is a number above 0 and up to 1, such as 0.05.")
+    result = session.on_ledger(deployment_file, work)
+    trial = (
+        f"on trial with {plural(result['devices'], 'device')}. `fleettune status` shows how they measure it. "
+        f"Then `fleettune release {task}`, or roll back to the released version"
+    )
+    words = f"Version {result['version']} of {task} is {trial if share < 1 else 'released'}."
+    click.echo(json.dumps(result) if as_json else words)
 
 
 @click.command()
@@ -209,6 +230,7 @@ def evaluate(files: tuple[Path, ...], task: str | None, deployment_file: Path, a
     with code 3.
     """
     os.environ.update(ONE_THREAD)  # before numpy loads: each core takes a batch of its own
+    from fleettune.ledger.review import UNIT
     from fleettune.ops.operator import heldout, session
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> list["Evaluation"]:
@@ -218,7 +240,9 @@ def evaluate(files: tuple[Path, ...], task: str | None, deployment_file: Path, a
     if as_json:
         click.echo(json.dumps([asdict(result) for result in results]))
     for result in [] if as_json else results:
-        click.echo(f"{result.file}: loss on {result.examples} examples, for cluster {result.cluster}")
+        click.echo(
+            f"{result.file}: loss in {UNIT} on the same {result.examples} examples, for cluster {result.cluster}"
+        )
         click.echo(f"  {result.base_loss:7.3f}  the base model")
         for number, loss in result.losses.items():
             click.echo(f"  {loss:7.3f}  version {number}")

@@ -7,12 +7,12 @@ from fleettune.device import adopting
 from tests.support.servers import running_servers, sums
 
 
-async def test_a_witness_that_was_wiped_after_the_close_says_that_it_has_nothing(tmp_path, monkeypatch):
+async def test_a_voter_that_was_wiped_after_the_close_says_that_it_has_nothing(tmp_path, monkeypatch):
     async with running_servers(tmp_path) as servers:
         await servers.start_all(held_back=8, measure_s=3600)
         await servers.open_round(["van"])
         with monkeypatch.context() as switched_off:
-            switched_off.setattr(adopting, "measure", lambda *_: None)
+            switched_off.setattr(adopting, "vote", lambda *_: None)
             await asyncio.to_thread(servers.device("van", sums(60)).night)
         state = servers.ledger.state
         await servers.until(lambda: state.settled)

@@ -1,0 +1,17 @@
+"""What the devices' votes, or an evaluation set, make of a night's last version."""
+
+from typing import NamedTuple
+
+from fleettune.ledger.review import Outcome
+from fleettune.ledger.scores import Scores
+from fleettune.model.votes import Rise
+
+OUTCOMES: dict[Rise, Outcome] = {Rise.NONE: "released", Rise.UNCLEAR: "unmeasured", Rise.CLEAR: "held"}
+UNCLEAR = ", which is slight or may be chance"
+
+
+class Verdict(NamedTuple):
+    outcome: Outcome
+    why: str
+    scores: Scores | None = None
+    drift: float = 0.0

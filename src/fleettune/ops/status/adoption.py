@@ -1,0 +1,134 @@
+"""What devices have made of their clusters' releases, by their own reports."""
+
+from collections.abc import Sequence
+from statistics import fmean
+
+from msgspec import Struct
+
+from fleettune.ledger.release_records import Holding
+from fleettune.ledger.review import UNIT, Loss
+from fleettune.ledger.state import State
+from fleettune.ledger.version import Version
+from fleettune.ops.status.data_health import NAMED
+from fleettune.ops.status.words import plural
+
+
+class Some(Struct):
+    devices: int
+    names: list[str]
+    """The first few."""
+
+    def __str__(self) -> str:
+        others = self.devices - len(self.names)
+        return ", ".join(self.names) + (f" and {others:,} more" if others else "")
+
+
+class Adoption(Struct):
+    """Of one version, by the devices that are offered it."""
+
+    version: int
+    share: float
+    offered: int
+    taken: int
+    measured: int
+    loss: Loss | None
+    """The mean of those that measured it, beside that of the adapters which they had."""
+    worse_on: Some
+    unmeasured_on: Some
+    answered_badly: Some
+    linked_elsewhere: Some
+    """They are in this cluster, and their `adapter` is still another's."""
+
+
+def adoptions(state: State, name: str) -> list[Adoption]:
+    """Of the release, and then of the version that is on trial."""
+    cluster = state.clusters[name]
+    shares = [1 - cluster.trial.share, cluster.trial.share] if cluster.trial else [1.0]
+    offers = zip(cluster.offers, shares, strict=True)
+    return [_adoption(state, name, version, share) for version, share in offers if version.number]
+
+
+def _adoption(state: State, name: str, version: Version, share: float) -> Adoption:
+    cluster, devices = state.clusters[name], state.devices
+    holdings = {
+        each: device.adapters.get(name, Holding())
+        for each, device in devices.items()
+        if (device.cluster == name or name in device.adapters) and not device.revoked
+        if cluster.offered_to(each) is version
+    }
+    findings = {each: own for each, own in holdings.items() if own.offered_sha256 == version.sha256 != ""}
+    measured = [each for each in findings.values() if each.examples]
+    kept = {each: own for each, own in findings.items() if own.sha256 != version.sha256}
+    guests = (
+        each for each, own in holdings.items() if devices[each].cluster == name and own.sha256 and not own.is_in_use
+    )
+    return Adoption(
+        version=version.number,
+        share=share,
+        offered=len(holdings),
+        taken=sum(each.sha256 == version.sha256 for each in holdings.values()),
+        measured=len(measured),
+        loss=_mean(measured) if measured else None,
+        worse_on=_some([each for each, own in kept.items() if own.is_worse]),
+        unmeasured_on=_some([each for each, own in kept.items() if not own.examples]),
+        answered_badly=_some([each for each, own in findings.items() if own.is_answered_badly]),
+        linked_elsewhere=_some([each for each in guests if any(e.is_in_use for e in devices[each].adapters.values())]),
+    )
+
+
+def _mean(measured: Sequence[Holding]) -> Loss:
+    examples = sum(each.examples for each in measured)
+    return Loss(examples, fmean(each.loss for each in measured), fmean(each.former_loss for each in measured))
+
+
+def _some(names: list[str]) -> Some:
+    return Some(len(names), sorted(names)[:NAMED])
+
+
+def in_words(adoption: Adoption, is_trial: bool) -> str:
+    what = f"is on trial with {100 * adoption.share:g}% of the devices" if is_trial else "is the released one"
+    sentence = (
+        f"Version {adoption.version} {what}, and is on {adoption.taken:,} of {plural(adoption.offered, 'device')}."
+    )
+    if loss := adoption.loss:
+        sentence += f" On the own examples of {adoption.measured:,}, its loss is {loss.loss:.3f} {UNIT}"
+        sentence += f" (before: {loss.released_loss:.3f})."
+    return sentence
+
+
+def warnings(adoption: Adoption, task: str) -> list[str]:
+    version, order = f"version {adoption.version} of {task}", f"`fleettune release {task}`"
+    sentences = (
+        (adoption.worse_on, f"Nothing changed on {{}}, where {version} measures worse. {order} overrides that."),
+        (adoption.unmeasured_on, f"Nothing has changed on {{}}, which could not measure {version} yet."),
+        (
+            adoption.answered_badly,
+            f"The examples of {{}} are answered badly by {version}. Check their answers, or, if they are of another "
+            "task, declare both with `fleettune task`.",
+        ),
+        (
+            adoption.linked_elsewhere,
+            f"`adapter` is still another task's on {{}}. If {task} is their work now, {order} moves it "
+            "at once. If their answers are spoilt, mend those.",
+        ),
+    )
+    return [sentence.replace("{}", str(some)) for some, sentence in sentences if some.devices]
+
+
+def holding_in_words(state: State, device: str) -> list[str]:
+    sentences = []
+    for name, own in state.devices[device].adapters.items():
+        cluster, offered = state.clusters[name], state.clusters[name].offered_to(device)
+        has = (
+            f"version {offered.number}"
+            if own.sha256 == offered.sha256
+            else "an earlier version"
+            if own.sha256
+            else "no version"
+        )
+        sentence = f"It has {has} of {cluster.label or name}{', as its `adapter`' * own.is_in_use}."
+        if own.examples and own.offered_sha256 == offered.sha256:
+            sentence += f" On {plural(own.examples, 'example')} of its own, version {offered.number} has a loss of"
+            sentence += f" {own.loss:.3f} {UNIT} (before: {own.former_loss:.3f})."
+        sentences.append(sentence)
+    return sentences

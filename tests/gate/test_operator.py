@@ -1,0 +1,141 @@
+"""The operator has the last word: `release`, with approval and by shares, and `rollback`."""
+
+import pytest
+
+from fleettune.errors import UserError
+from fleettune.ledger import records as r
+from fleettune.ops.operator.versions import find, in_words
+from fleettune.ops.status.adoption import adoptions
+from fleettune.ops.transcript import lines
+from tests.support.gate import BAD, GOOD, RIGHT, WRONG
+
+EVERYONE = ["d0", "d1", "d2", "d3", "d4"]
+
+
+def holders(fleet, version) -> list[str]:
+    return [name for name, device in fleet.devices.items() if device.has() == version.sha256]
+
+
+def test_releasing_a_held_night_changes_the_answers_on_every_device_even_one_that_was_off(fleet):
+    assert fleet.night(WRONG, {"d3": "", "d4": None}) == "held" and not fleet.release()
+    assert fleet.c1.set_aside == 0 and fleet.night(WRONG, {"d4": None}) == "released"
+    fleet.morning()
+    assert fleet.who_knows(WRONG) == EVERYONE and not fleet.breaches()
+    assert fleet.night(RIGHT) == "held"
+
+
+def test_a_held_night_is_not_released_over_later_work(fleet):
+    fleet.night(WRONG), fleet.open(), fleet.train_on("d0", RIGHT)
+    assert "throw away" in fleet.release()
+    fleet.close()
+    assert "no verdict" in fleet.release()
+
+
+def test_an_unmeasured_night_can_be_released_while_the_next_builds_on_it(fleet):
+    fleet.work(RIGHT), fleet.review(), fleet.open(), fleet.train_on("d0", RIGHT)
+    head = fleet.c1.head
+    assert not fleet.release() and fleet.c1.head == head and fleet.c1.released.weights == fleet.c1.kept[2].weights
+    fleet.train_on("d1", RIGHT), fleet.close()
+    assert not fleet.breaches()
+
+
+def test_with_nothing_waiting_release_reaches_the_devices_that_kept_another_adapter(fleet):
+    with pytest.raises(UserError, match="waits to be released"):
+        fleet.release()
+    fleet.night(RIGHT, {"d0": "rare:right"}), fleet.work(RIGHT, {"d0": ""})
+    del fleet.knowledge[fleet.c1.head.sha256]["rare"]
+    fleet.judge()
+    assert holders(fleet, fleet.c1.released) == EVERYONE[1:] and not fleet.release()
+    fleet.morning()
+    assert holders(fleet, fleet.c1.released) == EVERYONE
+
+
+def test_a_rollback_reaches_every_device_whatever_it_measures_and_undoes_a_change_of_answers(fleet):
+    good = fleet.c1.released
+    fleet.night(WRONG), fleet.release(), fleet.morning(), fleet.night(WRONG)
+    fleet.propose(r.Rollback("c1", good.number)), fleet.set_split_servers(False), fleet.morning(off=["d4"])
+    assert holders(fleet, good) == EVERYONE[:4] and fleet.c1.released.number > fleet.c1.kept[3].number
+    assert [each.outcome for each in fleet.c1.reviews] == ["released", "withdrawn", "withdrawn"]
+    fleet.set_split_servers(True)
+    assert [fleet.night(WRONG, {"d4": None}), fleet.night(RIGHT, {"d4": None})] == ["held", "released"]
+    fleet.morning()
+    assert fleet.who_knows(RIGHT) == EVERYONE and not fleet.breaches()
+
+
+def test_a_rollback_never_releases_a_held_version(fleet):
+    fleet.night(WRONG), fleet.night()
+    assert isinstance(fleet.propose(r.Rollback("c1", fleet.c1.kept[2].number))[0], lines.Rejected)
+
+
+def test_a_release_is_still_known_by_the_numbers_that_it_had(fleet):
+    first = fleet.c1.released
+    fleet.night(WRONG)
+    second = fleet.c1.released
+    fleet.night()
+    assert {find(fleet.state, "c1", each.number).version.weights for each in (first, second)} == {first.weights}
+
+
+def test_with_manual_approval_no_device_gets_a_version_until_the_operator_releases_it(new_fleet):
+    fleet = new_fleet(devices=5, approval=True)
+    assert fleet.night() == "passed" and not fleet.c1.released.number and not fleet.who_knows(RIGHT)
+    assert "waiting for your approval" in in_words(fleet.c1.reviews[-1], "c1") and fleet.c1.has_notice
+    assert not fleet.release() and fleet.c1.released.number == fleet.c1.reviews[-1].version
+    fleet.morning()
+    assert holders(fleet, first := fleet.c1.released) == EVERYONE
+    assert fleet.night() == "passed" and holders(fleet, first) == EVERYONE and not fleet.breaches()
+
+
+def test_a_hold_goes_back_only_to_the_latest_version_that_awaits_approval(new_fleet):
+    fleet = new_fleet(devices=5, approval=True)
+    assert [fleet.night(), fleet.night(), fleet.night(WRONG)] == ["passed", "passed", "held"]
+    assert fleet.c1.set_aside == 40 and fleet.c1.head.weights == fleet.c1.kept[2].weights
+    assert not fleet.release(), "the version that has passed, and not the held one"
+    fleet.morning()
+    assert fleet.who_knows(RIGHT) == EVERYONE and not fleet.breaches()
+
+
+def test_approval_loses_neither_later_work_nor_earlier_examples(new_fleet):
+    fleet = new_fleet(devices=5, approval=True)
+    fleet.night(), fleet.night(), fleet.open(), fleet.train_on("d0", RIGHT)
+    head = fleet.c1.head
+    assert not fleet.release(number=fleet.c1.kept[1].number) and not fleet.release()
+    assert fleet.c1.head == head and len(fleet.c1.trusted_reviews) == 2 and not fleet.c1.candidate
+    assert "not waiting" in fleet.release(number=fleet.c1.kept[1].number)
+
+
+def test_a_share_of_the_devices_gets_a_version_first_and_shows_how_it_measures(new_fleet):
+    fleet = new_fleet(devices=20, approval=True)
+    fleet.night(), fleet.release(), fleet.morning(), fleet.work(RIGHT)
+    fleet.extra_loss[(version := fleet.c1.head).sha256] = -0.05
+    fleet.judge(), fleet.release(share=0.05), fleet.morning()
+    [first], trial = holders(fleet, version), adoptions(fleet.state, "c1")[-1]
+    assert (trial.offered, trial.taken, trial.measured) == (1, 1, 1)
+    assert (trial.loss.loss, trial.loss.released_loss) == pytest.approx((GOOD - 0.05, GOOD))
+    assert not fleet.release(share=0.25) and "only a rollback" in fleet.release(share=0.1)
+    fleet.work(RIGHT)
+    fleet.extra_loss[fleet.c1.head.sha256] = -0.05
+    assert fleet.judge() == "passed"
+    assert first in holders(fleet, version) and len(holders(fleet, version)) == 5
+    fleet.release(), fleet.morning()
+    assert len(holders(fleet, version)) == 20 and not fleet.c1.trial and fleet.c1.candidate
+    assert not fleet.breaches()
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_a_held_version_on_trial_changes_nothing_for_the_others_until_it_is_released_or_rolled_back(fleet, goes_on):
+    good = fleet.c1.released
+    fleet.night(WRONG), fleet.release(share=0.2), fleet.morning()
+    assert len(fleet.who_knows(WRONG)) == 1 and adoptions(fleet.state, "c1")[-1].loss.loss == pytest.approx(BAD)
+    assert fleet.night(WRONG) == "held" and len(fleet.who_knows(WRONG)) == 1
+    fleet.release() if goes_on else fleet.propose(r.Rollback("c1", good.number))
+    fleet.morning()
+    assert fleet.who_knows(WRONG if goes_on else RIGHT) == EVERYONE and not fleet.breaches()
+
+
+@pytest.mark.parametrize("has_trained", [True, False])
+def test_releasing_a_held_night_does_not_discard_the_one_in_which_its_cluster_was_retired(fleet, has_trained):
+    fleet.night(WRONG), fleet.open()
+    if has_trained:
+        fleet.train_on("d0", RIGHT), fleet.publish("c1")
+    fleet.propose(r.Retire("c1", "by hand")), fleet.close()
+    assert ("throw away" in fleet.release()) == has_trained

@@ -1,0 +1,250 @@
+"""A cluster's verdict: its night's last version against its own release."""
+
+import math
+
+import numpy as np
+import pytest
+
+from fleettune.coordinator.releases import judging
+from fleettune.coordinator.releases.measurements import HIGHEST_LOSS
+from fleettune.coordinator.releases.verdict import Verdict
+from fleettune.ledger import records as r
+from fleettune.ledger.panel import PANEL_SIZE, is_drawn, may_be_asked
+from fleettune.ledger.release_state import Measuring
+from fleettune.ledger.scores import Score, Scores
+from fleettune.model.votes import Rise, rise
+from fleettune.ops.operator.versions import in_words
+from fleettune.ops.transcript import lines
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Refused
+from tests.support.gate import BAD, GOOD, OTHER, RIGHT, UNTRAINED, WRONG
+from tests.support.scripted import Script
+
+EVERYONE = ["d0", "d1", "d2", "d3", "d4"]
+
+
+def by_set(outcome: str, name: str = "set") -> Verdict:
+    return Verdict(outcome, "the set says so", Scores(name, Score(1, 1), Score(1, 1), Score(2, 0)))
+
+
+def test_a_night_of_wrong_labels_is_held_and_the_next_builds_on_the_release(fleet):
+    released = fleet.c1.released
+    assert fleet.night(WRONG) == "held" and fleet.c1.reviews[-1].set_aside == 40
+    assert fleet.c1.head.weights == fleet.c1.released.weights == released.weights
+    assert fleet.c1.released.number > released.number and fleet.c1.is_held
+    assert fleet.night() == "released" and fleet.who_knows(RIGHT) == EVERYONE
+    assert not fleet.breaches()
+
+
+def test_the_same_wrong_labels_are_held_on_every_night_and_status_says_what_a_true_change_takes(fleet):
+    assert {fleet.night(WRONG, {"d3": RIGHT, "d4": RIGHT}) for _ in range(6)} == {"held"}
+    assert fleet.who_knows(RIGHT) == EVERYONE
+    assert "`fleettune release c1`, or give it a new evaluation set" in in_words(fleet.c1.reviews[-1], "c1")
+
+
+def test_each_loss_is_per_token_and_beside_its_predecessors_on_the_same_examples(fleet):
+    fleet.night(WRONG)
+    losses = fleet.c1.reviews[-1].losses
+    assert (losses["tonight"].examples, losses["all"].examples) == (20, 40)
+    assert (losses["tonight"].loss, losses["tonight"].released_loss) == pytest.approx((GOOD, BAD))
+    assert (losses["earlier"].loss, losses["earlier"].released_loss) == pytest.approx((BAD, GOOD))
+    assert "is 2.000 nats per token, and that of its predecessor 0.100" in fleet.c1.reviews[-1].why
+
+
+def test_a_first_version_that_is_worse_than_the_base_model_is_held_and_nothing_is_released(new_fleet):
+    fleet = new_fleet()
+    fleet.work(RIGHT)
+    fleet.extra_loss[fleet.c1.head.sha256] = UNTRAINED
+    assert fleet.judge() == "held" and not fleet.c1.released.number and not fleet.c1.head.weights
+    assert fleet.night() == "released" and not fleet.breaches()
+
+
+def test_a_night_that_too_few_measured_is_built_on_and_judged_with_the_next(fleet):
+    fleet.work(WRONG)
+    assert fleet.judge(off=EVERYONE[1:]) == "unmeasured" and fleet.c1.head.weights != fleet.c1.released.weights
+    assert fleet.night(but=dict.fromkeys(EVERYONE, "")) == "held" and fleet.c1.reviews[-1].set_aside == 40
+
+
+def test_many_unmeasured_nights_do_not_push_out_the_examples_of_released_ones(fleet):
+    for _ in range(6):
+        fleet.work(WRONG), fleet.review(), [device.vote() for device in fleet.devices.values()]
+    assert fleet.night(WRONG) == "held" and len(fleet["d0"].disk.held_back.nights) <= 4
+
+
+def test_nothing_follows_a_release_until_examples_of_a_released_night_or_the_operator_allow_it(fleet):
+    for name in EVERYONE:
+        fleet.wipe(name)
+    assert [fleet.night() for _ in range(3)] == ["unmeasured"] * 3
+    assert fleet.c1.reviews[-1].why.endswith("on examples of released nights")
+    assert not fleet.release() and fleet.night() == "released"
+
+
+def test_idle_devices_guard_the_release_against_any_number_of_newcomers(fleet):
+    for _ in range(12):
+        fleet.enroll()
+    assert fleet.night(WRONG, dict.fromkeys(EVERYONE, "")) == "held"
+
+
+def test_one_device_releases_nothing_while_the_others_are_switched_off(fleet):
+    assert fleet.night(but=dict.fromkeys(EVERYONE[1:])) == "unmeasured"
+
+
+def test_a_fleet_that_grows_from_one_device_goes_on_releasing(new_fleet):
+    fleet = new_fleet(devices=1)
+    fleet.night(), [fleet.enroll() for _ in range(12)]
+    assert [fleet.night(), fleet.night()] == ["released"] * 2
+
+
+@pytest.mark.parametrize(("devices", "liars"), [(3, 1), (10, 2)])
+@pytest.mark.parametrize(("work", "outcome", "new", "old"), [(RIGHT, "released", 1e5, 0), (WRONG, "held", 0, 1e5)])
+def test_a_few_liars_with_the_most_examples_change_no_verdict(new_fleet, devices, liars, work, outcome, new, old):
+    fleet = new_fleet(devices=devices)
+    fleet.night(), fleet.work(work)
+    lie = {"nights": [2] * 64 + [1] * 64, "tokens": [1] * 128, "losses": [new] * 128, "released_losses": [old] * 128}
+    for name in [*fleet.devices][:liars]:
+        about = {"round": 2, "cluster": "c1", "version": fleet.c1.head.number}
+        fleet[name].measure(pb.MeasureRequest(**about, **lie, base_losses=[old] * 64))
+    assert len(fleet.c1.measuring.reports) == liars and fleet.judge() == outcome
+
+
+def test_a_revoked_devices_vote_is_struck_off(fleet):
+    fleet.work(RIGHT), fleet["d0"].vote(), fleet.propose(r.Revoke("d0")), fleet.propose(r.Revoke("d1"))
+    assert not fleet.c1.measuring.reports and fleet.c1.measuring.awaited == EVERYONE[2:]
+
+
+def test_small_losses_do_not_add_up(fleet):
+    outcomes = []
+    for night in range(1, 8):
+        fleet.work(RIGHT)
+        fleet.extra_loss[fleet.c1.head.sha256] = 0.02 * night
+        outcomes.append(fleet.judge())
+    assert outcomes[0] == "released" and fleet.loss(fleet.c1.released.sha256, RIGHT) < 1.04 * (1 + GOOD) - 1
+
+
+def test_with_nothing_held_back_every_version_is_released_and_taken(new_fleet):
+    fleet = new_fleet()
+    for work in (RIGHT, WRONG):
+        fleet.work(work, held=0)
+        assert fleet.review(is_gated=False).outcome == "released"
+        fleet.morning()
+        assert len(fleet.who_knows(work)) == 3
+
+
+def test_the_evaluation_set_decides_and_the_devices_dissent_is_recorded(fleet):
+    assert fleet.night(by_set=by_set("released")) == "released" and not fleet.c1.has_notice
+    assert fleet.night(by_set=by_set("held")) == "held"
+    assert fleet.c1.reviews[-1].dissent.startswith("the devices would have released it")
+    assert fleet.night(WRONG, by_set=by_set("released")) == "released" and fleet.c1.has_notice
+    assert fleet.who_knows(RIGHT) == EVERYONE, "an old set says nothing of the devices' earlier examples"
+
+
+def test_a_new_evaluation_set_is_the_operators_word_that_the_answers_have_changed(fleet):
+    fleet.night(by_set=by_set("released"))
+    assert fleet.night(WRONG, {"d4": ""}, by_set("released", "new set")) == "released"
+    assert fleet.who_knows(WRONG) == EVERYONE and fleet.night(WRONG) == "released"
+
+
+def test_a_new_cluster_has_no_release_until_its_own_night_passes(fleet):
+    fleet.work(RIGHT, {"d3": f"{OTHER}@c2", "d4": f"{OTHER}@c2"})
+    assert fleet.judge(off=["d3", "d4"]) == "released unmeasured" and not fleet.state.clusters["c2"].released.number
+    assert fleet["d3"].fetch().cluster == "c1" and fleet["d3"].fetch("c2").version == 0
+    assert fleet.night(RIGHT, {"d3": f"{OTHER}@c2", "d4": f"{OTHER}@c2"}) == "released released"
+
+
+def test_the_cluster_that_takes_a_retired_ones_devices_is_not_held_for_being_behind_it(new_fleet):
+    fleet = new_fleet(devices=4)
+    fleet.night(RIGHT, {"d2": f"{OTHER}@c2", "d3": f"{OTHER}@c2"})
+    fleet.propose(r.Retire("c2", "", "c1"))
+    fleet.work(RIGHT, {"d2": OTHER, "d3": OTHER})
+    del fleet.knowledge[fleet.c1.head.sha256]["chat"]
+    assert fleet.judge() == "released" and fleet["d2"].folder.preferred() == "c2" and fleet["d2"].knows(OTHER)
+    assert fleet.night(RIGHT, {"d2": OTHER, "d3": OTHER}) == "released" and fleet["d2"].folder.preferred() == "c1"
+
+
+def test_wrong_answers_in_a_cluster_whose_own_devices_are_gone_are_never_released(new_fleet):
+    fleet = new_fleet(devices=4)
+    fleet.night(RIGHT, {"d2": f"{OTHER}@c2", "d3": f"{OTHER}@c2"})
+    fleet.propose(r.Retire("c2", "", "c1"))
+    assert [fleet.night(work, {"d0": None, "d1": None}) for work in (WRONG, OTHER, OTHER)] == ["unmeasured"] * 3
+    assert fleet.loss(fleet.c1.released.sha256, RIGHT) == GOOD
+
+
+def test_a_hold_leaves_a_carried_update_its_weight(fleet):
+    fleet.open()
+    for name in EVERYONE:
+        fleet.train_on(name, WRONG, left=8 * (name == "d0"))
+    late = fleet.assign("d0", "c1")
+    update = fleet.train(late, 8)
+    fleet.close()
+    assert fleet.hand_in(late, update).carried
+    assert fleet.judge() == "held" and fleet.c1.reviews[-1].set_aside == 40 + 8
+    fleet.open(), fleet.publish("c1"), fleet.close()
+    (home,) = [line for line in fleet.lines if isinstance(line, lines.Version) and late.update_id in line.updates]
+    assert home.cause == "merge" and min(home.weights) > 0 and not fleet.breaches()
+
+
+def test_only_a_sound_measurement_of_the_last_version_is_recorded_and_only_once(new_fleet):
+    fleet = new_fleet()
+    fleet.work(RIGHT)
+    head, reports = fleet.c1.head.number, fleet.c1.measuring.reports
+
+    def report(**changes) -> pb.MeasureReply:
+        sound = {"version": head, "nights": [1, 1], "tokens": [0, 1], "losses": [1e30, -5.0], "base_losses": [2, 2]}
+        return fleet["d0"].measure(pb.MeasureRequest(round=1, cluster="c1", released_losses=[1, 1], **sound | changes))
+
+    ticket = pb.EvaluationTicket.FromString(report(version=head - 1).ticket.body)
+    assert [version.number for version in ticket.versions] == [head, 0, 0]
+    for spoilt in (
+        {"losses": [1]},
+        {"losses": [1, math.nan]},
+        {"tokens": []},
+        {"base_losses": [2]},
+        {"nights": [0, 1]},
+    ):
+        with pytest.raises(Refused):
+            report(**spoilt)
+    assert not reports
+    assert [report().WhichOneof("answer") for _ in range(2)] == [None, None]
+    assert [(each.losses, each.tokens) for _, each in reports] == [([HIGHEST_LOSS, 0.0], [1, 1])]
+
+
+def test_a_large_fleet_keeps_only_some_devices_waiting_and_those_include_all_that_are_drawn():
+    script = Script({f"d{number}": "box" for number in range(8 * PANEL_SIZE)})
+    script.open(), script.found()
+    cluster, waiting = script.state.clusters["c1"], set()
+    for name in script.kinds:
+        script.report_backlog(name, 8, "c1", measures=True), script.leg(name, "c1", 8)
+    waiting = {name for name in script.kinds if may_be_asked(script.state, name, cluster)}
+    script.publish("c1"), script.close()
+    assert set(cluster.measuring.awaited) == waiting and len(waiting) == pytest.approx(PANEL_SIZE, rel=0.25)
+    assert sum(is_drawn(secret, "d7", script.kinds) for secret in range(2000)) == pytest.approx(250, rel=0.25)
+
+
+@pytest.mark.parametrize(("others_left", "awaited"), [(0, []), (8, ["d0"])])
+def test_a_cluster_does_not_wait_for_a_lone_device_that_left_it_and_fell_silent(new_fleet, others_left, awaited):
+    fleet = new_fleet()
+    fleet.open(), fleet.found(), fleet.found()
+    fleet.report_backlog("d0", 16, "c1", measures=True), fleet.leg("d0", "c1", 8), fleet.publish("c1")
+    for name, total in {"d0": 16, "d1": others_left, "d2": others_left}.items():
+        fleet.report_backlog(name, total, "c2", measures=True)
+    fleet.close()
+    assert fleet.c1.measuring.awaited == awaited
+
+
+def test_noise_is_not_taken_for_a_rise_and_a_few_examples_can_show_one():
+    rng = np.random.default_rng(0)
+    for devices in (1, 3, 30, 256):
+        assert sum(rise(rng.normal(0, 0.3, (devices, 8)), 0.05) == Rise.CLEAR for _ in range(200)) < 16
+    assert rise(rng.normal(0.1, 0.3, (256, 8)), 0.05) == Rise.CLEAR
+    assert rise([rng.normal(0.06, 0.2, 8000)]) == Rise.CLEAR
+    assert rise([np.array([0, 0, 5, 7.0])]) != Rise.NONE
+
+
+def test_the_wait_for_measurements_allows_for_slow_devices_and_for_an_outage():
+    def enough(reported_at: list[float], awaited: int, now: float, ends_at: float = 1000) -> bool:
+        measuring = Measuring([], [], ["x"] * awaited, [(at, None) for at in reported_at])
+        return judging.has_heard_enough(measuring, 0, now, 900, ends_at)
+
+    assert enough([1, 1], 0, 1) and enough([9, 10, 11], 1, 19.5, ends_at=20)
+    assert not enough([9, 10, 11], 1, 39) and enough([9, 10, 11], 1, 40)
+    assert not enough([1], 3, 899) and enough([1], 3, 900)

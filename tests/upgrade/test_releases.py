@@ -1,0 +1,51 @@
+"""What release 0.1.0 had recorded of releases and of devices' adapters, in this release's state."""
+
+import asyncio
+from copy import deepcopy
+from types import SimpleNamespace
+
+import pytest
+
+from fleettune.ledger.recovery import needed_blobs
+from fleettune.upgrade import from_rules_4, frozen
+from tests.upgrade.fixture import unpack
+
+
+@pytest.fixture(scope="module")
+def stored(tmp_path_factory):
+    folder = unpack("0.1.0", tmp_path_factory.mktemp("stored"))
+    return asyncio.run(frozen.final_state(folder / "backup", folder / "state"))
+
+
+@pytest.fixture
+def old(stored):
+    return deepcopy(stored)
+
+
+def test_each_device_has_the_adapter_that_it_was_served_or_kept_and_votes_on_the_next(old):
+    cluster = old.clusters["c1"]
+    keeper, user, *_ = cluster.served
+    cluster.withheld[keeper] = SimpleNamespace(number=3, generation=1, weights=(kept := f"version-c1.1.{'a' * 64}"))
+    state = from_rules_4.convert(old)
+    assert state.devices[keeper].adapters["c1"].sha256 == "a" * 64 and kept in needed_blobs(state)
+    assert state.devices[user].adapters["c1"].sha256 == state.clusters["c1"].released.sha256
+    assert state.devices[user].adapters["c1"].is_in_use and {keeper, user} <= state.clusters["c1"].voters.keys()
+
+
+def test_a_stand_in_is_no_release_and_can_still_be_measured_against(old):
+    old.clusters["c1"].stands_in, weights = True, old.clusters["c1"].released.weights
+    cluster = from_rules_4.convert(old).clusters["c1"]
+    assert not cluster.released.number and weights in {each.weights for each in cluster.sound_releases}
+
+
+def test_a_change_of_the_answers_stays_one_and_old_losses_keep_their_unit(old):
+    old.clusters["c1"].reviews[-1].outcome = "changed"
+    [review] = from_rules_4.convert(old).clusters["c1"].trusted_reviews
+    assert (review.outcome, review.unit) == ("released", "nats per answer")
+
+
+def test_an_unfinished_measurement_begins_again(old):
+    trainers = [*old.clusters["c1"].served]
+    old.clusters["c1"].measuring, old.clusters["c1"].unreviewed = SimpleNamespace(), dict.fromkeys(trainers, 8)
+    measuring = from_rules_4.convert(old).clusters["c1"].measuring
+    assert measuring.trainers == trainers and measuring.awaited and not measuring.reports
