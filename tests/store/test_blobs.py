@@ -5,8 +5,7 @@ import hashlib
 import os
 import secrets
 import shutil
-import time
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager
 from dataclasses import replace
 
 import pytest
@@ -19,6 +18,7 @@ from fleettune.store.identity import mark_disk
 from fleettune.store.layout import Address
 from tests.support.blob_nodes import STORE, running_blob_nodes, until
 from tests.support.s3 import BUCKET, running_s3
+from tests.support.slow_link import slow_link
 from tests.support.store import NODES, reserve_ports
 
 MB = 1 << 20
@@ -191,33 +191,11 @@ async def test_calls_wait_for_a_bucket_that_pauses(tmp_path, settings, s3):
 
 @asynccontextmanager
 async def through_a_slow_link(nodes, bytes_per_s: float):
-    """Addresses whose connections share one link in each direction."""
-    due, carriers = {"up": 0.0, "down": 0.0}, set()
-
-    async def pump(reader, writer, way):
-        with suppress(OSError):
-            while data := await reader.read(1 << 12):
-                due[way] = max(due[way], time.monotonic() - 0.05) + len(data) / bytes_per_s
-                await asyncio.sleep(due[way] - time.monotonic())
-                writer.write(data)
-                await writer.drain()
-        writer.close()
-
-    async def carry(port, reader, writer):
-        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
-        await asyncio.gather(pump(reader, far_writer, "up"), pump(far_reader, writer, "down"))
-
-    with ExitStack() as stack:
-        near = [Address("127.0.0.1", reserve_ports(stack)) for _ in NODES]
-        for address, node in zip(near, nodes.nodes, strict=True):
-
-            def accept(*ends, port=node.address.gate_port):
-                carriers.add(asyncio.create_task(carry(port, *ends)))
-
-            stack.callback((await asyncio.start_server(accept, "127.0.0.1", address.gate_port)).close)
-        yield list(map(str, near))
-        for carrier in carriers:
-            carrier.cancel()
+    with ExitStack() as claims:
+        near = [Address("127.0.0.1", reserve_ports(claims)) for _ in NODES]
+        ways = {each.gate_port: node.address.gate_port for each, node in zip(near, nodes.nodes, strict=True)}
+        async with slow_link(ways, bytes_per_s):
+            yield list(map(str, near))
 
 
 @pytest.mark.parametrize("place", ["folder", "nodes"])

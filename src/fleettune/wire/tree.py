@@ -8,9 +8,9 @@ reach it, those above call it themselves for a while, since the fault may lie wi
 import asyncio
 import logging
 import time
-from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
 from itertools import groupby
 from typing import Any
 
@@ -26,8 +26,10 @@ from fleettune.wire.steps import Step, Sum, Worker
 log = logging.getLogger(__name__)
 
 FAN_OUT = 8
-SILENCE_MS = 2000
-"""A worker is pinged after so long, and given up after twice as long again. It answers pings while it computes."""
+BEAT_S, SILENT_BEATS = 1.0, 5
+"""A worker sends an empty piece this often while a step arrives or is worked on, and is given up after so many beats
+with no piece at all. A ping would not do: it waits behind the weights on a slow link."""
+PIECE_BYTES = 256 << 10
 HUNG_S = 1800.0
 """A last resort, far beyond any step's length: a worker whose computing has stopped leaves the step by itself."""
 CUT_OFF_S = 5.0
@@ -36,20 +38,15 @@ DIRECT_S = 300.0
 MAX_STRANGERS = 128
 """Connections that have yet to call a step."""
 _SERVICE, _METHOD = "fleettune.Worker", "Step"
-_OPTIONS = [
-    ("grpc.max_receive_message_length", -1),
-    ("grpc.keepalive_time_ms", SILENCE_MS),
-    ("grpc.keepalive_timeout_ms", 2 * SILENCE_MS),
-    ("grpc.http2.ping_timeout_ms", 2 * SILENCE_MS),
-    ("grpc.http2.max_pings_without_data", 0),
-    ("grpc.http2.max_ping_strikes", 0),
-]
+_HANDSHAKE_MS = 2000
+_OPTIONS = [("grpc.http2.ping_timeout_ms", int(1000 * HUNG_S))]  # gRPC also pings to size its windows
 _DIALLING = [
     ("grpc.ssl_target_name_override", dns_name("split")),
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
-    ("grpc.min_reconnect_backoff_ms", SILENCE_MS),  # gRPC's limit on a handshake
-    ("grpc.max_reconnect_backoff_ms", SILENCE_MS),
+    ("grpc.min_reconnect_backoff_ms", _HANDSHAKE_MS),
+    ("grpc.max_reconnect_backoff_ms", _HANDSHAKE_MS),
+    ("grpc.use_local_subchannel_pool", 1),  # or a new channel would take over a silent one's connection
 ]
 
 
@@ -64,6 +61,43 @@ def branches(workers: list[Worker]) -> list[list[Worker]]:
     return [list(branch) for _, branch in groupby(workers, lambda worker: worker.place // span)]
 
 
+def _pieces(data: bytes) -> Iterator[bytes]:
+    return (data[start : start + PIECE_BYTES] for start in range(0, len(data), PIECE_BYTES))
+
+
+@dataclass(eq=False)
+class _Connection:
+    channel: grpc.aio.Channel
+    calls: int = 0
+    used_at: float = 0.0
+    pieces_heard: int = 0
+    """On any of its calls, since one may wait behind another."""
+
+    async def call(self, request: bytes, timeout_s: float) -> bytes:
+        """Raises `TimeoutError` at silence. It counts beats and not seconds, so a stall of its own costs only one."""
+        method: Any = self.channel.stream_stream(f"/{_SERVICE}/{_METHOD}")
+        call, pieces = method(_pieces(request), timeout=timeout_s), []
+
+        async def read() -> None:
+            async for piece in call:
+                pieces.append(piece)
+                self.pieces_heard += 1
+
+        reading, heard, silent_beats = asyncio.create_task(read()), self.pieces_heard, 0
+        self.calls += 1
+        try:
+            while not (await asyncio.wait([reading], timeout=BEAT_S))[0]:
+                heard, silent_beats = self.pieces_heard, silent_beats + 1 if heard == self.pieces_heard else 0
+                if silent_beats == SILENT_BEATS:
+                    raise TimeoutError("it is silent")
+            reading.result()
+            return b"".join(pieces)
+        finally:
+            self.calls, self.used_at = self.calls - 1, time.monotonic()
+            reading.cancel()
+            call.cancel()
+
+
 class Tree:
     """One server's connections to the workers below it."""
 
@@ -72,9 +106,8 @@ class Tree:
             credentials.servers_ca_pem, credentials.key_pem, credentials.certificate_pem
         )
         self._route = route
-        self._channels: dict[str, grpc.aio.Channel] = {}
-        self._calls: Counter[str] = Counter()
-        self._used_at: dict[str, float] = {}
+        self._connections: dict[str, _Connection] = {}
+        self._given_up: set[_Connection] = set()
         self._direct_until: dict[str, float] = {}
         self._failing: tuple[float, float] | None = None
         """The first and the last call to fail since one was answered."""
@@ -99,38 +132,36 @@ class Tree:
         unreached: list[str] = []
         for first, worker in enumerate(workers):
             request = msgspec.msgpack.encode(replace(step, workers=workers[first:]))
+            connection = self._connection_to(worker.address)
             try:
-                with self._channel(worker.address) as channel:
-                    call: Any = channel.unary_unary(f"/{_SERVICE}/{_METHOD}")
-                    reply, self._failing = await call(request, timeout=timeout_s), None
+                reply, self._failing = await connection.call(request, timeout_s), None
                 total = msgspec.msgpack.decode(reply, type=Sum)
                 self._direct_until |= dict.fromkeys(total.unreached, time.monotonic() + DIRECT_S)
                 return replace(total, unreached=unreached + total.unreached)
-            except grpc.aio.AioRpcError as error:
-                log.debug("step %d of %s goes on without %s: %s", step.number, step.cluster, worker.name, error.code())
+            except (grpc.aio.AioRpcError, TimeoutError) as error:
+                log.debug("step %d of %s goes on without %s: %s", step.number, step.cluster, worker.name, error)
+                if isinstance(error, TimeoutError) and self._connections.get(worker.address) is connection:
+                    self._given_up.add(self._connections.pop(worker.address))
             unreached.append(worker.name)
             now = time.monotonic()
             self._failing = self._failing[0] if self._failing and now < self._failing[1] + CUT_OFF_S else now, now
-            if now > started + SILENCE_MS / 2000:
+            if now > started + BEAT_S:
                 break
         return Sum(unreached=unreached)
 
-    @contextmanager
-    def _channel(self, address: str) -> Iterator[grpc.aio.Channel]:
-        if address not in self._channels:
-            self._channels[address] = grpc.aio.secure_channel(self._route(address), self._tls, _OPTIONS + _DIALLING)
-        self._calls[address] += 1
-        try:
-            yield self._channels[address]
-        finally:
-            self._calls[address] -= 1
-            self._used_at[address] = time.monotonic()
+    def _connection_to(self, address: str) -> _Connection:
+        if address not in self._connections:
+            channel = grpc.aio.secure_channel(self._route(address), self._tls, _OPTIONS + _DIALLING)
+            self._connections[address] = _Connection(channel, used_at=time.monotonic())
+        return self._connections[address]
 
     async def _close_idle(self) -> None:
-        now = time.monotonic()
-        idle = [each for each in self._channels if not self._calls[each] and now > self._used_at[each] + IDLE_S]
-        for channel in [self._channels.pop(address) for address in idle]:
-            await channel.close()
+        since = time.monotonic() - IDLE_S
+        idle = [address for address, each in self._connections.items() if not each.calls and each.used_at < since]
+        ended = {each for each in self._given_up if not each.calls}
+        self._given_up -= ended
+        for connection in [*map(self._connections.pop, idle), *ended]:
+            await connection.channel.close()
 
 
 @asynccontextmanager
@@ -140,15 +171,29 @@ async def serving_steps(
     """Takes calls only from aggregators and split servers."""
     door = Door(MAX_STRANGERS)
 
-    async def answer(request: bytes, context: Any) -> bytes:
+    async def answer(request: AsyncIterator[bytes], context: Any) -> None:
         role, _ = role_and_name(context.auth_context()["x509_common_name"][0].decode())
         if role not in ("aggregator", "split"):
             await context.abort(grpc.StatusCode.PERMISSION_DENIED, f"a {role} may not call a step")
         door.trust(context.peer())
-        return msgspec.msgpack.encode(await work(msgspec.msgpack.decode(request, type=Step)))
+        pieces, beat_at = [], time.monotonic() + BEAT_S
+        async for piece in request:
+            pieces.append(piece)
+            if time.monotonic() > beat_at:
+                beat_at = time.monotonic() + BEAT_S
+                await context.write(b"")
+        working = asyncio.ensure_future(work(msgspec.msgpack.decode(b"".join(pieces), type=Step)))
+        pieces.clear()
+        try:
+            while not (await asyncio.wait([working], timeout=BEAT_S))[0]:
+                await context.write(b"")
+        finally:
+            working.cancel()
+        for piece in _pieces(msgspec.msgpack.encode(working.result())):
+            await context.write(piece)
 
     server = grpc.aio.server(options=_OPTIONS)
-    method: Any = grpc.unary_unary_rpc_method_handler(answer)
+    method: Any = grpc.stream_stream_rpc_method_handler(answer)
     server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler(_SERVICE, {_METHOD: method})])
     own = [(credentials.key_pem, credentials.certificate_pem)]
     async with listening(server, listen, grpc.ssl_server_credentials(own, credentials.servers_ca_pem, True), door):

@@ -1,0 +1,57 @@
+"""A worker is given up for its silence, and never for a slow link."""
+
+import asyncio
+import os
+from contextlib import AsyncExitStack
+
+import pytest
+
+from fleettune.wire import tree
+from fleettune.wire.identity import Authority
+from fleettune.wire.steps import Step, Sum, Worker
+from tests.support.relay import Relay
+from tests.support.slow_link import slow_link
+from tests.support.store import reserve_ports
+
+
+async def echo(step: Step) -> Sum:
+    await asyncio.sleep(step.window_s)
+    return Sum(gradient=step.parameters, workers=1)
+
+
+@pytest.fixture
+async def ends(tmp_path, monkeypatch):
+    """A caller, the port for a relay, and the worker's."""
+    monkeypatch.setattr(tree, "BEAT_S", 0.4)
+    authority = Authority.create(tmp_path / "keys")
+    async with AsyncExitStack() as stack:
+        port = reserve_ports(stack)
+        await stack.enter_async_context(tree.serving_steps(f"127.0.0.1:{port}", authority.issue("split", "s"), echo))
+        yield tree.Tree(authority.issue("aggregator", "owner")), port + 1, port
+
+
+def step(parameters: bytes, seconds: float = 0) -> Step:
+    return Step("c1", 1, 0, 1, 1, parameters, False, seconds, 1)
+
+
+async def test_a_long_transfer_a_long_step_and_a_call_that_waits_behind_them_all_end(ends):
+    (caller, near, far), weights = ends, os.urandom(3_000_000)
+    workers = [Worker("s", f"127.0.0.1:{near}", [])]
+    async with slow_link({near: far}, 1_000_000):
+        long = asyncio.create_task(caller.gather(step(weights, 3), workers))
+        while not long.done():
+            assert await caller.gather(step(b""), workers) == [Sum(workers=1)]
+            await asyncio.wait([long], timeout=0.3)
+    assert long.result() == [Sum(gradient=weights, workers=1)]
+
+
+async def test_a_worker_that_is_cut_off_is_left_out_and_then_dialled_anew(ends):
+    caller, near, far = ends
+    workers, relay = [Worker("s", f"127.0.0.1:{near}", [])], Relay(near, far)
+    await relay.start()
+    assert await caller.gather(step(b""), workers) == [Sum(workers=1)]
+    relay.cut()
+    assert await caller.gather(step(bytes(1 << 20)), workers) == [Sum(unreached=["s"])]
+    relay.heal(dropping=True)
+    assert await caller.gather(step(b""), workers) == [Sum(workers=1)]
+    await relay.close()
