@@ -14,6 +14,10 @@ def test_a_changed_data_folder_is_refused_until_the_stores_folders_are_moved_too
         assert "store-1 would start empty" in site.log("up")
         for folder in list(tmp_path.glob("servers/store-*")):
             folder.rename(tmp_path / "big-disk" / folder.name)
+        up = site.start("up", "up")
+        until(lambda: "are up" in site.log("up") or up.poll() is not None)
+        assert "big-disk/blobs, which is gone" in site.log("up")
+        (tmp_path / "servers/blobs").rename(tmp_path / "big-disk/blobs")
         site.up()
         assert site.json("status", "--device", "anna")["device"] == "anna"
 
