@@ -8,6 +8,7 @@ from fleettune.model.adapter import Factors, initial_adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.export import export_peft, import_peft
 from fleettune.model.inference import Inference
+from fleettune.model.marking import Marker
 
 
 def test_an_exported_adapter_read_back_gives_pefts_loss_and_answer(tmp_path):
@@ -27,4 +28,6 @@ def test_an_exported_adapter_read_back_gives_pefts_loss_and_answer(tmp_path):
 
     prompt = examples[0][0].tolist()
     greedy = theirs.generate(input_ids=torch.tensor([prompt]), max_new_tokens=6, do_sample=False)[0, len(prompt) :]
-    assert ours.answer(prompt, 6) == [token for token in greedy.tolist() if token != base.config.eos_id]
+    assert Marker(base, changed).answer(prompt, 6) == [
+        token for token in greedy.tolist() if token != base.config.eos_id
+    ]

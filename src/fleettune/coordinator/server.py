@@ -14,7 +14,9 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.forerunners import ForerunnerService
 from fleettune.coordinator.model_downloads import ModelDownloads
 from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
+from fleettune.coordinator.releases.evaluation_set import EvaluationSets
 from fleettune.coordinator.releases.holdings import HoldingsService
+from fleettune.coordinator.releases.markers import Markers
 from fleettune.coordinator.releases.measurements import MeasurementService
 from fleettune.coordinator.releases.reviews import review_nights
 from fleettune.coordinator.rounds.leader import Leader
@@ -51,6 +53,8 @@ async def run(context: Context, settings: Settings) -> None:
         scheduler, catch_up = Scheduler(context, view, queue), LedgerCatchUp(ledger)
         check_ins = CheckInService(view, planner, settings, queue, scheduler, catch_up, context.replace)
         leader = Leader(context.name, view, settings)
+        markers = Markers(context, split_servers)
+        evaluation_sets = EvaluationSets(context, ledger.state, markers, settings.metrics)
 
         def describe() -> Member:
             return context.member(
@@ -58,6 +62,7 @@ async def run(context: Context, settings: Settings) -> None:
                 terms=ledger.state.terms,
                 revocations=view.enforced_revocations(),
                 waiting=len(queue.devices),
+                evaluating=dict(evaluation_sets.progress),
                 unreached=sorted(scheduler.vacancies.unreached)[:MOST_NAMED],
             )
 
@@ -90,7 +95,7 @@ async def run(context: Context, settings: Settings) -> None:
             running(reach.watch(), view.keep_census()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
             running(view.fingerprints.share(store.bus), keep_clusters(view, settings.discover_tasks, leader.leads)),
-            running(review_nights(context, ledger, settings, leader.leads)),
+            running(markers.run(), review_nights(context, ledger, settings, evaluation_sets, leader.leads)),
         ):
             await context.stopping.wait()
             await beat(store, describe())

@@ -1,6 +1,7 @@
 """What an operator may set on a coordinator. Give every coordinator the same."""
 
 import datetime
+import re
 from dataclasses import dataclass
 from typing import Literal
 
@@ -35,8 +36,13 @@ class Settings:
     """What the whole fleet may take to fetch a release. Devices' turns are spread out to stay under it."""
     measure_s: float = 900.0
     """The longest wait for devices to measure a night's last version."""
+    metrics: tuple[str, ...] = ()
+    """Your own, for evaluation sets: each "MODULE:FUNCTION", or "TASK=MODULE:FUNCTION" for one task. Given the model's
+    answer and the right one, it returns a number. A night on which that clearly falls is held."""
 
     def __post_init__(self) -> None:
+        if odd := [each for each in self.metrics if not re.fullmatch(r"([^=]+=)?[\w.]+:[\w.]+", each)]:
+            raise ValueError(f"the metric {odd[0]!r} is not MODULE:FUNCTION or TASK=MODULE:FUNCTION: correct it")
         if self.opens_at and self.opens_at.tzinfo:  # a bare number is read as seconds after midnight in UTC
             raise ValueError('opens_at is a local time with no offset: write it as in "22:00"')
         if self.close_at_share > 1:

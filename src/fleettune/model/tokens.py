@@ -46,8 +46,7 @@ class Encoder:
         self._bos_id = self._tokenizer.token_to_id(settings.get("bos_token", ""))
         sample = self._tokenizer.encode("a")
         self._start_ids = sample.ids[: len(list(takewhile(bool, sample.special_tokens_mask)))]
-        self.starts_pairs = not (bare_pairs or BARE_PAIRS in settings)
-        """Whether a plain pair has the start token, if the tokenizer adds one."""
+        self.pair_start_ids = [] if bare_pairs or BARE_PAIRS in settings else self._start_ids
         for index, token in self._tokenizer.get_added_tokens_decoder().items():
             if index >= config.vocab and (not token.special or token.content == self._eos):
                 raise UserError(f"{folder} has no embedding for its token {token.content!r}: remove it, or add one.")
@@ -90,7 +89,7 @@ class Encoder:
 
     def _text(self, text: str) -> Encoded:
         whole = text if text.endswith(self._eos) else text + self._eos
-        ids = self._started(self._ids(whole[: self._longest]))
+        ids = _started(self._ids(whole[: self._longest]), self._start_ids)
         if len(ids) < 2:
             raise Unusable("there is nothing to score")
         kept = ids[: self.limit]
@@ -146,8 +145,7 @@ class Encoder:
     def prompt(self, text: str, plain: bool = False) -> list[int]:
         """Encodes a user's turn, or a plain pair's prompt, which is all that a model without a template has."""
         if plain or self.chat is None:
-            ids = self._ids(text + "\n")
-            return self._started(ids) if self.starts_pairs else ids
+            return _started(self._ids(text + "\n"), self.pair_start_ids)
         return self._ids(self.chat.prompt([{"role": "user", "content": text}], {}))
 
     def end_ids(self) -> set[int]:
@@ -157,12 +155,13 @@ class Encoder:
         added = self._tokenizer.get_added_tokens_decoder()
         return {self._eos_id, *[each for each in self._ids(text.rpartition("!")[2]) if each in added][:1]}
 
-    def _started(self, ids: list[int]) -> list[int]:
-        """With the start token, once, if the tokenizer adds one."""
-        return ids if ids[: len(self._start_ids)] == self._start_ids else self._start_ids + ids
-
     def decode(self, ids: list[int], special: bool = False) -> str:
         return self._tokenizer.decode(ids, skip_special_tokens=not special)
 
     def _ids(self, text: str) -> list[int]:
         return self._tokenizer.encode(text, add_special_tokens=False).ids
+
+
+def _started(ids: list[int], start_ids: list[int]) -> list[int]:
+    """With the start token once, though a text may spell it itself."""
+    return ids if ids[: len(start_ids)] == start_ids else start_ids + ids

@@ -21,6 +21,7 @@ from fleettune.split.compute_thread import ComputeThread
 from fleettune.split.demand import BusyShare, legs_wanted
 from fleettune.split.evaluation import Evaluator
 from fleettune.split.hardware import Hardware, prepare
+from fleettune.split.marking import mark_for_coordinators
 from fleettune.split.pool import SlotPool
 from fleettune.split.settings import Settings
 from fleettune.split.slot import Exchange, Slot
@@ -74,7 +75,7 @@ async def run(context: Context, settings: Settings) -> None:
         return (reach.admit if call in (calls.OPEN, calls.EVALUATE) else server.admit)(device, call)
 
     async with (
-        running(reach.watch(), server.watch_thread(settings.gpu)),
+        running(reach.watch(), server.watch_thread(settings.gpu), server.mark_evaluation_sets()),
         serving_steps(context.peer_listen, context.credentials, server.worker.step),
         serving(context.listen, context.credentials, handlers, limits, admit, server.has_business, context.is_proxied),
         running(server.tidy(), coordinators.keep_checking_rules(), _keep_agreeing(coordinators, terms)),
@@ -202,6 +203,9 @@ class SplitServer:
 
     async def watch_thread(self, is_on_a_gpu: bool) -> NoReturn:
         await self._thread.watch(is_on_a_gpu, self._context.longest_piece_s)
+
+    async def mark_evaluation_sets(self) -> NoReturn:
+        await mark_for_coordinators(self._context, self._thread)
 
     async def tidy(self) -> NoReturn:
         while True:

@@ -9,12 +9,13 @@ import pytest
 from click.testing import CliRunner
 
 from fleettune.cli import main
+from fleettune.coordinator.releases.metrics import Results
 from fleettune.ledger import records as r
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.ops.operator import heldout, session, versions
 from tests.ledger.test_seams import TASK, Nights
 
-DEPLOYMENT = SimpleNamespace(token_limit=192)
+DEPLOYMENT = SimpleNamespace(token_limit=192, coordinator=SimpleNamespace(metrics=()))
 
 
 def after(*outcomes):
@@ -43,7 +44,8 @@ async def warning_of(nights, losses, tmp_path, monkeypatch):
 
     monkeypatch.setattr(versions, "base_of", lambda *_: BaseModel(SMALL_MODEL))
     monkeypatch.setattr(versions, "read", read)
-    monkeypatch.setattr(heldout, "_losses", lambda base, weights, *_: np.full(1, losses.get(weights, 9.0)))
+    monkeypatch.setattr(heldout, "Marker", lambda base, weights: np.full(1, losses.get(weights, 9.0)))
+    monkeypatch.setattr(heldout, "_results", lambda losses_E, *_: Results(losses_E, np.ones(1), [], False))
     (path := tmp_path / "own.jsonl").write_text('{"text": "Wet?", "label": "no"}\n')
     return (await heldout.evaluate(DEPLOYMENT, None, nights.state, path, TASK)).warning
 

@@ -1,95 +1,147 @@
-"""Marks versions on the operator's evaluation set, on the coordinator's own core."""
+"""The verdict of the operator's evaluation set on a night's last version, against its predecessor."""
 
 import asyncio
 import json
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections import Counter
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
+from fleettune.coordinator.releases.markers import Markers
+from fleettune.coordinator.releases.metrics import Examination, Metric, Results, collapsed, own_metrics, recalls
 from fleettune.coordinator.releases.verdict import OUTCOMES, UNCLEAR, Verdict
+from fleettune.errors import UserError
 from fleettune.ledger.review import UNIT, Review
-from fleettune.ledger.scores import Score, Scores
-from fleettune.ledger.state import Cluster, Version
-from fleettune.model.adapter import Adapter
-from fleettune.model.inference import Inference
+from fleettune.ledger.scores import Scores
+from fleettune.ledger.state import State
+from fleettune.ledger.version import Version
+from fleettune.model.marking import Mark, grouped
 from fleettune.model.tokens import Encoder
 from fleettune.model.votes import Rise, badness, rise
 from fleettune.store.context import Context
-from fleettune.store.versions import read_version
 
-KEPT_MARKS = 256
-MATCH_TOLERANCE = 0.02
-
-
-class Marks(NamedTuple):
-    losses_E: np.ndarray
-    """Of whole answers."""
-    matches_E: np.ndarray
-    """One where the likeliest answer is exactly the right one, else zero."""
-    tokens_E: np.ndarray
-
-    @property
-    def score(self) -> Score:
-        return Score(float(np.mean(self.losses_E / self.tokens_E)), float(self.matches_E.mean()))
+KEPT_RESULTS = 128
+TOLERANCE = 0.02
+"""Of exact match, and of any metric from 0 to 1."""
+MOST_LABELS, MOST_NAMED = 500, 3
+METRICS_S = 600.0
+"""The longest that the operator's own metrics may take."""
 
 
 class EvaluationSets:
-    """Remembers its marks, so that a night costs one pass over each set."""
+    """Remembers its results, so that a night costs one pass over each set."""
 
-    def __init__(self, context: Context) -> None:
-        self._context = context
-        self._marks: dict[tuple[str, str], Marks] = {}
-        self._one_at_a_time = asyncio.Lock()
+    def __init__(self, context: Context, state: State, markers: Markers, metrics: Sequence[str]) -> None:
+        self._context, self._state, self._markers, self._metrics = context, state, markers, metrics
+        self._results: dict[tuple[str, str, bool], Results] = {}
+        """By the set, the weights, and whether wrong answers were written to their ends."""
+        self._reading = asyncio.Lock()
+        """Each reading loads a tokenizer."""
+        self.progress: dict[str, tuple[int, int]] = {}
+        """For each cluster that is being judged, the answers that are marked and those in all."""
 
-    async def judge(self, cluster: Cluster) -> Verdict | None:
+    async def judge(self, name: str) -> Verdict | None:
         """The verdict on the cluster's head, or None if it has no evaluation set with a usable example."""
+        cluster = self._state.clusters[name]
         if not (blob := cluster.evaluation_set):
             return None
-        versions, trusted = (cluster.head, cluster.baseline, Version(0, 0)), cluster.trusted_reviews
-        new, released, base = [await self._mark(blob, version) for version in versions]
-        return by_marks(blob, new, released, base, trusted) if len(new.losses_E) else None
+        head, baseline, trusted = cluster.head, cluster.baseline, cluster.trusted_reviews
+        try:
+            self.progress[name] = 0, 0
+            new, released, base = await self._results_of(name, blob, [head, baseline, Version(0, 0)])
+            if not len(new.losses_E):
+                return None
+            async with asyncio.timeout(METRICS_S):
+                own = await asyncio.to_thread(own_metrics, self._metrics, name, cluster.label)
+                return await asyncio.to_thread(by_results, blob, new, released, base, trusted, own)
+        except UserError as error:
+            return Verdict("unmeasured", f"its evaluation set could not be used. {str(error).rstrip('.')}")
+        except TimeoutError:
+            return Verdict("unmeasured", f"coordinator.metrics took over {METRICS_S:.0f} s on its evaluation set")
+        finally:
+            del self.progress[name]
 
-    async def _mark(self, blob: str, version: Version) -> Marks:
-        context = self._context
-        async with self._one_at_a_time:
-            if (marks := self._marks.pop((blob, version.weights), None)) is None:
-                adapter = await read_version(context.store, context.base.config, context.recipe, version)
-                marks = await asyncio.to_thread(self._compute, await context.store.blobs.get(blob), adapter)
-            self._marks = dict(list(self._marks.items())[-KEPT_MARKS:]) | {(blob, version.weights): marks}
-        return marks
+    async def _results_of(self, name: str, blob: str, versions: Sequence[Version]) -> list[Results]:
+        """The last version is only the floor that any must pass, so its wrong answers are not written out."""
+        in_full = {version.weights for version in versions[:-1]}
+        keys = [(blob, version.weights, version.weights in in_full) for version in versions]
+        found = {key: self._results.pop(key) for key in set(keys) if key in self._results}
+        self._results |= found
+        if missing := {key: version for key, version in zip(keys, versions, strict=True) if key not in found}:
+            async with self._reading:
+                examination = await asyncio.to_thread(self._read, await self._context.store.blobs.get(blob))
+            self.progress[name] = 0, len(missing) * len(examination.questions)
+            marks = await self._mark(name, examination, [(version, key[2]) for key, version in missing.items()])
+            found |= zip(missing, await asyncio.to_thread(list, map(examination.results, marks)), strict=True)
+        self._results = dict(list((self._results | found).items())[-KEPT_RESULTS:])
+        return [found[key] for key in keys]
 
-    def _compute(self, stored: bytes, adapter: Adapter) -> Marks:
-        base = self._context.base
-        encoder, model = Encoder(base.folder, self._context.token_limit), Inference(base, adapter)
-        usable = [*filter(None, map(encoder.encode_example, json.loads(stored)))]
-        marks = [model.mark((np.array(each.ids), each.answer, each.ignored)) for each in usable]
-        losses_E, matches_E = np.nan_to_num(np.array(marks, float).reshape(-1, 2), nan=1e3, posinf=1e3).T
-        tokens_E = np.array([each.answer - len(each.ignored) for each in usable])
-        return Marks(losses_E * tokens_E, matches_E, tokens_E)
+    def _read(self, stored: bytes) -> Examination:
+        encoder = Encoder(self._context.base.folder, self._context.token_limit, self._state.bare_pairs)
+        return Examination(json.loads(stored), encoder)
+
+    async def _mark(
+        self, name: str, examination: Examination, versions: Sequence[tuple[Version, bool]]
+    ) -> list[list[Mark]]:
+        async def mark(version: Version, writes: bool, group: list[int]) -> dict[int, Mark]:
+            questions = [examination.questions[index] for index in group]
+            questions = questions if writes else [each._replace(most_tokens=0) for each in questions]
+            marks = await self._markers.mark(version, questions, examination.end_ids)
+            self.progress[name] = self.progress[name][0] + len(group), self.progress[name][1]
+            return dict(zip(group, marks, strict=True))
+
+        groups = list(grouped(examination.questions))
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                jobs = [[tasks.create_task(mark(*version, group)) for group in groups] for version in versions]
+        except ExceptionGroup as failures:
+            raise failures.exceptions[0] from None
+        marked = ({index: mark for job in own for index, mark in job.result().items()} for own in jobs)
+        return [[marks[index] for index in sorted(marks)] for marks in marked]
 
 
-def by_marks(blob: str, new: Marks, released: Marks, base: Marks, trusted: Sequence[Review]) -> Verdict:
-    """The tolerance counts from the best release, so that small losses do not add up."""
-    scores = Scores(blob, new.score, released.score, base.score)
+def by_results(
+    blob: str,
+    new: Results,
+    released: Results,
+    base: Results,
+    trusted: Sequence[Review] = (),
+    own: Mapping[str, Metric] | None = None,
+) -> Verdict:
+    """Loss, exact match and labels count from the best of the `trusted` nights, so that small losses do not add up."""
+    now, then, labels = new.measured(own or {}), released.measured(own or {}), recalls(new, released)
+    kept = dict(list(labels.items())[:MOST_LABELS]) if new.is_labelling else {}
+    scores = Scores(blob, new.score(now), released.score(then), base.score({}), kept)
+    earlier = [x.scores for x in trusted if x.scores and x.unit == UNIT and x.scores.evaluation_set == blob]
+    best_recalls = Counter({label: recall.before for label, recall in labels.items()})
+    for each in earlier:
+        best_recalls |= Counter({label: recall.right for label, recall in each.labels.items()})
 
-    def beside(other: Marks, who: str) -> str:
-        return (
-            f"on the {len(new.losses_E)} examples of the evaluation set its loss is {new.score.loss:.3f} {UNIT} with "
-            f"{new.score.exact_match:.1%} exact, and that of {who} {other.score.loss:.3f} with "
-            f"{other.score.exact_match:.1%}"
+    def why(is_beside_base: bool) -> str:
+        who, before = ("the base model", scores.base) if is_beside_base else ("its predecessor", scores.released)
+        before = scores.released if released is base else before
+        figures = scores.new.in_words(UNIT, new.is_labelling, before)
+        return f"on the {len(new.losses_E):,} examples of the evaluation set, beside {who}, it has {figures}"
+
+    def fall(before_E: np.ndarray, after_E: np.ndarray, used: float = 0.0) -> Rise:
+        scale = max(1.0, float(np.abs(before_E).mean())) if len(before_E) else 0.0
+        return rise([(before_E - after_E) / scale], TOLERANCE, used) if scale else Rise.NONE
+
+    if lost := collapsed(new, released, best_recalls):
+        named = "; ".join(
+            f"{label!r} has collapsed from {best_recalls[label]} to {labels[label].right} of {labels[label].examples}"
+            for label in lost[:MOST_NAMED]
         )
-
-    if new.score.loss > base.score.loss or rise([base.matches_E - new.matches_E], MATCH_TOLERANCE) == Rise.CLEAR:
-        return Verdict("held", beside(base, "the base model"), scores)
-    earlier = [each.scores for each in trusted if each.scores and each.unit == UNIT]
-    best = [released.score, *(each.new for each in earlier if each.evaluation_set == blob)]
-    tokens = float(new.tokens_E.mean())
-    lost = float(badness(tokens * released.score.loss) - badness(tokens * min(each.loss for each in best)))
-    missed = max(each.exact_match for each in best) - released.score.exact_match
+        more = f", as have {len(lost) - MOST_NAMED} more" * (len(lost) > MOST_NAMED)
+        return Verdict("held", f"the label {named} right{more}, and {why(released is base)}", scores)
+    if scores.new.loss > scores.base.loss or fall(base.matches, new.matches) == Rise.CLEAR:
+        return Verdict("held", why(is_beside_base=True), scores)
+    if fallen := [name for name in now if fall(then[name], now[name]) == Rise.CLEAR]:
+        return Verdict("held", f"its {fallen[0]} has clearly fallen, and {why(released is base)}", scores)
+    best, tokens = [scores.released, *(each.new for each in earlier)], float(new.tokens_E.mean())
+    slipped = float(badness(tokens * scores.released.loss) - badness(tokens * min(each.loss for each in best)))
     worst = max(
-        rise([badness(new.losses_E) - badness(released.losses_E)], used=lost),
-        rise([released.matches_E - new.matches_E], MATCH_TOLERANCE, missed),
+        rise([badness(new.losses_E) - badness(released.losses_E)], used=slipped),
+        fall(released.matches, new.matches, max(each.exact_match for each in best) - scores.released.exact_match),
     )
-    why = beside(released, "the base model" if released is base else "its predecessor")
-    return Verdict(OUTCOMES[worst], why + UNCLEAR * (worst == Rise.UNCLEAR), scores)
+    return Verdict(OUTCOMES[worst], why(released is base) + UNCLEAR * (worst == Rise.UNCLEAR), scores)

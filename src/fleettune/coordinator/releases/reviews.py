@@ -17,8 +17,10 @@ from fleettune.store.follower import Ledger
 log = logging.getLogger(__name__)
 
 
-async def review_nights(context: Context, ledger: Ledger, settings: Settings, leads: Callable[[], bool]) -> NoReturn:
-    state, evaluation_sets = ledger.state, EvaluationSets(context)
+async def review_nights(
+    context: Context, ledger: Ledger, settings: Settings, evaluation_sets: EvaluationSets, leads: Callable[[], bool]
+) -> NoReturn:
+    state = ledger.state
     longest_s = settings.measure_s if settings.held_back else 0.0
     reviewing: dict[str, asyncio.Task[None]] = {}
 
@@ -28,7 +30,7 @@ async def review_nights(context: Context, ledger: Ledger, settings: Settings, le
 
         began_at, judged = ledger.now(), subject()
         try:
-            by_set = await evaluation_sets.judge(cluster)
+            by_set = await evaluation_sets.judge(name)
             while state.clusters.get(name) is cluster and cluster.measuring and subject() == judged and leads():
                 if judging.has_heard_enough(cluster.measuring, began_at, ledger.now(), longest_s, state.round.ends_at):
                     verdict = judging.review(

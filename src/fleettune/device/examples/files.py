@@ -79,7 +79,7 @@ def spelt(record: object) -> bytes:
 def _json(file: TextIO) -> Numbered:
     start = file.read(4096)
     file.seek(0)
-    if re.match(r"\s*(\[\s*(\{|\]\s*$|\n)|\{\s*\n)", start):
+    if re.match(r"\s*((```|//|#).*\s+)?(\[\s*(\{|\]\s*$|\n)|\{\s*\n)", start):
         text = file.read(MAX_DOCUMENT_BYTES)
         file.seek(0)
         first, _, rest = text.strip().partition("\n")

@@ -16,7 +16,7 @@ from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
-from fleettune.wire.tensors import refusing_bad_tensors
+from fleettune.wire.tensors import SHORT_EXAMPLE, refusing_bad_tensors
 
 Known = dict[tuple[int, str, bytes, str], float]
 """Mean losses, by version and example."""
@@ -73,9 +73,10 @@ def losses_under(
 
 
 def _batches(examples: Sequence[Tokens], max_positions: int) -> Iterator[Batch]:
+    """None is longer than its one example, or than the pass that the smallest device has memory for."""
     batch: list[Tokens] = []
     for example in examples:
-        if batch and sum(len(each[0]) - 1 for each in (*batch, example)) > max_positions:
+        if batch and sum(len(each[0]) - 1 for each in (*batch, example)) > min(max_positions, SHORT_EXAMPLE):
             yield Batch.of(batch)
             batch = []
         batch.append(example)

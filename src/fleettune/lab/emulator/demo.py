@@ -19,6 +19,7 @@ from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.export import import_peft
 from fleettune.model.inference import Inference
+from fleettune.model.marking import Marker
 from fleettune.model.tokens import Encoder
 
 _DEVICES_A_CORE, _FEWEST_DEVICES, _MOST_DEVICES = 20, 40, 200
@@ -46,20 +47,22 @@ def lessons(workload: Path, run: Path, devices: Mapping[str, Any]) -> Iterator[s
     """Each task's held-out loss and a sample answer, without and with the adapter that most of its devices got."""
     base = BaseModel(run / "base")
     encoder, tokenizer = Encoder(base.folder), Tokenizer.from_file(str(base.folder / "tokenizer.json"))
-    before = Inference(base, initial_adapter(base.config, 1))
+    before = initial_adapter(base.config, 1)
     truth = Truth(workload, encoder)
     for task, (cluster, _, _) in truth.placings(1, devices).items():
         if cluster is None or not (folder := run / "adapters" / "night-1" / cluster).is_dir():
             yield f"\n{task}: no adapter was released. The report says why."
             continue
-        after = Inference(base, import_peft(folder, base.config))
+        after = import_peft(folder, base.config)
         heldout = truth.heldout[task]
         examples = [(np.array(ids), answer) for ids, answer, *_ in encoded(encoder, heldout)]
         ids, answer = examples[0]
-        yield f"\n{task} (cluster {cluster}): held-out loss {before.loss(examples):.2f} -> {after.loss(examples):.2f}"
+        losses = (f"{Inference(base, adapter).loss(examples):.2f}" for adapter in (before, after))
+        yield f"\n{task} (cluster {cluster}): held-out loss {' -> '.join(losses)}"
         yield _labelled("prompt", heldout[0].prompt)
-        for label, model in (("before", before), ("after", after)):
-            yield _labelled(label, tokenizer.decode(model.answer(ids[:-answer].tolist(), _ANSWER_TOKENS)))
+        for label, adapter in (("before", before), ("after", after)):
+            written = Marker(base, adapter).answer(ids[:-answer].tolist(), _ANSWER_TOKENS)
+            yield _labelled(label, tokenizer.decode(written))
         yield _labelled("wanted", heldout[0].completion)
 
 

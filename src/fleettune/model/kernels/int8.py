@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.model.arrays import Floats
+from fleettune.model.arrays import Floats, Indices
 from fleettune.model.kernels import packed
 from fleettune.model.kernels.compiled import Compiled
 from fleettune.model.kernels.portable import ACTIVATIONS, BLOCK, Operand
@@ -19,6 +19,7 @@ from fleettune.progress import note_progress
 
 _THIN = 32  # as in products.h
 _RUN = 512  # of the head's rows: their logits stay in the cache, and their weights share a scale
+_CANDIDATES = 8
 
 
 class _Adapted(NamedTuple):
@@ -92,6 +93,19 @@ class Int8(Compiled):
             build.softmax_run(logits_AV, hidden_AD, rows, len(rows), is_half, peak_A, total_A, sum_AD, weights)
             build.multiply(weights, from_run, sum_AD, sum_AD)
         return sum_AD / total_A[:, None], peak_A + np.log(total_A)
+
+    def likeliest(self, head: Weight, hidden_AD: Floats) -> Indices:
+        """Rounded logits name a few candidates, and their exact ones decide."""
+        to_logits, best = self._packed(head, self._rows_in_runs).words, []
+        for some_AD in _runs(hidden_AD, BLOCK):
+            note_progress()
+            self._build.multiply(
+                self.operand(some_AD), to_logits, None, out := self.empty(len(some_AD), len(to_logits))
+            )
+            candidates_AC = out[:, : head.shape[0]].argpartition(-_CANDIDATES)[:, -_CANDIDATES:]
+            logits_AC = np.vecdot(widen(head.mapped[candidates_AC]), some_AD[:, None])
+            best.append(candidates_AC[np.arange(len(some_AD)), logits_AC.argmax(axis=1)])
+        return np.concatenate(best)
 
     def _empty_operand(self, rows: int, values: int) -> Operand:
         return self.empty(rows, values // 4 + 2)

@@ -150,6 +150,16 @@ class Kernels:
                 sum_AD = sum_AD * shrink_A1 + weights_AV @ rows_VD
         return sum_AD / total_A1, (peak_A1 + np.log(total_A1))[:, 0]
 
+    def likeliest(self, head: Weight, hidden_AD: Floats) -> Indices:
+        """The token with the highest logit."""
+        peak_A, best_A = np.full(len(hidden_AD), -np.inf, np.float32), np.zeros(len(hidden_AD), np.int64)
+        for rows, tile in head.tiles():
+            note_progress()
+            logits_AV = hidden_AD @ tile.T
+            best_A = np.where(logits_AV.max(axis=1) > peak_A, logits_AV.argmax(axis=1) + (rows.start or 0), best_A)
+            peak_A = np.maximum(peak_A, logits_AV.max(axis=1))
+        return best_A
+
     def encode_half(self, rows: Floats) -> bytes:
         """Each row's scale as a float32, and then the levels in 16 bits."""
         scales = np.maximum(np.abs(rows).max(axis=1, keepdims=True), np.float32(1e-30)) / (2**15 - 1)

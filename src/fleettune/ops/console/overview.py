@@ -12,6 +12,7 @@ from fleettune.ops.console.watch import Watch
 from fleettune.ops.operator.versions import in_words
 from fleettune.ops.status import adoption
 from fleettune.ops.status.data_health import NAMED, fleet_in_words
+from fleettune.ops.status.evaluating import awaited_sets
 from fleettune.ops.status.explain import Explanation
 from fleettune.ops.status.progress import Progress
 from fleettune.ops.status.stages import STAGES
@@ -55,6 +56,8 @@ def overview(progress: Progress, watch: Watch) -> Overview:
     if view.open:
         missing = {"store", *watch.rosters} - {server.role for server in servers if server.health == "up"}
         view.waiting_for = [*(f"a server in the role {role}" for role in sorted(missing)), *view.waiting_for]
+    titles = {each.name: each.title for each in progress.clusters}
+    view.waiting_for = [*view.waiting_for, *awaited_sets(watch.rosters["coordinator"].alive(), titles)]
     return view
 
 

@@ -14,9 +14,11 @@ from fleettune.ledger.state import State
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.lost_keys import note_new_token
 from fleettune.ops.operator.session import enact
+from fleettune.ops.status.evaluating import awaited_sets
 from fleettune.ops.status.stages import awaited
 from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
+from fleettune.store.presence import Roster
 from fleettune.wire.enrollment import digest, write_token
 from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials, derive_key
@@ -25,7 +27,7 @@ _NAME = re.compile(r"[\w.-]{1,40}", re.ASCII)
 _DEVICES_NAME = re.compile(_NAME.pattern + "(-[0-9a-f]{16})?", re.ASCII)
 """A depot's device has the depot's name, and more."""
 _END_IT = "wait for it, or end it with `fleettune close`"
-FIRST_WORD_S, NEXT_WORD_S = 5.0, 30.0
+FIRST_WORD_S, NEXT_WORD_S, MARKS_WORD_S = 5.0, 30.0, 10.0
 
 
 async def invite(
@@ -80,7 +82,11 @@ def ever_revoked(deployment: Deployment) -> list[str]:
 
 
 async def open_round(
-    deployment: Deployment, ledger: Ledger, window_s: float | None, say: Callable[[str], object] = lambda _: None
+    deployment: Deployment,
+    ledger: Ledger,
+    window_s: float | None,
+    say: Callable[[str], object] = lambda _: None,
+    coordinators: Roster | None = None,
 ) -> int:
     state, settings = ledger.state, deployment.coordinator
     if all(device.revoked for device in state.devices.values()):
@@ -90,7 +96,7 @@ async def open_round(
         raise UserError(f"Nothing was done, since round {number - 1} is still open: {_END_IT}.")
     if any(cluster.measuring for cluster in state.clusters.values()):
         say(f"Waiting for the verdicts on round {number - 1}, which opening another would cancel.")
-        await wait_for_last_versions(ledger, number - 1, say)
+        await wait_for_last_versions(ledger, number - 1, say, coordinators)
     opening = records.OpenRound(number, window_s or settings.window_s)
     await enact(ledger, opening, _END_IT)
     return number
@@ -103,10 +109,17 @@ async def close_round(ledger: Ledger) -> int:
     return number
 
 
-async def wait_for_last_versions(ledger: Ledger, number: int, say: Callable[[str], object]) -> None:
-    """Says now and then whom the round is waiting for, if that has changed."""
+async def wait_for_last_versions(
+    ledger: Ledger, number: int, say: Callable[[str], object], coordinators: Roster | None = None
+) -> None:
+    """Says now and then whom the round is waiting for, if that has changed, and how far `coordinators` have got."""
     state, due, said = ledger.state, ledger.now() + FIRST_WORD_S, ""
+    marks_due = 0.0
     while state.round.number == number and not state.reviewed:
+        sets = awaited_sets(coordinators.alive() if coordinators else [], {x: state.title(x) for x in state.clusters})
+        if sets and ledger.now() >= marks_due:
+            marks_due = ledger.now() + MARKS_WORD_S
+            say(f"Waiting for {'; '.join(sets)}.")
         if state.round.open and (now := ledger.now()) >= due:
             due = now + NEXT_WORD_S
             if (whom := "; ".join(awaited(state, now))) and whom != said:

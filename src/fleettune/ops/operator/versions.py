@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+import json
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,7 +14,7 @@ from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.export import export_peft
 from fleettune.model.gguf_adapter import export_gguf
-from fleettune.model.inference import Inference
+from fleettune.model.marking import Marker
 from fleettune.model.parts import identity_of
 from fleettune.model.tokens import Encoder
 from fleettune.ops.launch.deployment import Deployment
@@ -130,10 +131,12 @@ async def export(
         raise UserError(f"{folder} is in the way: remove it, or name a new folder.")
     base = base_of(deployment, state)
     adapter = await read(deployment, store, base, kept.version)
+    end_ids = sorted(Encoder(base.folder).end_ids())
     try:
         export_peft(adapter, base.config, folder, base_name or str(base.folder.resolve()))
         if with_gguf:
             export_gguf(adapter, base, folder / "adapter.gguf")
+        (folder / "generation_config.json").write_text(json.dumps({"eos_token_id": end_ids}) + "\n")
         (folder / "README.md").write_text(_model_card(deployment, state, base, kept))
     except OSError as error:
         raise UserError(f"Cannot write {folder} ({error.strerror}): name a folder that you may write to.") from None
@@ -143,7 +146,8 @@ async def ask(
     deployment: Deployment, store: Store, state: State, kept: KeptVersion, question: str, most_tokens: int, plain: bool
 ) -> str:
     base = base_of(deployment, state)
-    model, encoder = Inference(base, await read(deployment, store, base, kept.version)), Encoder(base.folder)
+    model = Marker(base, await read(deployment, store, base, kept.version))
+    encoder = Encoder(base.folder, bare_pairs=state.bare_pairs)
     return encoder.decode(
         await asyncio.to_thread(model.answer, encoder.prompt(question, plain), most_tokens, encoder.end_ids())
     )
@@ -186,19 +190,7 @@ A LoRA adapter that a fleet of devices trained with Fleettune, on examples that 
 
 ## Use
 
-Ask in the shape that the devices' examples had. Conversations went through the model's chat template, as below.
-For plain prompts and completions, tokenize the prompt and a new line instead, with `add_special_tokens=False`.
-
-```python
-from peft import AutoPeftModelForCausalLM
-from transformers import AutoTokenizer
-
-model = AutoPeftModelForCausalLM.from_pretrained(adapter_folder)
-tokenizer = AutoTokenizer.from_pretrained(model.name_or_path)
-messages = [{{"role": "user", "content": prompt}}]
-ids = tokenizer.apply_chat_template(messages, add_generation_prompt=True, return_tensors="pt").input_ids
-answer = tokenizer.decode(model.generate(input_ids=ids, max_new_tokens=40)[0, ids.shape[1] :], skip_special_tokens=True)
-```
+{_how_to_ask(Encoder(base.folder, bare_pairs=state.bare_pairs))}
 
 ## Limits
 
@@ -206,3 +198,32 @@ Nobody has read its training examples, and it may repeat them: it has no differe
 those who may see the devices' data. `fleettune evaluate` measures it on examples of your own. The base model's licence
 applies.
 """
+
+
+def _how_to_ask(encoder: Encoder) -> str:
+    """Code that gives the model the tokens which `ask` does, and stops where `ask` does."""
+    opening = f"{encoder.pair_start_ids} + " * bool(encoder.pair_start_ids)
+    as_pair = f'ids = {opening}tokenizer.encode(prompt + "\\n", add_special_tokens=False)'
+    as_chat = (
+        'messages = [{"role": "user", "content": prompt}]\n'
+        "ids = tokenizer.apply_chat_template(messages, add_generation_prompt=True).input_ids"
+    )
+    advice = (
+        "Ask in the shape that the devices' examples had. Conversations and instructions went through the chat\n"
+        f"template, as below. For plain prompts and completions, and labelled texts, use instead:\n`{as_pair}`."
+    )
+    return f"""\
+{advice if encoder.chat else "The model has no chat template, so a prompt is followed by a new line, as in training."}
+
+```python
+import torch
+from peft import AutoPeftModelForCausalLM
+from transformers import AutoTokenizer
+
+model = AutoPeftModelForCausalLM.from_pretrained(adapter_folder)
+tokenizer = AutoTokenizer.from_pretrained(model.name_or_path)
+{as_chat if encoder.chat else as_pair}
+end_ids = {sorted(encoder.end_ids())}
+written = model.generate(input_ids=torch.tensor([ids]), max_new_tokens=100, do_sample=False, eos_token_id=end_ids)
+answer = tokenizer.decode([each for each in written[0, len(ids) :] if each not in end_ids], skip_special_tokens=True)
+```"""

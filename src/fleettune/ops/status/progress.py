@@ -167,6 +167,8 @@ def _waiting_for(state: State, stages: dict[Stage, int], left: int) -> list[str]
     for name, cluster in state.clusters.items():
         if cluster.measuring and cluster.measuring.awaited:
             waits.append(f"{plural(len(cluster.measuring.awaited), 'device')} to measure {state.title(name)}")
+        elif cluster.measuring:
+            waits.append(f"the verdict on {state.title(name)}")
     return waits
 
 

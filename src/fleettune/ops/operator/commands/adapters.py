@@ -4,13 +4,14 @@ import json
 import math
 import os
 from collections import Counter
-from dataclasses import asdict
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
 
+from fleettune.device.field_option import field_option
 from fleettune.errors import UserError
+from fleettune.model.fields import Fields
 from fleettune.ops.launch.children import ONE_THREAD
 from fleettune.ops.operator.commands.tasks import check_label
 from fleettune.ops.operator.options import PATH, deployment_option, json_option
@@ -221,31 +222,36 @@ def ask(task: str, question: str, number: int | None, tokens: int, plain: bool, 
 @click.command()
 @click.argument("files", nargs=-1, required=True, type=PATH)
 @click.option("--task", help="The cluster to measure, such as c1.  [default: the one that each file is most like]")
+@field_option
 @deployment_option
 @json_option
-def evaluate(files: tuple[Path, ...], task: str | None, deployment_file: Path, as_json: bool) -> None:
+def evaluate(files: tuple[Path, ...], task: str | None, fields: Fields, deployment_file: Path, as_json: bool) -> None:
     """Measure the kept versions on held-out examples of your own.
 
-    Each of the FILES is JSONL, of one task. If the newest version is worse than an older one, this warns and ends
+    Each of the FILES is of one task. If the newest version is worse than an older one, this warns and ends
     with code 3.
     """
     os.environ.update(ONE_THREAD)  # before numpy loads: each core takes a batch of its own
+    import msgspec
+
     from fleettune.ledger.review import UNIT
     from fleettune.ops.operator import heldout, session
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> list["Evaluation"]:
-        return [await heldout.evaluate(deployment, store, ledger.state, path, task) for path in files]
+        return [await heldout.evaluate(deployment, store, ledger.state, path, task, fields) for path in files]
 
     results = session.on_ledger(deployment_file, work)
     if as_json:
-        click.echo(json.dumps([asdict(result) for result in results]))
+        click.echo(json.dumps(msgspec.to_builtins(results)))
     for result in [] if as_json else results:
         click.echo(
             f"{result.file}: loss in {UNIT} on the same {result.examples} examples, for cluster {result.cluster}"
         )
         click.echo(f"  {result.base_loss:7.3f}  the base model")
-        for number, loss in result.losses.items():
-            click.echo(f"  {loss:7.3f}  version {number}")
+        for number, score in result.scores.items():
+            click.echo(f"  {score.loss:7.3f}  version {number}: {score.answers_in_words(bool(result.labels))}")
+        for line in heldout.label_table(result.labels):
+            click.echo(line)
     if warnings := [result.warning for result in results if result.warning]:
         click.echo("\n".join(f"Warning: {warning}" for warning in warnings), err=True)
         raise SystemExit(WORSE_EXIT_CODE)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import sys
 import tempfile
 from pathlib import Path
 from typing import Any
@@ -85,6 +86,7 @@ def check(
     if as_json:
         click.echo(json.dumps(preview.as_json() | {"model": str(model), "passed_over": passed_over}))
     else:
+        sys.stdout.reconfigure(errors="backslashreplace")  # type: ignore[union-attr]
         click.echo(f"With the tokenizer of {'the small model' if model == SMALL_MODEL else model}.")
         click.echo("\n".join(preview.in_words()))
         if passed_over:

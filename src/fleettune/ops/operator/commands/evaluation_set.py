@@ -7,57 +7,68 @@ from typing import TYPE_CHECKING
 
 import click
 
+from fleettune.device.field_option import field_option
 from fleettune.errors import UserError
+from fleettune.model.fields import Fields
 from fleettune.ops.operator.options import PATH, deployment_option
 
 if TYPE_CHECKING:
+    from fleettune.ledger.state import Cluster
     from fleettune.ops.launch.deployment import Deployment
     from fleettune.store.client import Store
     from fleettune.store.follower import Ledger
 
-MOST_EXAMPLES = 2000
+MOST_EXAMPLES = 5000
 
 
 @click.command("evaluation-set")
 @click.argument("task")
 @click.argument("file", type=PATH, required=False)
 @click.option("--remove", is_flag=True, help="Leave the decision to the devices' own measurements again.")
+@field_option
 @deployment_option
-def evaluation_set(task: str, file: Path | None, remove: bool, deployment_file: Path) -> None:
+def evaluation_set(task: str, file: Path | None, remove: bool, fields: Fields, deployment_file: Path) -> None:
     """Let your own examples in FILE decide whether each night's version of TASK is released.
 
-    None is released whose loss or exact match on them is worse than the best release's or the base model's.
-    The examples are kept in the store. When the right answers change, give a new file.
+    A version that is clearly worse on them, or on one of their labels, is held. The examples are kept in the store.
+    When the right answers change, give a new file. Without FILE, this prints the latest figures, with every label's.
     """
-    from fleettune.device.examples.sources import jsonl_source
+    from fleettune.coordinator.releases.metrics import own_metrics
     from fleettune.ledger.release_records import EvaluationSet
-    from fleettune.model.shapes import example_of
     from fleettune.model.tokens import Encoder
-    from fleettune.ops.operator import session, versions
+    from fleettune.ops.operator import heldout, session, versions
     from fleettune.store.labels import EVALUATION, Label
 
-    if remove == bool(file):
+    if remove and file:
         raise UserError("Give either a file of examples or --remove.")
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str:
-        name = versions.resolve(ledger.state, task)
-        if file is None:
+        cluster = ledger.state.clusters[name := versions.resolve(ledger.state, task)]
+        if remove:
             await session.enact(ledger, EvaluationSet(name, ""), "see `fleettune status`")
             return f"The devices' measurements decide the releases of {task}."
-        try:
-            lines = list(jsonl_source(file).read())
-        except OSError as error:
-            raise UserError(f"Cannot read {file} ({error.strerror}): check the path.") from None
-        encoder = Encoder(deployment.model, deployment.token_limit)
-        usable = [example for example in map(example_of, lines) if example and encoder.encode_example(example)]
-        if not 1 <= len(usable) <= MOST_EXAMPLES:
-            raise UserError(f"{file} has {len(usable):,} usable examples: give from 1 to {MOST_EXAMPLES:,}.")
-        data, present = json.dumps(usable).encode(), ledger.state.clusters[name].evaluation_set
+        if file is None:
+            return _latest_figures(cluster, task)
+        own_metrics(deployment.coordinator.metrics, name, cluster.label)
+        encoder = Encoder(deployment.model, deployment.token_limit, ledger.state.bare_pairs)
+        if len(usable := heldout.usable_examples(file, fields, encoder)) > MOST_EXAMPLES:
+            raise UserError(f"{file} has {len(usable):,} usable examples: give at most {MOST_EXAMPLES:,}.")
+        data, present = json.dumps(usable).encode(), cluster.evaluation_set
         is_unchanged = present.endswith(hashlib.sha256(data).hexdigest())  # so its earlier scores still count
         label = present.rpartition(".")[0] if is_unchanged else str(Label(EVALUATION, ledger.state.round.number))
-        blob = await store.blobs.put(label, data)
-        await session.enact(ledger, EvaluationSet(name, blob), "see `fleettune status`")
-        left_out = f" {len(lines) - len(usable):,} lines were left out." if len(lines) > len(usable) else ""
-        return f"These {len(usable):,} examples decide the releases of {task} from now on.{left_out}"
+        await session.enact(ledger, EvaluationSet(name, await store.blobs.put(label, data)), "see `fleettune status`")
+        return f"These {len(usable):,} examples decide the releases of {task} from now on."
 
     click.echo(session.on_ledger(deployment_file, work))
+
+
+def _latest_figures(cluster: "Cluster", task: str) -> str:
+    from fleettune.ops.operator.heldout import label_table
+
+    if not cluster.evaluation_set:
+        raise UserError(f"{task} has no evaluation set: give a file of examples.")
+    for review in reversed(cluster.reviews):
+        if (scores := review.scores) and scores.evaluation_set == cluster.evaluation_set:
+            heading = f"Version {review.version} of {task} ({review.outcome}): {scores.in_words(review.unit)}."
+            return "\n".join([heading, *label_table(scores.labels)])
+    return f"No night of {task} has been judged by its evaluation set yet. `fleettune evaluate` measures one now."

@@ -1,6 +1,7 @@
 """`fleettune enroll`, `revoke`, `open` and `close`."""
 
 import json
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -10,7 +11,9 @@ from fleettune.ops.operator.options import deployment_option, duration, json_opt
 
 if TYPE_CHECKING:
     from fleettune.ops.launch.deployment import Deployment
+    from fleettune.store.client import Store
     from fleettune.store.follower import Ledger
+    from fleettune.store.presence import Roster
 
 _wait_option = click.option(
     "--wait", is_flag=True, help="Return only once the round has closed, and its versions are released or held."
@@ -60,10 +63,12 @@ def open(window: float | None, wait: bool, deployment_file: Path, as_json: bool)
     For a round every night, set opens_at in the deployment file instead.
     """
     from fleettune.ops.operator import fleet, session
+    from fleettune.store.presence import Roster
 
-    async def work(deployment: "Deployment", _: object, ledger: "Ledger") -> None:
-        number = await fleet.open_round(deployment, ledger, window, say=lambda words: click.echo(words, err=True))
-        await _follow(ledger, number, wait, as_json)
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> None:
+        coordinators = await Roster.of(store, "coordinator")
+        number = await fleet.open_round(deployment, ledger, window, partial(click.echo, err=True), coordinators)
+        await _follow(coordinators, ledger, number, wait, as_json)
 
     session.on_ledger(deployment_file, work)
 
@@ -75,14 +80,15 @@ def open(window: float | None, wait: bool, deployment_file: Path, as_json: bool)
 def close(wait: bool, deployment_file: Path, as_json: bool) -> None:
     """Close the round now. Later updates are carried into the next."""
     from fleettune.ops.operator import fleet, session
+    from fleettune.store.presence import Roster
 
-    async def work(deployment: "Deployment", _: object, ledger: "Ledger") -> None:
-        await _follow(ledger, await fleet.close_round(ledger), wait, as_json)
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> None:
+        await _follow(await Roster.of(store, "coordinator"), ledger, await fleet.close_round(ledger), wait, as_json)
 
     session.on_ledger(deployment_file, work)
 
 
-async def _follow(ledger: "Ledger", number: int, wait: bool, as_json: bool) -> None:
+async def _follow(coordinators: "Roster", ledger: "Ledger", number: int, wait: bool, as_json: bool) -> None:
     from fleettune.ops.operator import fleet
     from fleettune.ops.operator.versions import in_words
 
@@ -90,7 +96,7 @@ async def _follow(ledger: "Ledger", number: int, wait: bool, as_json: bool) -> N
     if this.open and not as_json:
         click.echo(f"Round {number} is open. `fleettune status` shows how it is going.")
     if wait:
-        await fleet.wait_for_last_versions(ledger, number, say=(lambda _: None) if as_json else click.echo)
+        await fleet.wait_for_last_versions(ledger, number, (lambda _: None) if as_json else click.echo, coordinators)
     examples = sum(cluster.trained for cluster in state.clusters.values())
     reviews = [review for cluster in state.clusters.values() for review in cluster.reviews if review.round == number]
     if as_json:

@@ -1,0 +1,164 @@
+"""What a version's answers to the operator's examples are worth: accuracy, each label's recall, and metrics of text."""
+
+import math
+import pkgutil
+import re
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import count
+
+import numpy as np
+
+from fleettune.errors import UserError
+from fleettune.ledger.scores import Recall, Score
+from fleettune.model.marking import Mark, Question, until_end
+from fleettune.model.shapes import Example
+from fleettune.model.tokens import Encoder
+
+Metric = Callable[[str, str], float]
+"""Given the model's answer and the right one, a number that is higher for a better answer."""
+
+COLLAPSE = 0.25
+"""A label has collapsed if it keeps no more than this share of its right answers, and that is no chance."""
+CHANCE = 0.05
+"""The most that all of a set's labels together may have of seeming to collapse by chance."""
+_WORD = re.compile(r"[\u0e00-\u0eff\u3040-\u9fff]|[^\W_\u0e00-\u0eff\u3040-\u9fff]+")
+"""In scripts without spaces, each character counts as a word."""
+
+
+class Examination:
+    """The usable ones of some examples, as the model is asked them."""
+
+    def __init__(self, examples: Iterable[Example], encoder: Encoder) -> None:
+        self.end_ids, self._encoder = encoder.end_ids(), encoder
+        self.questions: list[Question] = []
+        self.references: list[str | None] = []
+        """The right answers. A lone `text` has none, and only a loss."""
+        for example in examples:
+            if encoded := encoder.encode_example(example):
+                question = Question(encoded.ids, encoded.answer, encoded.ignored, most_tokens=0)
+                right, is_text = question.ids[question.last_turn], "text" in example
+                self.questions.append(question if is_text else question._replace(most_tokens=2 * len(right) + 16))
+                self.references.append(None if is_text else self._text(until_end(right, self.end_ids)))
+
+    @cached_property
+    def is_labelling(self) -> bool:
+        """Whether most answers are shared with another example. It chooses what is shown, and never what is checked."""
+        shared = (times for answer, times in Counter(self.references).items() if times > 1 and answer is not None)
+        return 2 * sum(shared) > len(self.references)
+
+    def results(self, marks: Sequence[Mark]) -> "Results":
+        losses_E, tokens_E = (
+            np.array([each.loss for each in marks]),
+            [x.answer - len(x.ignored) for x in self.questions],
+        )
+        answers = zip((self._text(each.written) for each in marks), self.references, strict=True)
+        couples = [(answer, right) for answer, right in answers if right is not None]
+        return Results(losses_E, np.array(tokens_E), couples, self.is_labelling)
+
+    def _text(self, ids: list[int]) -> str:
+        return self._encoder.decode(ids, special=True).strip()
+
+
+@dataclass(frozen=True)
+class Results:
+    """One version's, for each example."""
+
+    losses_E: np.ndarray
+    """Of whole answers."""
+    tokens_E: np.ndarray
+    answers: list[tuple[str, str]]
+    """The model's answer and the right one, for the examples that have one."""
+    is_labelling: bool
+
+    @cached_property
+    def matches(self) -> np.ndarray:
+        return np.array([answer == right for answer, right in self.answers], float)
+
+    @cached_property
+    def overlaps(self) -> dict[str, np.ndarray]:
+        """ROUGE-L, and the F1 of words, which is ROUGE-1's F-measure. Neither stems."""
+        from rouge_score.rouge_scorer import RougeScorer  # it takes half a second to load
+
+        scorer = RougeScorer(["rougeL", "rouge1"], tokenizer=_Words())
+        scores = [scorer.score(right, answer) for answer, right in self.answers]
+        kinds = {"ROUGE-L": "rougeL", "F1": "rouge1"} if scores else {}
+        return {name: np.array([each[kind].fmeasure for each in scores], float) for name, kind in kinds.items()}
+
+    def measured(self, own: Mapping[str, Metric]) -> dict[str, np.ndarray]:
+        """Each metric's value for each answer. Raises `UserError` if one of the user's fails."""
+        values = {name: np.array([_call(name, each, *x) for x in self.answers]) for name, each in own.items()}
+        return ({} if self.is_labelling else self.overlaps) | (values if self.answers else {})
+
+    def score(self, measured: Mapping[str, np.ndarray]) -> Score:
+        loss, exact = np.mean(self.losses_E / self.tokens_E), self.matches.mean() if self.answers else 0.0
+        return Score(float(loss), float(exact), {name: float(values.mean()) for name, values in measured.items()})
+
+    @cached_property
+    def by_label(self) -> dict[str, np.ndarray]:
+        """Which of each label's examples were answered rightly, the commonest label first."""
+        matches = defaultdict[str, list[bool]](list)
+        for answer, right in self.answers:
+            matches[right].append(answer == right)
+        return {label: np.array(own) for label, own in sorted(matches.items(), key=lambda each: -len(each[1]))}
+
+
+def recalls(new: Results, before: Results) -> dict[str, Recall]:
+    return {x: Recall(len(own), int(own.sum()), int(before.by_label[x].sum())) for x, own in new.by_label.items()}
+
+
+def collapsed(new: Results, before: Results, best: Mapping[str, int] | None = None) -> list[str]:
+    """The labels that have clearly collapsed, by a sign test on the examples whose result has changed.
+
+    Its level is shared among the labels that had right answers enough to fail it at all (Tarone's correction).
+    `best` has the most that any earlier version answered rightly. Which those were is not known, so as many as can be
+    are taken to have changed.
+    """
+    had = {label: max(int(own.sum()), (best or {}).get(label, 0)) for label, own in before.by_label.items()}
+    tests = next(n for n in count(1) if sum(0.5**right <= CHANCE / n for right in had.values()) <= n)
+
+    def is_clear(right: int, right_before: int, gained: int) -> bool:
+        changed = right_before - right + 2 * gained
+        if right > COLLAPSE * right_before or not changed:
+            return False
+        return sum(math.comb(changed, each) for each in range(gained + 1)) / 2**changed <= CHANCE / tests
+
+    return [
+        label
+        for label, now in new.by_label.items()
+        if is_clear(
+            right := int(now.sum()), int(before.by_label[label].sum()), int((now & ~before.by_label[label]).sum())
+        )
+        or is_clear(right, had[label], min(right, len(now) - had[label]))
+    ]
+
+
+def own_metrics(settings: Iterable[str], *task_names: str) -> dict[str, Metric]:
+    """Loads those of the `MODULE:FUNCTION` and `TASK=MODULE:FUNCTION` that count for a task with these names."""
+    metrics = {}
+    for task, _, name in (each.rpartition("=") for each in settings):
+        if task in ("", *task_names):
+            try:
+                metrics[name] = pkgutil.resolve_name(name)
+            except (Exception, SystemExit) as error:  # importing runs the user's code
+                raise UserError(f"Cannot load the metric {name} ({error}): check its name and PYTHONPATH.") from None
+    return metrics
+
+
+def _call(name: str, metric: Metric, answer: str, right: str) -> float:
+    try:
+        value = float(metric(answer, right))
+    except (Exception, SystemExit) as error:  # the user's code
+        raise UserError(f"The metric {name} raised {error!r}: have it take two texts, and return a number.") from None
+    if not math.isfinite(value):
+        raise UserError(f"The metric {name} returned {value}: have it return a finite number.")
+    return value
+
+
+class _Words:
+    """The library's own tokenizer keeps only ASCII."""
+
+    def tokenize(self, text: str) -> list[str]:
+        return _WORD.findall(text.casefold())

@@ -1,0 +1,167 @@
+"""An evaluation set's figures and verdict, and its marking by split servers that come and go."""
+
+import asyncio
+import json
+from contextlib import suppress
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from fleettune.coordinator.releases.evaluation_set import EvaluationSets, by_results
+from fleettune.coordinator.releases.markers import Markers
+from fleettune.coordinator.releases.metrics import Examination, Results, own_metrics
+from fleettune.errors import UserError
+from fleettune.ledger.review import Review
+from fleettune.ledger.version import Version
+from fleettune.model.adapter import VERSION_CODEC, pack
+from fleettune.model.base import SMALL_MODEL
+from fleettune.model.marking import Mark
+from fleettune.model.shapes import parse_example
+from fleettune.model.tokens import Encoder
+from fleettune.ops.status.evaluating import awaited_sets
+from fleettune.store.context import running
+from fleettune.store.marks import JobRunner
+from fleettune.store.presence import Roster
+from tests.model.test_chat import say
+from tests.support.models import random_adapter
+from tests.support.servers import running_servers, sums
+
+
+def labelled(right: list[int], loss: float = 0.5, each: int = 40) -> Results:
+    """Of a set with `each` examples of every label, of which the first so many are answered rightly."""
+    answers = [(f"l{label}" * (at < count), f"l{label}") for label, count in enumerate(right) for at in range(each)]
+    return Results(np.full(len(answers), loss), np.ones(len(answers)), answers, True)
+
+
+def written(answer: str, loss: float = 0.5) -> Results:
+    answers = [(answer, f"The van {number} is late") for number in range(100)]
+    return Results(np.full(100, loss), np.ones(100), answers, False)
+
+
+def verdict(new: Results, released: Results, **more):
+    return by_results("set", new, released, replace(new, losses_E=new.losses_E + 9, answers=released.answers), **more)
+
+
+@pytest.mark.parametrize("labels", [8, 77])
+def test_a_label_that_collapses_holds_the_night_and_is_named_though_the_mean_rises(labels):
+    found = verdict(labelled([0, *[34] * (labels - 1)], 0.4), labelled([15, *[30] * (labels - 1)]))
+    assert found.outcome == "held" and "'l0' has collapsed from 15 to 0 of 40" in found.why
+    assert found.scores.new.exact_match > found.scores.released.exact_match
+    assert "accuracy" in found.why and "weakest label is 'l0' 0 of 40 (before: 15)" in found.scores.in_words("nats")
+
+
+def test_a_label_that_wears_away_is_held_against_its_best_night():
+    first = verdict(labelled([20, 30]), labelled([20, 20]))
+    trusted = [Review("c1", 1, 1, "w", "released", "", scores=first.scores)]
+    night = labelled([2, 40], 0.1), labelled([6, 36])
+    assert verdict(*night).outcome == "released"
+    assert "'l0' has collapsed from 20 to 2" in verdict(*night, trusted=trusted).why
+
+
+@pytest.mark.parametrize("each", [5, 10, 40])
+def test_chance_seldom_collapses_one_of_many_labels(each):
+    random, held = np.random.default_rng(0), 0
+    for _ in range(200):
+        recalls = np.repeat(random.uniform(0.1, 0.9, 77), each)  # two versions that are equally good, and independent
+        rights = [f"l{label}" for label in range(77) for _ in range(each)]
+        new, released = (
+            Results(
+                np.ones(len(rights)),
+                np.ones(len(rights)),
+                [(x * hit, x) for x, hit in zip(rights, hits, strict=True)],
+                True,
+            )
+            for hits in (random.random((2, len(rights))) < recalls).tolist()
+        )
+        held += "collapsed" in verdict(new, released).why
+    assert held <= 4
+
+
+def test_text_has_rouge_l_and_f1_in_any_script_and_a_clear_fall_holds_the_night():
+    overlaps = Results(np.ones(2), np.ones(2), [("b a c", "A, b c d"), ("包裹晚了", "包裹到了")], False).overlaps
+    assert overlaps["ROUGE-L"] == pytest.approx([4 / 7, 3 / 4]) and overlaps["F1"] == pytest.approx([6 / 7, 3 / 4])
+    assert verdict(written("The van is late", 0.4), written("The van")).outcome == "released"
+    found = verdict(written("The van", 0.4), written("The van is late"))
+    assert found.outcome == "held" and "its ROUGE-L has clearly fallen" in found.why
+
+
+def is_short(answer: str, _right: str) -> bool:
+    return len(answer) < 10
+
+
+def test_the_operators_own_metric_counts_for_its_task_and_a_faulty_one_is_named():
+    own = own_metrics([f"chat={__name__}:is_short", "other=missing:metric"], "c1", "chat")
+    found = verdict(written("The van is late", 0.4), written("The van"), own=own)
+    assert found.outcome == "held" and f"{__name__}:is_short 0.000 (before: 1.000)" in found.why
+    with pytest.raises(UserError, match="Cannot load the metric missing:metric"):
+        own_metrics(["missing:metric"])
+    with pytest.raises(UserError, match="builtins:len raised"):
+        verdict(written("a"), written("b"), own=own_metrics(["builtins:len"]))
+
+
+def test_the_right_answer_is_the_last_scored_turn_and_a_lone_text_has_only_a_loss():
+    lines = [
+        {"messages": say("Wet?", "No", "Torn?", "Yes", "Thanks.")},
+        {"text": "Box.", "label": " wet"},
+        {"text": "Hi"},
+    ]
+    examination = Examination(map(parse_example, lines), Encoder(SMALL_MODEL))
+    assert examination.references == ["Yes", "wet", None]
+    only_text = Examination([{"text": "It rains."}], Encoder(SMALL_MODEL))
+    assert verdict(*(only_text.results([Mark(loss, [])]) for loss in (1.0, 2.0))).outcome == "released"
+
+
+STORED_BY_0_1_0 = [
+    *({"prompt": prompt, "completion": completion} for prompt, completion in sums(200)),
+    {"messages": say("Wet?", "No"), "prompt_turns": 0, "options": {"tools": None}, "id": "7"},
+    {"text": "It rains."},
+]
+
+
+@pytest.mark.parametrize("fault", ["none", "one dies", "one falls silent", "all die", "none is up"])
+async def test_split_servers_mark_a_set_and_their_faults_change_no_figure(tmp_path, monkeypatch, fault):
+    ran_on, run, is_struck = list[str](), JobRunner.run, asyncio.Event()
+
+    victims = {"one dies": ["a"], "one falls silent": ["a"], "all die": ["a", "b"]}.get(fault, [])
+
+    async def noted(runner: JobRunner, job):
+        name = runner._context.name
+        if ran_on.count(name) == 1 and name in victims:
+            is_struck.set()
+            if fault == "one falls silent":
+                raise OSError("its heartbeats go on")
+            servers.tasks[name].cancel()
+            await asyncio.Future()
+        ran_on.append(name)
+        return await run(runner, job)
+
+    async with running_servers(tmp_path) as servers:
+        context, roster = await servers.start("coordinator", "coordinator"), await Roster.of(servers.store, "split")
+        await asyncio.gather(*(servers.start("split", name) for name in "ab" * (fault != "none is up")))
+        await servers.until(lambda: len(roster.alive()) == 2 * (fault != "none is up"))
+        blobs, rank = servers.store.blobs, servers.recipe.version_rank
+        head = Version(1, 1, await blobs.put("test.0", pack(random_adapter(servers.base.config, rank), VERSION_CODEC)))
+        blob = await blobs.put("test.0", json.dumps(STORED_BY_0_1_0).encode())
+        cluster = SimpleNamespace(evaluation_set=blob, head=head, baseline=Version(0, 0), trusted_reviews=[], label="")
+        state, said = SimpleNamespace(clusters={"c1": cluster}, bare_pairs=False), set[str]()
+
+        async def judged(split_servers: Roster):
+            markers = Markers(context, split_servers)
+            sets = EvaluationSets(context, state, markers, ())
+            async with running(markers.run()):
+                judging = asyncio.create_task(sets.judge("c1"))
+                while not judging.done():
+                    said.update(awaited_sets([SimpleNamespace(evaluating=sets.progress)], {"c1": "sums"}))
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(asyncio.shield(judging), 0.005)
+            return judging.result()
+
+        wanted = await judged(Roster())
+        monkeypatch.setattr(JobRunner, "run", noted)
+        assert await judged(roster) == wanted and wanted.scores.labels["3 kilos"].examples == 29
+
+    assert is_struck.is_set() == bool(victims)
+    assert ("coordinator" in ran_on) == (fault in ("all die", "none is up"))
+    assert "the evaluation set of sums (0 of 404 answers marked)" in said and len(said) > 3
