@@ -12,41 +12,25 @@ import shutil
 import sys
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
-from tests.support.store import Trio, running_trio
+from tests.support.store import running_trio
 
 CLIENTS, APPENDERS, BLOB_WRITERS = 6, 200, 24
-CALM_S, SLOW_S, NOTICED_AFTER_S = 5, 45, 5
+CALM_S, SLOW_S = 5, 45
 LEADER = 1
-
-
-async def step_down(trio: Trio) -> None:
-    request = {"placement": {"preferred": "store-0-0"}}
-    asked = (trio.call(name, "LEADER.STEPDOWN", request) for name in trio.nodes[0].streams)
-    await asyncio.gather(*asked, return_exceptions=True)
-
-
-async def pause(trio: Trio) -> None:
-    trio.pause(LEADER)
 
 
 class Case(NamedTuple):
     slow: tuple[int, ...] = (LEADER,)
     sync_s: float = 1.0
-    gated: bool = True
-    remedy: Callable[[Trio], Awaitable[None]] | None = None
 
 
 CASES = {
-    "nats-alone": Case(gated=False),
-    "step-down": Case(gated=False, remedy=step_down),
-    "pause": Case(gated=False, remedy=pause),
     "leader": Case(),
     "leader-100ms": Case(sync_s=0.1),
     "leader-hung": Case(sync_s=1000),
@@ -67,7 +51,7 @@ async def write(store: Store, kind: str, done: list[float]) -> None:
 
 
 async def measure(folder: Path, case: Case) -> dict:
-    async with running_trio(folder, gated=case.gated, slowable=True) as trio, asyncio.TaskGroup() as group:
+    async with running_trio(folder, slowable=True) as trio, asyncio.TaskGroup() as group:
         await trio.make_leader(LEADER)
         stores, done = [await trio.connect() for _ in range(CLIENTS)], {"append": [], "blob": []}
         kinds = ["append"] * APPENDERS + ["blob"] * BLOB_WRITERS
@@ -76,10 +60,7 @@ async def measure(folder: Path, case: Case) -> dict:
         servers, began = [trio.server(index) for index in range(3)], time.monotonic()
         for index in case.slow:
             trio.slow_disk(index, case.sync_s)
-        await asyncio.sleep(NOTICED_AFTER_S)
-        if case.remedy:
-            tasks.append(group.create_task(case.remedy(trio)))
-        await asyncio.sleep(SLOW_S - NOTICED_AFTER_S)
+        await asyncio.sleep(SLOW_S)
         for task in tasks:
             task.cancel()
         figures: dict = {"restarted": [index for index, server in enumerate(servers) if not server.is_running()]}

@@ -27,7 +27,9 @@ MB = 1_000_000
 @asynccontextmanager
 async def costs(trio: Trio, label: str, unit: str) -> AsyncIterator[list[float]]:
     """Prints the rate of the amounts put in the list, and the CPU time that each unit took."""
-    servers = [psutil.Process(gate.pid).children()[0] for gate in trio.processes.values()]
+    servers = [
+        each for index, node in trio.processes.items() for each in (psutil.Process(node.pid), trio.server(index))
+    ]
 
     def clocks() -> tuple[float, float, float]:
         return time.monotonic(), time.process_time(), sum(sum(server.cpu_times()[:2]) for server in servers)
@@ -39,7 +41,7 @@ async def costs(trio: Trio, label: str, unit: str) -> AsyncIterator[list[float]]
     total = sum(amounts)
     print(
         f"{label}: {total / wall:.0f} {unit}/s; CPU ms for each: client {1000 * client / total:.2f}, "
-        f"all nodes {1000 * nodes / total:.2f}; largest node {max(s.memory_info().rss for s in servers) // MB} MB"
+        f"all nodes {1000 * nodes / total:.2f}; largest process {max(s.memory_info().rss for s in servers) // MB} MB"
     )
 
 

@@ -1,6 +1,6 @@
 # 109. The start gate waits when it cannot tell
 
-**Open** in part: no store node restarts while a peer is down.
+**A limit**: no store node restarts while a peer is down, which "No fix" below shows to be the price of surviving an old disk. The test is `test_a_node_cannot_restart_while_a_peer_is_down_since_its_disk_may_be_an_old_copy`. The second case, and the replay that mended it, went with [NATS's files](../log-segments.md).
 
 **Showed.** That, and the store stayed down if the leader's disk was lost while one node was fetching messages that the third did not yet know to be committed.
 

@@ -1,6 +1,6 @@
 # 179. A power cut just after a deletion leaves a sound store unable to start
 
-**Open** in part: the store still waits if only one disk shows what happened, or if the third is empty or a snapshot behind and the others' snapshots were seconds old. The runbook promises that after a power cut the nodes need only be started ([F9](../../docs/promises.md)).
+**Mended** by [keeping the log in segments of our own](../log-segments.md). A trim is recorded in every write, so no absence needs explaining. The test is `tests/store/test_power_cut.py`, and `benchmarks.store.power_cuts` makes real cuts. What follows is the first fix, which is gone.
 
 **Showed.** Each node had its own ext4 file system, which was shut down so that unsynced writes were really lost. After 24 blobs, a restart, the deletion of the last 6 and a cut of all three
 a second later, every gate said "more than one disk is damaged" and went on waiting. Under load, one cut ended with "the newest log lacks older messages, and no peer has them all", and no blob could be written.

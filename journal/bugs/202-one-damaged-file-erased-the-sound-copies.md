@@ -1,6 +1,6 @@
 # 202. One damaged file on one disk erased confirmed blobs from the two sound disks
 
-**Open** in part: for some seconds after a running node loses a whole file, it may lead.
+**Mended** by [keeping the log in segments of our own](../log-segments.md), and blobs as files. A lost file is a hole, which is filled from a peer and never passed on. The test is `tests/store/test_damage.py`. What follows is the first fix, which is gone.
 
 **Showed.** One sector of zeros, a flipped bit, or a file cut short or deleted, on one node. Each sound node was then away for a while, as in two runs of
 `fleettune restart store`. The released version was on no node. The ledger's stream spread its hole too, and it needed no restart of the damaged node.

@@ -1,6 +1,6 @@
 # 259. A power cut in mid-fetch can get a sound disk called damaged
 
-**Open.** Nothing is lost, but beside another bad disk the store waits.
+**Mended** by [keeping the log in segments of our own](../log-segments.md). A catch-up syncs each batch before the next, so a cut tears only the last write, which is as if never made. The test is `test_a_catch_up_that_a_power_cut_tears_is_no_damage_even_beside_an_empty_disk`. What follows is from before.
 
 **Showed.** With real power cuts, a node that was catching up said that one of its last files "is corrupt or cut short". Alone, it was set aside and caught up again.
 Beside an empty disk, the gates said "the disks belong to different stores", and waited. Once the leader's own disk was back, no blob was missing. One of two later cuts in mid-fetch left the same: a file cut short, and two empty ones after it.

@@ -1,6 +1,6 @@
 # 260. A vouched pair needs a third node if one of them has no log yet
 
-**Open.** Nothing is lost, and the gate says what to do.
+**Mended** by [keeping the log in segments of our own](../log-segments.md). A vouched pair begins a generation of its own, in which neither has a Raft log, and the new node catches up. The test is `test_the_operator_can_go_on_without_a_node_that_will_never_return`. What follows is from before.
 
 **Showed.** One node is gone for good, and a survivor was so new that it has no log of a stream. The operator vouches for both. The new one says "vouching cannot help", and the store waits until an empty node is started in the lost one's place.
 

@@ -14,7 +14,7 @@ from fleettune.errors import UserError
 from fleettune.store.blobs import calls, quorum
 from fleettune.store.blobs.node import check_blobs_place
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
-from fleettune.store.identity import mark_disk
+from fleettune.store.identity import join_store
 from fleettune.store.layout import Address
 from tests.support.blob_nodes import STORE, running_blob_nodes, until
 from tests.support.s3 import BUCKET, running_s3
@@ -131,7 +131,7 @@ async def test_one_machine_writes_a_blob_once_and_a_missing_folder_is_never_take
     async with running_blob_nodes(tmp_path, **settings) as nodes:
         key = await (blobs := nodes.client()).put("half.1", b"once")
         assert list(tmp_path.rglob("half.*")) == [tmp_path / "blobs" / STORE / key]
-        mark_disk(nodes.nodes[0].data_folder, STORE)
+        join_store(nodes.nodes[0].data_folder, STORE)
         check_blobs_place(nodes.nodes[0])
         with pytest.raises(UserError, match=r'set store\.blobs = "folder"'):
             check_blobs_place(replace(nodes.nodes[0], blobs="nodes"))

@@ -1,156 +1,133 @@
-"""One node's disk has a flipped bit."""
+"""A file of the log is damaged or lost. Nothing wrong is read, the loss spreads to no other disk, and it is mended."""
 
 import asyncio
-import os
-from pathlib import Path
 
 import pytest
 
-from fleettune.store.client import Store
-from fleettune.store.gate import vouch_for_disk
+from fleettune.store.generation import STREAM_BYTES
 from fleettune.store.node import StoreNode, check_place
-from fleettune.store.positions import raft_path
-from tests.support.store import running_trio
+from fleettune.store.segments import Segments
+from fleettune.store.startup.gate import vouch_for_disk
+from tests.support.store import NODES, running_trio
+from tests.support.store_disks import (
+    HARMS,
+    assert_every_node_holds,
+    entries_on,
+    file_with,
+    fill,
+    flip_a_bit,
+    wait_until_said,
+)
 from tests.support.store_traffic import read_log
 
 
-def flip_a_bit(folder: Path, marker: bytes, offset: int) -> None:
-    """In every file that holds the marker: the stream's, and the Raft log's."""
-    places = [(path, path.read_bytes().find(marker)) for path in folder.rglob("*.blk")]
-    assert any(place >= 0 for _, place in places)
-    for path, place in places:
-        if place >= 0:
-            with path.open("r+b") as file:
-                byte = os.pread(file.fileno(), 1, place + offset)[0]
-                os.pwrite(file.fileno(), bytes([byte ^ 4]), place + offset)
-
-
-@pytest.mark.parametrize("moment", ["while it runs", "after a crash", "after a clean stop", "after all crash"])
-@pytest.mark.parametrize("offset", [3, -58], ids=["in the data", "in the framing"])
-async def test_a_flipped_bit_is_never_read_and_hides_nothing(tmp_path, moment, offset):
+@pytest.mark.parametrize("stopped", [(), (0,), NODES], ids=["while it runs", "after a crash", "after all crash"])
+async def test_damaged_files_on_the_leader_erase_nothing_from_the_peers_that_catch_up_from_it(tmp_path, stopped):
     async with running_trio(tmp_path) as trio:
         await trio.make_leader(0)
-        store = await trio.connect()
-        writes = [b"entry-%04d-" % number + bytes(50) for number in range(200)]
-        for data in writes:
-            await store.log.append(data)
-        blobs = [b"blob-%04d-" % number + os.urandom(30_000) for number in range(10)]
-        keys = [await store.blobs.put("half.1", data) for data in blobs]
-        await trio.wait_until_level()
-
-        stopped = {"while it runs": [], "after all crash": [0, 1, 2]}.get(moment, [0])
-        if moment == "after a clean stop":
-            trio.processes[0].terminate()
-            trio.processes[0].wait()
+        entries = await fill(trio, 3 * len(HARMS) + 1)
         trio.kill(*stopped)
-        for marker in (b"entry-0100-", b"blob-0005-"):
-            flip_a_bit(trio.nodes[0].data_folder, marker, offset)
+        for harm, path in [(harm, file_with(trio.nodes[0], entries[3 * n])) for n, harm in enumerate(HARMS.values())]:
+            harm(path)
         trio.start(*stopped)
-        await asyncio.sleep(2 if stopped else 12)  # a running server must first drop the block from its cache
-        await trio.make_leader(0)
-
-        await store.log.append(b"last")
-        keys.append(await store.blobs.put("half.2", b"last"))
-        for _ in range(6):  # each client begins at a node of its own choosing
-            reader = await trio.connect()
-            assert [entry.data for entry in await read_log(reader)] == [*writes, b"last"]
-            assert [await reader.blobs.get(key) for key in keys] == [*blobs, b"last"]
         for index in (1, 2):
-            sound = await trio.connect(only=index)
-            assert [entry.data for entry in await read_log(sound)] == [*writes, b"last"]
+            await trio.make_leader(0)
+            trio.kill(index)
+            entries += await fill(trio, 30, 900_000)
+            trio.start(index)
+            await trio.wait_until_level()
+        await assert_every_node_holds(trio, entries)
 
 
-async def test_a_scrub_finds_the_damaged_node_and_emptying_it_mends_it(tmp_path):
+async def test_a_leader_that_has_not_noticed_a_lost_file_spreads_nothing(tmp_path):
+    """Its own process is frozen while its server leads, and each peer in turn falls far behind and catches up."""
+    async with running_trio(tmp_path, relayed=True) as trio:
+        await trio.make_leader(0)
+        entries, store = await fill(trio, 9), await trio.connect()
+        for index in (1, 2):
+            trio.cut_off(index)
+            for _ in range(1 + STREAM_BYTES // 8_000_000):  # so that NATS no longer has them either
+                await store.log.append(data := bytes(8_000_000))
+                entries.append(data)
+            trio.pause(0)
+            file_with(trio.nodes[0], entries[3 * index]).unlink()
+            trio.server(0).resume()
+            trio.heal(dropping=True)
+            await asyncio.sleep(5)
+            for node in trio.nodes[1:]:
+                assert [each.data for each in entries_on(Segments(node.data_folder))[:9]] == entries[:9]
+            trio.resume(0)
+            await trio.wait_until_level()
+        await assert_every_node_holds(trio, entries)
+
+
+@pytest.mark.parametrize("stopped", [(), (0,), NODES], ids=["while it runs", "after a crash", "after all crash"])
+async def test_a_flipped_bit_is_never_read_and_hides_nothing(tmp_path, stopped):
     async with running_trio(tmp_path) as trio:
-        store = await trio.connect()
-        for number in range(20):
-            await store.log.append(b"entry-%04d" % number)
-        key = await store.blobs.put("version.1", b"blob-" + bytes(1000))
-        await store.blobs.put("version.2", b"another")
-        await trio.wait_until_level()
-        trio.processes[1].terminate()
-        trio.processes[1].wait()
-        for marker in (b"entry-0010", b"blob-"):
-            flip_a_bit(trio.nodes[1].data_folder, marker, 3)
-        vouch_for_disk(trio.nodes[1].folder)  # or its gate would find the damage first
-        trio.start(1)
-        damaged = trio.addresses[1]
-        await scrub_until(
-            store, [f"{damaged} cannot supply entry 11 of the log", f"{damaged} cannot supply the blob {key}"]
-        )
-
-        trio.kill(1)
-        trio.swap_disk(1, None)
-        trio.start(1)
-        await scrub_until(store, [])
+        await trio.make_leader(0)
+        entries = await fill(trio, 200, 60)
+        trio.kill(*stopped)
+        flip_a_bit(trio.nodes[0], entries[50])
+        flip_a_bit(trio.nodes[0], entries[100], -58)  # in the framing
+        flip_a_bit(trio.nodes[0], entries[-1])
+        trio.start(*stopped)
+        await trio.make_leader(0)
+        for _ in range(3):
+            assert [entry.data for entry in await read_log(await trio.connect())] == entries
+        await assert_every_node_holds(trio, entries)
 
 
-async def test_a_node_with_a_flipped_bit_in_the_log_mends_itself_if_nobody_vouches_for_it(tmp_path):
+@pytest.mark.parametrize("place", [25, 39], ids=["in the middle", "at the end"])
+async def test_a_flipped_bit_in_an_entry_that_only_two_nodes_have_loses_nothing(tmp_path, place):
     async with running_trio(tmp_path) as trio:
-        store = await trio.connect()
-        for number in range(20):
-            await store.log.append(b"entry-%04d" % number)
-        await trio.wait_until_level()
-        trio.processes[1].terminate()
-        trio.processes[1].wait()
-        flip_a_bit(trio.nodes[1].data_folder, b"entry-0010", 3)
-        trio.start(1)
-        await scrub_until(store, [])
-        assert any(trio.nodes[1].folder.glob("aside-*"))
+        await trio.make_leader(0)
+        entries = await fill(trio, 20, 60)
+        trio.kill(2)
+        entries += await fill(trio, 20, 60)
+        trio.kill(0, 1)
+        flip_a_bit(trio.nodes[0], entries[place])
+        trio.start(*NODES)
+        await assert_every_node_holds(trio, entries)
 
 
-async def test_a_disk_lost_while_no_other_is_whole_loses_nothing(tmp_path):
-    """The leader commits with a node that is still fetching old entries, the third being down. Then its disk dies."""
-    leader, behind, fetching = 0, 1, 2
+async def test_three_disks_that_are_damaged_in_different_places_mend_each_other(tmp_path):
     async with running_trio(tmp_path) as trio:
-        store = await trio.connect()
-        writes = [b"entry-%04d" % number for number in range(40)]
-        for data in writes[:20]:
-            await store.log.append(data)
+        entries = await fill(trio, 12)
+        trio.kill(*NODES)
+        for node in trio.nodes:
+            file_with(node, entries[3 * node.index]).unlink()
+        trio.start(*NODES)
+        await assert_every_node_holds(trio, entries)
+
+
+async def test_an_entry_that_is_on_no_disk_stops_the_store_until_the_operator_goes_on_without_it(tmp_path, capfd):
+    async with running_trio(tmp_path) as trio:
+        entries = await fill(trio, 20, 60)
+        trio.kill(*NODES)
+        for node in trio.nodes:
+            flip_a_bit(node, entries[10])
+        trio.start(*NODES)
+        await wait_until_said(capfd, *(f"{node.name}: wait: more than one disk is bad" for node in trio.nodes))
+        assert not any(map(trio.server, NODES))
+
+        for node in trio.nodes:
+            vouch_for_disk(node.folder)
+        await (store := await trio.connect()).log.append(b"last")
+        assert await store.log.scrub() == [f"{each} cannot supply entry 11 of the log" for each in trio.addresses]
+        await store.log.trim(11)
         await trio.wait_until_level()
-        for index in (fetching, behind, leader):
-            trio.processes[index].terminate()
-            trio.processes[index].wait()
-        trio.kill(0, 1, 2)
-        flip_a_bit(trio.nodes[leader].data_folder, b"entry-0010", 3)  # so that the fetch cannot finish
-        for index in (leader, behind):
-            vouch_for_disk(trio.nodes[index].folder)
-        trio.start(leader, behind)
-        while await trio.leader("LOG") != leader:
-            await trio.call("LOG", "LEADER.STEPDOWN", {})
-            await asyncio.sleep(2)
-        trio.swap_disk(fetching, None)
-        trio.start(fetching)
+        assert await store.log.scrub() == [] and await store.log.last_sequence() == 21
+
+
+async def test_a_scrub_finds_a_flipped_bit_that_nothing_else_has_read_and_the_node_mends_it(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        entries, store = await fill(trio, 20, 60), await trio.connect()
+        flip_a_bit(trio.nodes[1], entries[10])
+        assert await store.log.scrub() in ([], [f"{trio.addresses[1]} cannot supply entry 11 of the log"])
         async with asyncio.timeout(60):
-            while "loading message for catchup" not in trio.nodes[leader].server_log.read_text():
+            while Segments(trio.nodes[1].data_folder).holes:
                 await asyncio.sleep(0.1)
-        trio.kill(behind)
-        for data in writes[20:]:
-            await store.log.append(data)
-        trio.kill(leader, fetching)
-        trio.swap_disk(leader, None)
-        trio.start(0, 1, 2)
-        await asyncio.wait_for(trio.connect(), 90)
-        assert [entry.data for entry in await read_log(store)] == writes
-
-
-@pytest.mark.parametrize("group", ["S-*", "_meta_"], ids=["a stream's", "the servers'"])
-async def test_two_sound_disks_start_without_one_whose_raft_snapshot_is_damaged(tmp_path, group):
-    async with running_trio(tmp_path) as trio:
-        store = await trio.connect()
-        await store.log.append(b"kept")
-        await trio.wait_until_level()
-        for index in (2, 1, 0):  # a clean stop leaves snapshots, and the last to stop is among the first to start
-            trio.processes[index].terminate()
-            trio.processes[index].wait()
-        trio.kill(0, 1, 2)
-        snapshots = list(trio.nodes[0].data_folder.glob(f"{raft_path(group)}/snapshots/snap.*"))
-        assert snapshots
-        for path in snapshots:
-            path.write_bytes((data := path.read_bytes())[:-1] + bytes([data[-1] ^ 4]))
-        trio.start(0, 1, 2)
-        await trio.wait_until_level()
-        assert [entry.data for entry in await read_log(await trio.connect(only=0))] == [b"kept"]
+        assert await store.log.scrub() == []
 
 
 @pytest.mark.parametrize("damaged", [b"", b"node \xb1 of group 1 of 1"])
@@ -159,10 +136,3 @@ def test_a_damaged_note_of_its_place_does_not_keep_a_node_down(tmp_path, damaged
     node.data_folder.mkdir()
     (tmp_path / "place").write_bytes(damaged)
     check_place(node)
-
-
-async def scrub_until(store: Store, findings: list[str]) -> None:
-    """A node that is still on its way back supplies nothing at all."""
-    async with asyncio.timeout(90):
-        while await store.scrub() != findings:
-            await asyncio.sleep(0.5)

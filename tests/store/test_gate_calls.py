@@ -9,14 +9,15 @@ from contextlib import suppress
 
 import uvloop
 
-from fleettune.store.disk_probe import DiskProbe
-from fleettune.store.gate import Gate
+from fleettune.store.replica import Disk
+from fleettune.store.startup.gate import Gate
+from fleettune.store.startup.rules import Report
 from tests.support.store import Trio
 
 
 def test_a_peer_that_hangs_up_as_the_call_is_given_up_leaves_no_traceback(tmp_path):
     trio, complaints = Trio(tmp_path, 1 << 30, 0, False, None), []
-    gate, peer = Gate(trio.nodes[0], DiskProbe(tmp_path)), trio.nodes[1].address
+    gate, peer = Gate(trio.nodes[0], Disk(trio.nodes[0])), trio.nodes[1].address
 
     async def call_at_every_turn() -> None:
         asyncio.get_running_loop().set_exception_handler(lambda _, complaint: complaints.append(complaint["message"]))
@@ -42,8 +43,8 @@ def test_a_peer_that_hangs_up_as_the_call_is_given_up_leaves_no_traceback(tmp_pa
 
 def test_a_node_that_stops_while_it_answers_a_peer_leaves_no_traceback(tmp_path):
     trio, complaints = Trio(tmp_path, 1 << 30, 0, False, None), []
-    gate, peer = (Gate(node, DiskProbe(tmp_path)) for node in trio.nodes[:2])
-    gate._report = gate._read_disk()
+    gate, peer = (Gate(node, Disk(node)) for node in trio.nodes[:2])
+    gate._report = Report(0, "spell")
 
     async def stop_in_mid_answer() -> None:
         asyncio.get_running_loop().set_exception_handler(lambda _, complaint: complaints.append(complaint["message"]))

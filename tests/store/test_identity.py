@@ -1,18 +1,21 @@
 """A store that was emptied for a restore is another store, to an old disk and to a client that slept."""
 
 import asyncio
-import shutil
 import time
+from collections.abc import Iterable
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
 from fleettune.errors import UserError
 from fleettune.store.backup import back_up, restore
-from fleettune.store.disk_probe import DiskProbe
-from fleettune.store.gate import Gate
-from fleettune.store.gate_rules import Report, Step, decide, must_stop
-from fleettune.store.identity import new_stamp, replaced_by
+from fleettune.store.generation import Generation
+from fleettune.store.identity import new_stamp
+from fleettune.store.replica import Disk
+from fleettune.store.segments import Marks, Segments
+from fleettune.store.startup.gate import Gate
+from fleettune.store.startup.rules import Report, Step, decide, must_stop
 from tests.support.store import NODES, Trio, running_trio
 from tests.support.store_traffic import read_log
 
@@ -52,7 +55,7 @@ async def test_a_disk_of_an_earlier_store_is_kept_aside_and_overwrites_nothing(t
             alone = await trio.connect(only=index)
             assert [entry.data for entry in await read_log(alone)] == [b"acknowledged since"]
             assert await alone.blobs.get(key) == b"released since"
-        kept = trio.nodes[1].folder.glob("aside-*/**/*.blk")
+        kept = trio.nodes[1].folder.glob("aside-*/*.log")
         assert any(b"of the earlier store" in path.read_bytes() for path in kept)
 
 
@@ -64,13 +67,10 @@ async def test_a_store_knows_those_that_it_replaces_through_a_restart_and_a_back
         await restore(second := await trio.connect(), tmp_path / "first", earlier=["unknown-to-the-backup"])
         trio.kill(0)
         trio.swap_disk(0, None)
-        trio.nodes[0] = replace(trio.nodes[0], max_bytes=8 << 30)
         trio.start(0)
-        while (await trio.call("BLOBS", "INFO", {}))["config"]["max_bytes"] < 4 << 30:
-            await asyncio.sleep(0.1)
         await trio.wait_until_level()
         replaced = {first.identity, "unknown-to-the-backup"}
-        assert all(set(replaced_by(node.data_folder)) == replaced for node in trio.nodes)
+        assert all(Segments(node.data_folder).marks.replaces == replaced for node in trio.nodes)
         assert set((await back_up(second, tmp_path / "second")).history) == {second.identity, *replaced}
 
 
@@ -130,15 +130,11 @@ async def test_a_node_that_was_replaced_does_not_run_beside_its_successor(tmp_pa
     async with running_trio(tmp_path) as trio:
         await trio.wait_until_level()
         (folder := tmp_path / "given up").mkdir()
-        gate = Gate(replace(trio.nodes[2], folder=folder, listen_host="127.0.0.2"), DiskProbe(folder))
+        gate = Gate(node := replace(trio.nodes[2], folder=folder, listen_host="127.0.0.2"), disk := Disk(node))
         if was_running:
-            trio.kill(2)
-            shutil.copytree(trio.nodes[2].data_folder, folder / "data")  # a disk with no log cannot be vouched for
-            trio.start(2)
-            await trio.wait_until_level()
-            (folder / "vouched").touch()
-            await gate.wait_for_leave_to_start()
-            await asyncio.wait_for(gate.wait_for_call_to_stop(), 60)
+            await disk.open()
+            gate._report = Report(2, "its spell", generation=Generation(1, 0, 0))
+            await asyncio.wait_for(gate.wait_for_call_to_stop(SimpleNamespace(progress=0, confirmed=0)), 60)
         else:
             starting = asyncio.create_task(gate.wait_for_leave_to_start())
             while not starting.done() and "another node at its address" not in caplog.text:
@@ -147,31 +143,21 @@ async def test_a_node_that_was_replaced_does_not_run_beside_its_successor(tmp_pa
         assert "another node at its address" in caplog.text
 
 
-def disks(*identities: str) -> list[Report]:
-    """The earlier a disk's store, the newer its logs look. An empty word is an empty disk."""
-    return [
-        Report(index, f"spell{index}", positions=dict.fromkeys([f"log{word}", f"blobs{word}"], (9 - int(word), 1)))
-        if word
-        else Report(index, f"spell{index}")
-        for index, word in enumerate(identities)
-    ]
+def disk(index: int, store: str, identity: str = "", replaces: Iterable[str] = ()) -> Report:
+    """The lower its store's number, the newer its log looks. An empty word is an empty disk."""
+    newness = 9 - int(store) if store else 0
+    marks = Marks(joined=newness, level=newness, last=newness, replaces=frozenset(replaces))
+    return Report(index, f"spell{index}", identity=identity or store, marks=marks)
 
 
-def decisions(*identities: str) -> list:
+def decisions(*stores: str) -> list:
     """Each store was restored in place of those with lower numbers."""
-    reports = [
-        replace(each, identity=word, replaces=tuple(map(str, range(1, int(word or 0)))))
-        for each, word in zip(disks(*identities), identities, strict=True)
-    ]
-    return [decide(me, [peer for peer in reports if peer is not me], 2) for me in reports]
+    reports = [disk(index, each, replaces=map(str, range(1, int(each or 0)))) for index, each in enumerate(stores)]
+    return [decide(me, [peer for peer in reports if peer is not me]) for me in reports]
 
 
-def test_the_two_disks_of_the_later_store_start():
-    assert [(each.step, each.identity) for each in decisions("2", "1", "2")] == [
-        (Step.START, "2"),
-        (Step.WAIT, "2"),
-        (Step.START, "2"),
-    ]
+def test_the_log_of_the_later_store_goes_on():
+    assert [(each.identity, each.generation.base) for each in decisions("2", "1", "2")] == [("2", 7)] * 3
 
 
 @pytest.mark.parametrize("identities", [("1", "1", "2"), ("1", "", "2"), ("1", "2", "3")])
@@ -181,7 +167,7 @@ def test_any_other_mixture_of_stores_is_left_to_the_operator(identities):
 
 def test_three_empty_disks_agree_on_a_new_identity():
     [(step, identity)] = {(each.step, each.identity) for each in decisions("", "", "")}
-    assert step is Step.START and identity
+    assert step is Step.FOUND and identity
 
 
 @pytest.mark.parametrize("clock", [0, 4e9], ids=["behind", "ahead"])
@@ -189,22 +175,22 @@ def test_no_clock_lets_two_old_disks_outvote_a_restored_one_or_one_old_disk_bloc
     old, wrong = new_stamp(), time.gmtime(clock)
     monkeypatch.setattr(time, "gmtime", lambda: wrong)
     stores = {"1": {"identity": old}, "2": {"identity": new_stamp(), "replaces": (old,)}}
-    for words, step in ("112", Step.WAIT), ("221", Step.START):
-        me, *peers = (replace(each, **stores[word]) for each, word in zip(disks(*words), words, strict=True))
-        assert decide(me, peers, 2).step is step
+    for words, step in ("112", Step.WAIT), ("221", Step.FOUND):
+        me, *peers = (disk(index, word, **stores[word]) for index, word in enumerate(words))
+        assert decide(me, peers).step is step
 
 
 @pytest.mark.parametrize("words", ["112", "221"])
 def test_stores_of_which_neither_replaces_the_other_are_left_to_the_operator(words):
-    me, *peers = (replace(each, identity=word) for each, word in zip(disks(*words), words, strict=True))
-    assert decide(me, peers, 2).step is Step.WAIT
+    me, *peers = (disk(index, word) for index, word in enumerate(words))
+    assert decide(me, peers).step is Step.WAIT
 
 
 def test_a_restored_disk_does_not_give_way_to_running_peers_of_the_store_that_it_replaced():
-    peers = [Report(index, "", is_running=True, identity="1") for index in (1, 2)]
-    assert decide(replace(disks("2")[0], identity="2", replaces=("1",)), peers, 2).step is Step.WAIT
+    peers = [replace(disk(index, "1"), generation=Generation(1, 0, 0)) for index in (1, 2)]
+    assert decide(disk(0, "2", replaces="1"), peers).step is Step.WAIT
 
 
 def test_a_running_node_whose_peers_have_begun_another_store_stops():
-    sleeper, *peers = (Report(index, "", is_running=True, identity=word) for index, word in enumerate("122"))
+    sleeper, *peers = (replace(disk(index, word), generation=Generation(1, 0, 0)) for index, word in enumerate("122"))
     assert must_stop(sleeper, peers) and not must_stop(peers[0], [sleeper, peers[1]])

@@ -17,25 +17,19 @@ import subprocess
 import sys
 import time
 from collections.abc import AsyncIterator
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, suppress
 from dataclasses import asdict
 from pathlib import Path
 
 import psutil
 
 from fleettune.lab.emulator.faults.slow_disk import delay_syncs, seconds_in
-from fleettune.store.blobs.node import running_blob_node
 from fleettune.store.client import Store
-from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.folder_format import note_format
-from fleettune.store.gate import Gate
-from fleettune.store.layout import READ_PREFIX, Address
-from fleettune.store.link import Link, NoAnswer, status_of
+from fleettune.store.layout import Address
+from fleettune.store.log import status_of_node
 from fleettune.store.node import StoreNode, run_store_node
-from fleettune.store.provision import provision
-from fleettune.store.server import running_server, write_configuration
-from fleettune.store.stream import Stream
+from fleettune.store.stream import Stream, open_stream
 from fleettune.store.tls import tls_context
 from fleettune.wire.identity import Authority
 from tests.support.relay import Relay
@@ -79,10 +73,10 @@ class Trio:
         self.stores.append(store := await Store.connect([addresses], self.credentials_folder))
         return store
 
-    def start(self, *indices: int, gated: bool = True) -> None:
+    def start(self, *indices: int) -> None:
         for index in indices:
             settings = json.dumps(asdict(self.nodes[index]), default=str)
-            command = [sys.executable, "-m", __name__, settings, "gated" if gated else "ungated"]
+            command = [sys.executable, "-m", __name__, settings]
             command += [str(self._sync_file(index))] if self.slowable else []
             self.processes[index] = subprocess.Popen(command, cwd=_ROOT, stdin=subprocess.PIPE)
 
@@ -134,47 +128,32 @@ class Trio:
         if copy is not None:
             shutil.copytree(copy, self.nodes[index].folder)
 
-    @asynccontextmanager
-    async def stream(self, name: str) -> AsyncIterator[Stream]:
-        links = [Link(Address.parse(text), tls_context(self.credentials_folder)) for text in self.addresses]
-        try:
-            yield Stream(name, links, 1.0)
-        finally:
-            await asyncio.gather(*(link.close() for link in links))
+    def stream(self) -> AbstractAsyncContextManager[Stream]:
+        return open_stream(map(Address.parse, self.addresses), tls_context(self.credentials_folder), 1.0)
 
-    async def call(self, name: str, verb: str, request: dict) -> dict:
-        async with self.stream(name) as stream:
-            return await stream.call(verb, request)
-
-    async def leader(self, name: str) -> int:
-        async with self.stream(name) as stream:
+    async def leader(self) -> int:
+        async with self.stream() as stream:
             return await stream.find_leader()
 
     async def make_leader(self, index: int) -> None:
-        """Of every stream."""
-        async with asyncio.timeout(120):
-            for name in self.nodes[0].streams:
-                while await self.leader(name) != index:
-                    await self.wait_until_level()
-                    async with self.stream(name) as stream:
-                        with suppress(StoreUnavailable):  # NATS refuses if that node has come to lead meanwhile
-                            await stream.call("LEADER.STEPDOWN", {"placement": {"preferred": f"store-0-{index}"}}, 3)
-                    await asyncio.sleep(0.5)
+        async with asyncio.timeout(120), self.stream() as stream:
+            while await self.leader() != index:
+                await self.wait_until_level()
+                with suppress(StoreUnavailable):  # NATS refuses if that node has come to lead meanwhile
+                    await stream.call("LEADER.STEPDOWN", {"placement": {"preferred": f"store-0-{index}"}}, 3)
+                await asyncio.sleep(0.5)
 
     async def wait_until_current(self) -> None:
-        """Until NATS says that all three Raft logs have caught up. A node may still be fetching older messages."""
-        async with asyncio.timeout(120):
-            for stream in self.nodes[0].streams:
-                while not _is_level(await self.call(stream, "INFO", {})):
-                    await asyncio.sleep(0.1)
+        """Until NATS says that all three Raft logs have caught up. A node may still be fetching older entries."""
+        async with asyncio.timeout(120), self.stream() as stream:
+            while not await _is_current(stream):
+                await asyncio.sleep(0.1)
 
     async def wait_until_level(self) -> None:
         """Until all three nodes serve, and have caught up."""
-        async with asyncio.timeout(120):
-            for name in self.nodes[0].streams:
-                async with self.stream(name) as stream:
-                    while not (_is_level(await stream.call("INFO", {})) and await _all_serve(stream)):
-                        await asyncio.sleep(0.1)
+        async with asyncio.timeout(120), self.stream() as stream:
+            while not (await _is_current(stream) and await _all_serve(stream)):
+                await asyncio.sleep(0.1)
 
     def server(self, index: int) -> psutil.Process | None:
         """The node's NATS server, if its gate has started it."""
@@ -202,7 +181,6 @@ async def running_trio(
     max_bytes: int = 4 << 30,
     group: int = 0,
     relayed: bool = False,
-    gated: bool = True,
     slowable: bool = False,
     authority: Authority | None = None,
 ) -> AsyncIterator[Trio]:
@@ -213,7 +191,7 @@ async def running_trio(
     for relay in relays:
         await relay.start()
     try:
-        trio.start(*NODES, gated=gated)
+        trio.start(*NODES)
         yield trio
     finally:
         trio.kill(*trio.processes)
@@ -221,20 +199,20 @@ async def running_trio(
         trio.claims.close()
 
 
-def _is_level(info: dict) -> bool:
-    followers = info["cluster"].get("replicas", [])
-    return len(followers) == 2 and all(each["current"] and 0 < each["active"] < 1.5e9 for each in followers)
+async def _is_current(stream: Stream) -> bool:
+    with suppress(StoreUnavailable):
+        followers = (await stream.call("INFO", {}))["cluster"].get("replicas", [])
+        return len(followers) == 2 and all(each["current"] and 0 < each["active"] < 1.5e9 for each in followers)
+    return False
 
 
 async def _all_serve(stream: Stream) -> bool:
-    """NATS calls a node current once its Raft log is, even if it has yet to fetch the stream's older messages."""
-    last = (await stream.call("INFO", {}))["state"]["last_seq"]
-    request = json.dumps({"seq": last, "next_by_subj": ">"} if last else {"seq": 1}).encode()
-    try:
-        replies = [await link.request(f"{READ_PREFIX}.{stream.name}", request, 1.0) for link in stream.links]
-    except NoAnswer:
-        return False
-    return len({status_of(reply) for reply in replies}) == 1
+    with suppress(StoreUnavailable):
+        end = await stream.end()
+        await asyncio.sleep(0.05)
+        statuses = [await status_of_node(link, 1.0) for link in stream.links]
+        return all(each.is_whole and each.confirmed >= end for each in statuses)
+    return False
 
 
 def reserve_ports(claims: ExitStack) -> int:
@@ -251,22 +229,10 @@ def reserve_ports(claims: ExitStack) -> int:
             return first
 
 
-async def _run_without_gate(node: StoreNode) -> None:
-    node.folder.mkdir(parents=True, exist_ok=True)
-    note_format(node.folder)
-    write_configuration(node)
-    with (node.folder / "lock").open("ab") as lock:
-        gate = Gate(node, DiskProbe(node.folder))
-        async with running_blob_node(node) as blobs, gate.listening(blobs.serve), running_server(node, lock):
-            if node.index == 0:
-                await provision(node)
-            await asyncio.Event().wait()
-
-
-async def _be_a_node(settings: dict, mode: str) -> None:
+async def _be_a_node(settings: dict) -> None:
     paths = {name: Path(settings[name]) for name in ("folder", "credentials_folder")}
     node = StoreNode(**settings | paths | {"addresses": tuple(settings["addresses"])})
-    task = asyncio.create_task(run_store_node(node) if mode == "gated" else _run_without_gate(node))
+    task = asyncio.create_task(run_store_node(node))
     loop = asyncio.get_running_loop()
     loop.add_signal_handler(signal.SIGTERM, task.cancel)
     loop.add_reader(0, os._exit, 1)  # the test's end of the pipe has closed: it is gone
@@ -276,6 +242,6 @@ async def _be_a_node(settings: dict, mode: str) -> None:
 
 if __name__ == "__main__":
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    if sys.argv[3:]:
-        delay_syncs(lambda: seconds_in(Path(sys.argv[3])))
-    asyncio.run(_be_a_node(json.loads(sys.argv[1]), sys.argv[2]))
+    if sys.argv[2:]:
+        delay_syncs(lambda: seconds_in(Path(sys.argv[2])))
+    asyncio.run(_be_a_node(json.loads(sys.argv[1])))

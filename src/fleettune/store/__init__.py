@@ -1,1 +1,1 @@
-"""All durable server state, on NATS JetStream: the log and its followers, the blobs, and the heartbeats."""
+"""All durable server state: the log and its followers, the blobs, and the heartbeats."""

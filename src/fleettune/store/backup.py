@@ -77,7 +77,7 @@ class Draft:
 
 async def copy_everything(draft: Draft) -> None:
     """Copies the log and every blob that any node holds, without asking what they mean."""
-    first, last = await draft.store.log.span()
+    first, last, *_ = await draft.store.log.extent()
     draft.begin_log(first)
     async for _ in draft.copy_log(last):
         pass

@@ -27,10 +27,6 @@ class DiskProbe:
         """The quickest of the last few seconds' syncs. It is large only if the disk has been slow throughout."""
         return min(self._recent(), default=self._waited_s())
 
-    @property
-    def slowest_s(self) -> float:
-        return max([*self._recent(), self._waited_s()])
-
     @contextmanager
     def running(self) -> Iterator[None]:
         """Probes on a thread that nobody joins, since a sync may never return."""

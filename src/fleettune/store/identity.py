@@ -1,21 +1,14 @@
 """Which store a disk or a connection belongs to.
 
-A group of nodes takes a new identity whenever it begins with empty disks, so a restore gives it one too. It is part of
-the name by which NATS knows the group, and NATS joins no servers whose names differ.
-
-No clock orders two stores. A restore lists those that it replaces in a stream's settings, which are on every disk.
+The nodes take a new identity whenever they begin with empty disks, so a restore gives them one too. It is part of the
+name of their NATS cluster, as is the generation, and NATS joins no servers whose names differ.
 """
 
-import json
 import secrets
 import time
-from collections.abc import Iterable
 from pathlib import Path
-from typing import Any
 
-from fleettune.store.layout import BLOB_STREAM
-from fleettune.store.positions import stream_path
-from fleettune.wire.files import replace_file
+from fleettune.wire.files import replace_file, sync_folder_of
 
 _FILE_PREFIX = "store-"
 
@@ -30,29 +23,17 @@ def identity_of(data_folder: Path) -> str:
     return max((path.name.removeprefix(_FILE_PREFIX) for path in data_folder.glob(f"{_FILE_PREFIX}*")), default="")
 
 
-def mark_disk(data_folder: Path, identity: str) -> None:
-    data_folder.mkdir(exist_ok=True)
+def join_store(data_folder: Path, identity: str) -> Path | None:
+    """Makes it an empty data folder of that store. Returns where its former contents are, if it had any."""
+    aside = data_folder.rename(data_folder.with_name(f"aside-{new_stamp()}")) if data_folder.exists() else None
+    data_folder.mkdir()
+    sync_folder_of(data_folder)
     replace_file(data_folder / f"{_FILE_PREFIX}{identity}", b"")
+    return aside
 
 
-def replaced_by(data_folder: Path) -> tuple[str, ...]:
-    """The stores that this disk's is known to replace."""
-    try:
-        return replaced_in(json.loads((data_folder / stream_path(BLOB_STREAM) / "meta.inf").read_bytes()))
-    except (OSError, ValueError):
-        return ()
-
-
-def replaced_in(settings: dict[str, Any]) -> tuple[str, ...]:
-    return tuple(settings.get("metadata", {}).get("replaces", "").split())
-
-
-def replacing(settings: dict[str, Any], stores: Iterable[str]) -> dict[str, Any]:
-    return settings | {"metadata": {"replaces": " ".join(sorted(stores))}}
-
-
-def cluster_name(group: int, identity: str) -> str:
-    return f"store-{group}-{identity}"
+def cluster_name(generation: int, identity: str) -> str:
+    return f"store-{generation}-{identity}"
 
 
 def identity_in(cluster: str) -> str:

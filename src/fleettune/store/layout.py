@@ -1,4 +1,4 @@
-"""What clients and nodes must agree on: the streams, their subjects, and the ports of a node."""
+"""What clients and nodes must agree on: the stream, the subjects, and the ports of a node."""
 
 from dataclasses import dataclass
 
@@ -7,23 +7,29 @@ from fleettune.errors import UserError
 NODES_PER_GROUP = 3
 
 LOG_STREAM = "LOG"
-LOG_SUBJECT = "log"
-LOG_ECHO = "echo"  # where the leader repeats each entry once it is committed
-BLOB_STREAM = "BLOBS"
-BLOB_PREFIX = "blob"
+COMMITTED = "committed"  # where the leader repeats each entry to the nodes, once it has its place in the order
+STREAM_READ = f"$JS.API.DIRECT.GET.{LOG_STREAM}"
+STATUS = "status"  # where each node tells its peers how far it has synced
+ECHO = "echo"  # where a node repeats each entry to its own clients, once it is confirmed
+READ, NOTE = "read", "note"  # answered by the node that is asked
 BUS_PREFIX = "bus"
-READ_PREFIX = "$JS.API.DIRECT.GET"  # answered by one node from its own disk
+ENTRY_ID, ORIGINAL_TIME = "Nats-Msg-Id", "Original-Time"
 
-CHUNK_BYTES = 1 << 20
 LARGEST_MESSAGE = 8 << 20
 
 
-def streams_of(group: int) -> tuple[str, ...]:
-    return (LOG_STREAM, BLOB_STREAM) if group == 0 else (BLOB_STREAM,)
+def log_subject(generation: int) -> str:
+    """An append names its generation, so a late copy of it cannot land in another."""
+    return f"log.{generation}"
+
+
+def copy_subject(index: int) -> str:
+    """Where a node supplies its peers."""
+    return f"copy.{index}"
 
 
 def server_name(group: int, index: int) -> str:
-    """A node's identity in Raft, for life."""
+    """A node's name in Raft."""
     return f"store-{group}-{index}"
 
 

@@ -3,7 +3,6 @@
 Each new connection is checked before anything is sent on it, so no write or deletion ever reaches another history.
 """
 
-import json
 from collections.abc import Sequence
 from contextlib import suppress
 from enum import Enum
@@ -11,8 +10,9 @@ from enum import Enum
 from nats.aio.client import Client
 from nats.errors import Error as NatsError
 
+from fleettune.store.entries import Stored, decode_batch
 from fleettune.store.identity import identity_in
-from fleettune.store.layout import LOG_STREAM, LOG_SUBJECT, READ_PREFIX
+from fleettune.store.layout import READ
 
 _ANSWER_S = 2.0
 
@@ -24,16 +24,16 @@ class History(Enum):
 
 
 class Loyalty:
-    """Shared by a client's links to one group."""
+    """Shared by a client's links."""
 
     def __init__(self) -> None:
         self.identity: str | None = None
-        self._sequence, self._data = 0, b""
+        self._newest: Stored | None = None
         self._admitted: list[Client] = []
 
-    def has_read(self, sequence: int, data: bytes) -> None:
-        if sequence > self._sequence:
-            self._sequence, self._data = sequence, data
+    def has_read(self, entry: Stored) -> None:
+        if self._newest is None or entry.sequence > self._newest.sequence:
+            self._newest = entry
 
     async def judge(self, client: Client) -> History:
         identity = identity_in(client._server_info["cluster"])
@@ -42,22 +42,19 @@ class Loyalty:
         if identity != self.identity:
             return History.OTHER
         self._admitted = [each for each in self._admitted if each.is_connected]
-        history = await self._ask([client, *self._admitted]) if self._sequence else History.SAME
+        history = await _ask([client, *self._admitted], self._newest) if self._newest else History.SAME
         if history is History.SAME:
             self._admitted.append(client)
         return history
 
-    async def _ask(self, clients: Sequence[Client]) -> History:
-        """Any node of the group can answer for the others, which may be catching up."""
-        sequence, data = self._sequence, self._data
-        request = json.dumps({"seq": sequence, "next_by_subj": LOG_SUBJECT}).encode()
-        for client in clients:
-            with suppress(NatsError, KeyError):  # it is silent, or has no entry from there on
-                reply = await client.request(f"{READ_PREFIX}.{LOG_STREAM}", request, _ANSWER_S)
-                is_trimmed = int((reply.headers or {})["Nats-Sequence"]) > sequence
-                return History.SAME if is_trimmed or reply.data == data else History.OTHER
-        with suppress(NatsError, KeyError, ValueError):
-            info = await clients[0].request(f"$JS.API.STREAM.INFO.{LOG_STREAM}", b"", _ANSWER_S)
-            if json.loads(info.data)["state"]["first_seq"] > sequence:
+
+async def _ask(clients: Sequence[Client], entry: Stored) -> History:
+    """Any node can answer for the others, which may be catching up."""
+    for client in clients:
+        with suppress(NatsError):
+            batch = decode_batch((await client.request(READ, b"%d" % (entry.sequence - 1), _ANSWER_S)).data)
+            if batch.status.trimmed >= entry.sequence:
                 return History.SAME
-        return History.UNKNOWN
+            if batch.entries:
+                return History.SAME if batch.entries[0] == entry else History.OTHER
+    return History.UNKNOWN

@@ -1,4 +1,4 @@
-"""A store node: the start gate, and the NATS server whenever the gate allows it."""
+"""A store node: the start gate, and whenever the gate allows them, the NATS server and the log's replica."""
 
 import asyncio
 import fcntl
@@ -14,11 +14,13 @@ from fleettune.errors import UserError
 from fleettune.store.blobs.node import check_blobs_place, running_blob_node
 from fleettune.store.disk_probe import LEAST_ROOM, DiskProbe
 from fleettune.store.folder_format import check_format, note_format
-from fleettune.store.gate import Gate
+from fleettune.store.generation import Generation, create_stream
 from fleettune.store.link import Link
-from fleettune.store.provision import provision
-from fleettune.store.routes import Routes
+from fleettune.store.replica import Disk, Replica
 from fleettune.store.server import StoreNode, running_server, wait_for_exit, write_configuration
+from fleettune.store.startup.gate import Gate
+from fleettune.store.startup.routes import Routes
+from fleettune.store.stream import Stream
 from fleettune.store.tls import tls_context
 from fleettune.wire.files import replace_file
 
@@ -28,11 +30,12 @@ logger = logging.getLogger(__name__)
 
 _LOCK_WAIT_S = 10.0
 _RELOAD_S = 0.5
+_CREATE_S = 0.5
 _PLACE_FILE = "place"
 _PLACE = re.compile(r"node [1-3] of group \d+ of \d+")
 
 
-async def run_store_node(node: StoreNode, disk: DiskProbe | None = None) -> None:
+async def run_store_node(node: StoreNode, probe: DiskProbe | None = None) -> None:
     """Runs until cancelled. Call it on a thread that lives as long as the process: the server dies with the thread."""
     check_format(node.folder)
     node.folder.mkdir(parents=True, exist_ok=True)
@@ -40,68 +43,89 @@ async def run_store_node(node: StoreNode, disk: DiskProbe | None = None) -> None
         await _take(lock, node)
         _check_ports(node)
         check_place(node)
-        await asyncio.to_thread(shutil.rmtree, node.scratch_folder, ignore_errors=True)  # it may have filled the disk
-        gate = Gate(node, disk := disk or DiskProbe(node.folder))
+        gate = Gate(node, disk := Disk(node))
         async with running_blob_node(node) as blobs, gate.listening(blobs.serve):
-            with disk.running():
+            with (probe or DiskProbe(node.folder)).running():
+                await _wait_for_room(node)
+                if node.group:  # the log is the first group's
+                    await asyncio.Event().wait()
                 while True:
-                    await _wait_for_room(node, gate.routes)
-                    await gate.wait_for_leave_to_start()
-                    await _serve(node, gate, lock)
+                    try:
+                        await _serve(node, gate, disk, lock)
+                    except* OSError as errors:
+                        logger.error("%s: its disk has failed (%s); mend %s", node.name, _first(errors), node.folder)
+                        gate.fall_silent()
+                        await asyncio.sleep(1)
                     gate.fall_silent()
+                    await _wait_for_room(node)
 
 
-async def _serve(node: StoreNode, gate: Gate, lock: IO[bytes]) -> None:
+async def _serve(node: StoreNode, gate: Gate, disk: Disk, lock: IO[bytes]) -> None:
+    """Runs in one generation, from the gate's leave until there is a reason to stop."""
+    generation, is_founder = await gate.wait_for_leave_to_start()
     gate.routes.changed.clear()
-    if _prepare_disk(node, gate.routes):  # again, since the gate has met its peers, and may have marked the disk
-        return
-    async with running_server(node, lock) as server, asyncio.TaskGroup() as tasks:
-        endings = [tasks.create_task(wait_for_exit(server)), tasks.create_task(gate.wait_for_call_to_stop())]
-        chores = [tasks.create_task(provision(node))] if node.index == 0 else []
-        chores.append(tasks.create_task(_follow_peers(node, gate.routes, server)))
-        await asyncio.wait(endings, return_when=asyncio.FIRST_COMPLETED)
-        for task in endings + chores:
-            task.cancel()
+    write_configuration(node, generation, gate.routes.write(node.folder.resolve()))
+    async with running_server(node, lock) as server:
+        link = Link(node.local_address, tls_context(node.credentials_folder))
+        replica = Replica(node, disk, generation, link)
+
+        async def replicate() -> None:
+            if is_founder:
+                await create_stream(Stream([link], _CREATE_S), generation)
+            await replica.run()
+
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                endings = list(map(tasks.create_task, [wait_for_exit(server), gate.wait_for_call_to_stop(replica)]))
+                chores = list(
+                    map(tasks.create_task, [replicate(), _follow_peers(node, generation, gate.routes, link, server)])
+                )
+                await asyncio.wait(endings, return_when=asyncio.FIRST_COMPLETED)
+                for task in endings + chores:
+                    task.cancel()
+        finally:
+            await link.close()
         if server.returncode is not None:
             logger.error("%s: the server ended with code %d; see %s", node.name, server.returncode, node.server_log)
 
 
-async def _follow_peers(node: StoreNode, routes: Routes, server: subprocess.Popen[bytes]) -> None:
+async def _follow_peers(
+    node: StoreNode, generation: Generation, routes: Routes, link: Link, server: subprocess.Popen[bytes]
+) -> None:
     """Has the server reload its settings whenever a peer has a new gate."""
-    link = Link(node.local_address, tls_context(node.credentials_folder))
-    try:
-        while not link.is_up:  # the signal would end a server that has only just begun
-            await asyncio.sleep(0.05)
-    finally:
-        await link.close()
+    while not link.is_up:  # the signal would end a server that has only just begun
+        await asyncio.sleep(0.05)
     while await routes.changed.wait():
         routes.changed.clear()
         try:
-            await asyncio.to_thread(write_configuration, node, routes)
+            write_configuration(node, generation, routes.write(node.folder.resolve()))
             server.send_signal(signal.SIGHUP)
         except OSError:
             routes.changed.set()
         await asyncio.sleep(_RELOAD_S)
 
 
-async def _wait_for_room(node: StoreNode, routes: Routes) -> None:
-    if trouble := await asyncio.to_thread(_prepare_disk, node, routes):
+async def _wait_for_room(node: StoreNode) -> None:
+    if trouble := await asyncio.to_thread(_prepare_disk, node):
         logger.error("%s: %s", node.name, trouble)
-        while await asyncio.to_thread(_prepare_disk, node, routes):
+        while await asyncio.to_thread(_prepare_disk, node):
             await asyncio.sleep(1)
 
 
-def _prepare_disk(node: StoreNode, routes: Routes) -> str | None:
-    """Writes the server's settings, or says why not. A quota or a failing disk refuses writes with space to spare."""
+def _prepare_disk(node: StoreNode) -> str | None:
+    """Notes what the folder is, or says why not. A quota or a failing disk refuses writes with space to spare."""
     if shutil.disk_usage(node.folder).free < LEAST_ROOM:
         return f"the disk is full; free {LEAST_ROOM >> 20} MB under {node.folder}"
     try:
         note_format(node.folder)
-        write_configuration(node, routes)
         replace_file(node.folder / _PLACE_FILE, _place(node).encode())
     except OSError as error:
         return f"the disk takes no writes ({error.strerror}); mend {node.folder}"
     return None
+
+
+def _first(error: BaseException) -> BaseException:
+    return _first(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
 
 
 async def _take(lock: IO[bytes], node: StoreNode) -> None:

@@ -16,18 +16,17 @@ from typing import IO, Any
 
 from fleettune.errors import UserError
 from fleettune.orphans import die_with
+from fleettune.store.generation import STREAM_BYTES, Generation
 from fleettune.store.identity import cluster_name, identity_of
-from fleettune.store.layout import BUS_PREFIX, LARGEST_MESSAGE, LOG_ECHO, READ_PREFIX, Address, server_name, streams_of
-from fleettune.store.routes import Routes
+from fleettune.store.layout import BUS_PREFIX, ECHO, LARGEST_MESSAGE, NOTE, READ, Address, server_name
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE
 
 DATA_FOLDER, BLOBS_FOLDER, BLOBS_VOUCHED_FILE = "data", "blobs", "blobs-vouched"
 
 _STOP_S = 5.0
 _WATCH_S = 0.1
-_BAD_SNAPSHOT = b"raft: snapshot corrupt"
-_GIVING_UP = (b"Critical write error", b"JetStream out of resources", _BAD_SNAPSHOT)
-_DAMAGE = (_BAD_SNAPSHOT, b"corrupt record state")
+_GIVING_UP = (b"Critical write error", b"JetStream out of resources", b"raft: snapshot corrupt")
+_LOG_SHARE = 0.25  # of a node's quota; blobs can never take it
 _LOG_BYTES = 16 << 20
 
 
@@ -59,8 +58,8 @@ class StoreNode:
         return Address("127.0.0.1" if self.listen_host == "0.0.0.0" else self.listen_host, self.address.port)
 
     @property
-    def streams(self) -> tuple[str, ...]:
-        return streams_of(self.group)
+    def log_bytes(self) -> int:
+        return int(self.max_bytes * _LOG_SHARE)
 
     @property
     def data_folder(self) -> Path:
@@ -75,14 +74,9 @@ class StoreNode:
         return self.credentials_folder.parent / "s3.toml"
 
     @property
-    def scratch_folder(self) -> Path:
-        """For what the gate copies from a peer."""
-        return self.data_folder / "transfer"
-
-    @property
-    def damage_mark(self) -> Path:
-        """Exists once NATS or a peer has shown damage, which the files themselves may no longer show."""
-        return self.data_folder / "damaged"
+    def server_folder(self) -> Path:
+        """For NATS's own files, of which none outlasts the server."""
+        return self.folder / "nats"
 
     @property
     def server_settings(self) -> Path:
@@ -93,7 +87,7 @@ class StoreNode:
         return self.folder / "nats.log"
 
 
-def configuration(node: StoreNode, route_tls: dict[str, Any]) -> dict[str, Any]:
+def _configuration(node: StoreNode, generation: Generation, route_tls: dict[str, Any]) -> dict[str, Any]:
     credentials = node.credentials_folder.resolve()
     tls = {
         "cert_file": str(credentials / CERTIFICATE_FILE),
@@ -103,7 +97,8 @@ def configuration(node: StoreNode, route_tls: dict[str, Any]) -> dict[str, Any]:
         "timeout": 10,
     }
     # Kept off the routes: a client chooses the node that it reads, and is itself connected to all three nodes.
-    local_only = {"deny": [f"{READ_PREFIX}.>", f"{BUS_PREFIX}.>", LOG_ECHO]}
+    local_only = {"deny": [READ, NOTE, ECHO, f"{BUS_PREFIX}.>"]}
+    peers = [Address.parse(node.addresses[index]) for index in generation.members if index != node.index]
     return {
         "server_name": server_name(node.group, node.index),
         "listen": f"{node.listen_host}:{node.address.port}",
@@ -112,15 +107,14 @@ def configuration(node: StoreNode, route_tls: dict[str, Any]) -> dict[str, Any]:
         "max_pending": 256 << 20,
         "reconnect_error_reports": 60,
         "jetstream": {
-            "store_dir": str(node.data_folder.resolve()),
-            "sync_interval": "always",  # by default NATS acknowledges first and syncs two minutes later
-            "max_file_store": 1 << 50,  # the streams carry the quotas
-            "max_memory_store": 0,
+            "store_dir": str(node.server_folder.resolve()),
+            "max_memory_store": 2 * STREAM_BYTES,
+            "max_file_store": STREAM_BYTES,
         },
         "cluster": {
-            "name": cluster_name(node.group, identity_of(node.data_folder)),
+            "name": cluster_name(generation.number, identity_of(node.data_folder)),
             "listen": f"{node.listen_host}:{node.address.route_port}",
-            "routes": [f"tls://{peer.host}:{peer.route_port}" for peer in node.peers],
+            "routes": [f"tls://{peer.host}:{peer.route_port}" for peer in peers],
             "no_advertise": True,
             "advertise": "127.0.0.1:1",  # nowhere: peers pass this on, and must dial only what they were given
             "tls": tls | route_tls,
@@ -131,15 +125,15 @@ def configuration(node: StoreNode, route_tls: dict[str, Any]) -> dict[str, Any]:
     }
 
 
-def write_configuration(node: StoreNode, routes: Routes | None = None) -> None:
-    """A server that has no gate takes any holder of a server's certificate for a peer."""
-    settings = configuration(node, routes.write(node.folder.resolve()) if routes else {})
+def write_configuration(node: StoreNode, generation: Generation, route_tls: dict[str, Any]) -> None:
+    settings = _configuration(node, generation, route_tls)
     node.server_settings.write_text(json.dumps(settings, indent=2, ensure_ascii=False))
 
 
 @asynccontextmanager
 async def running_server(node: StoreNode, lock: IO[bytes]) -> AsyncIterator[subprocess.Popen[bytes]]:
     """The server inherits `lock`, so the folder stays locked until the server is really gone."""
+    shutil.rmtree(node.server_folder, ignore_errors=True)
     command, die_with_parent = [_binary(), "-c", str(node.server_settings)], partial(die_with, os.getpid())
     server = subprocess.Popen(command, stderr=subprocess.PIPE, preexec_fn=die_with_parent, pass_fds=[lock.fileno()])
     threading.Thread(target=_watch_output, args=(server, node), daemon=True).start()
@@ -161,14 +155,11 @@ async def wait_for_exit(server: subprocess.Popen[bytes]) -> None:
 
 
 def _watch_output(server: subprocess.Popen[bytes], node: StoreNode) -> None:
-    """Ends NATS after a failed write or at a damaged snapshot, since it would stay up and store nothing."""
+    """Ends NATS after a failed write or at a damaged snapshot, since it would stay up and order nothing."""
     assert server.stderr is not None
     log = node.server_log
     with server.stderr:
         for line in server.stderr:
-            if any(sign in line for sign in _DAMAGE):
-                with suppress(OSError):
-                    node.damage_mark.touch()
             if any(sign in line for sign in _GIVING_UP):
                 server.kill()
             with suppress(OSError), log.open("ab") as file:

@@ -10,7 +10,7 @@ import pytest
 
 from fleettune.ops.console.watch import Watch
 from fleettune.ops.launch import health
-from fleettune.ops.launch.vitals import _level_followers, examine_store_node
+from fleettune.ops.launch.vitals import _level_servers, examine_store_node
 from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.link import NoAnswer
 from tests.support.site import until
@@ -33,10 +33,9 @@ async def test_a_follower_is_level_if_it_soon_is(first, then, is_level):
     looks = chain([first], repeat(then))
 
     async def call(*_):
-        return {"cluster": {"leader": "a", "replicas": [{"name": "b"} | next(looks)]}}
+        return {"cluster": {"leader": "store-0-0", "replicas": [{"name": "store-0-1"} | next(looks)]}}
 
-    _, level = await _level_followers(SimpleNamespace(call=call))
-    assert level == ({"b"} if is_level else set())
+    assert await _level_servers(SimpleNamespace(call=call)) == ({0, 1} if is_level else {0})
 
 
 @pytest.mark.parametrize(("free", "said"), [(0, "its disk is full"), (1 << 30, "its disk takes no writes")])
@@ -46,13 +45,13 @@ async def test_a_node_names_its_own_disk(tmp_path, monkeypatch, free, said):
         (tmp_path / "probe").symlink_to("/dev/full")
     with (disk := DiskProbe(tmp_path)).running():
         until(lambda: len(disk._finished) > 1)
-        assert said in ((await examine_store_node(Mock(streams=[]), Mock(), disk)).trouble or "")
+        assert said in ((await examine_store_node(Mock(group=1), Mock(), disk)).trouble or "")
 
 
 async def test_it_does_so_without_waiting_for_the_server_that_the_disk_has_stopped():
     link = Mock(is_up=False, request=AsyncMock(side_effect=NoAnswer), reaches_another_store=False)
     disk = Mock(trouble="its disk is full", quickest_s=0)
-    assert (await examine_store_node(Mock(streams=["LOG"], folder="."), link, disk)).trouble == disk.trouble
+    assert (await examine_store_node(Mock(group=0, folder="."), link, disk)).trouble == disk.trouble
     assert link.request.call_count <= 1
 
 
@@ -61,7 +60,10 @@ async def test_status_has_its_word_though_its_peers_are_slow_to_answer_in_the_el
         return health.Health(1, "its disk is full") if server.name == "full" else await asyncio.Future()
 
     monkeypatch.setattr(health, "health_of", health_of)
-    nodes, store = [SimpleNamespace(name=name) for name in ("sound", "full")], AsyncMock(reachable=set)
+    nodes, store = (
+        [SimpleNamespace(name=name) for name in ("sound", "full")],
+        AsyncMock(reachable=AsyncMock(return_value=set())),
+    )
     async with Watch.of(Mock(of_role=lambda _: nodes), store) as watch:
         await watch.first_look()
         assert watch.store_troubles == {"full": "its disk is full"}

@@ -23,6 +23,7 @@ from fleettune.store.blobs import Blobs
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull
 from fleettune.store.follower import Ledger
+from fleettune.store.log import Log
 from fleettune.store.stream import Stream
 from tests.support.states import Script
 from tests.support.store import NODES, running_trio
@@ -176,8 +177,8 @@ async def test_a_restore_that_is_killed_at_each_write_is_never_served_and_can_be
         trio.start(*NODES)
         store, write, seen = await trio.connect(), Stream.write, set()
 
-        async def write_and_die_if_new(stream, subject, data, headers=None, *rest):
-            answer = await write(stream, subject, data, headers, *rest)
+        async def write_and_die_if_new(stream, subject, data, headers=None, *rest, **named):
+            answer = await write(stream, subject, data, headers, *rest, **named)
             what = subject, (headers or {}).get("Nats-Expected-Last-Sequence")
             if not subject.startswith("$JS") and what not in seen:
                 seen.add(what)
@@ -235,14 +236,13 @@ async def test_a_log_that_fills_its_quota_can_be_restored(tmp_path, deployment):
 
 async def test_a_trim_that_is_killed_at_each_write_loses_nothing(tmp_path, monkeypatch):
     async with running_trio(tmp_path) as trio:
-        night, write, writes_left = Night(store := await trio.connect()), Stream.write, math.inf
+        night, writes_left = Night(store := await trio.connect()), math.inf
 
-        async def write_or_die(stream, subject, data, *rest):
+        async def note_or_die(*arguments, note=Log._note):
             nonlocal writes_left
-            writes_left -= "PURGE" in subject and b"nothing" not in data
-            if writes_left < 0:
+            if (writes_left := writes_left - 1) < 0:
                 raise Killed
-            return await write(stream, subject, data, *rest)
+            return await note(*arguments)
 
         async def write_blobs_or_die(*arguments, write_blobs=Blobs._write):
             nonlocal writes_left
@@ -250,7 +250,7 @@ async def test_a_trim_that_is_killed_at_each_write_loses_nothing(tmp_path, monke
                 raise Killed
             return await write_blobs(*arguments)
 
-        monkeypatch.setattr(Stream, "write", write_or_die)
+        monkeypatch.setattr(Log, "_note", note_or_die)
         monkeypatch.setattr(Blobs, "_write", write_blobs_or_die)
         for allowed in count():
             head, writes_left = await night.new_version(), allowed

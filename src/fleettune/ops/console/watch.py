@@ -62,7 +62,7 @@ class Watch:
 
     async def _poll(self, store: Store) -> NoReturn:
         while True:
-            self.store_nodes_up = store.reachable()
+            self.store_nodes_up = await store.reachable()
             with suppress(StoreUnavailable, TimeoutError):
                 async with asyncio.timeout(4 * POLL_S):  # `wait_for` may swallow the cancellation that ends this
                     await store.log.last_sequence()

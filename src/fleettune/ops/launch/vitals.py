@@ -5,7 +5,6 @@ import shutil
 import time
 from collections import Counter
 from contextlib import suppress
-from typing import Any
 
 from msgspec.structs import asdict
 from prometheus_client.core import CounterMetricFamily
@@ -17,10 +16,12 @@ from fleettune.store.context import Context
 from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
+from fleettune.store.layout import LOG_STREAM
 from fleettune.store.link import Link
+from fleettune.store.log import status_of_node
 from fleettune.store.presence import LOST_AFTER_S, Member
 from fleettune.store.server import StoreNode
-from fleettune.store.stream import Stream
+from fleettune.store.stream import Stream, index_of
 from fleettune.wire import meters
 from fleettune.wire.refusals import Reason
 
@@ -58,16 +59,19 @@ async def examine_server(context: Context) -> Reading:
 
 
 async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Reading:
-    """It is well if each stream's leader, asked through this node, counts it as up to date, and its disk is quick."""
+    """It is well if both its server and its copy of the log are up to date, and its disk is quick."""
     reading, sync_s = Reading(), disk.quickest_s
-    used, quota, current = {}, {}, dict.fromkeys(node.streams, 0.0)
+    used: dict[str, float] = {}
+    quota: dict[str, float] = {}
+    current = {} if node.group else {LOG_STREAM: 0.0}
     try:
         async with asyncio.timeout(0 if disk.trouble and not link.is_up else 2 * _PATIENCE_S):  # `status` will not wait
-            for name in node.streams:
-                stream, level = await _level_followers(Stream(name, [link], _PATIENCE_S / 2))
-                used[name], quota[name] = stream["state"]["bytes"], stream["config"]["max_bytes"]
-                current[name] = 1 + len(level)
-                if not any(each.endswith(f"-{node.index}") for each in [stream["cluster"]["leader"], *level]):
+            if not node.group:
+                level = await _level_servers(Stream([link], _PATIENCE_S / 2))
+                status = await status_of_node(link, _PATIENCE_S)
+                level &= set(status.current)
+                used[LOG_STREAM], quota[LOG_STREAM], current[LOG_STREAM] = status.bytes, status.quota_bytes, len(level)
+                if node.index not in level:
                     reading.trouble = "it is catching up with its peers"
     except (StoreUnavailable, TimeoutError):
         reading.trouble = "it is waiting for its peers, or for a leader"
@@ -83,8 +87,8 @@ async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Re
     return reading
 
 
-async def _level_followers(stream: Stream) -> tuple[dict[str, Any], set[str]]:
-    """The stream's state, and its followers that are level.
+async def _level_servers(stream: Stream) -> set[int]:
+    """The stream's leader, and its followers that are level.
 
     One look is not enough: any write puts a sound follower behind for a moment, and NATS
     gives a silence of 0 both for a follower that it has never heard and for one that it has only just heard.
@@ -96,7 +100,7 @@ async def _level_followers(stream: Stream) -> tuple[dict[str, Any], set[str]]:
         heard = [each for each in state["cluster"].get("replicas", []) if each["active"] < _HEARD_WITHIN_NS]
         level |= {each["name"] for each in heard if each["current"] and each["active"]}
         if level >= {each["name"] for each in heard} or time.monotonic() > give_up_at:
-            return state, level - {state["cluster"]["leader"]}
+            return set(map(index_of, [state["cluster"]["leader"], *level]))
         await asyncio.sleep(_LEVEL_WITHIN_S / 20)
 
 

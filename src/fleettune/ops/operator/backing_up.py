@@ -29,7 +29,7 @@ async def copy_ledger(draft: Draft) -> None:
 async def _copy_start(draft: Draft) -> State:
     """Copies the snapshots, and the log at least as far as the newest. Returns the state there."""
     await snapshots.check_is_whole(draft.store)
-    kept, (first, last) = await snapshots.listed(draft.store), await draft.store.log.span()
+    kept, (first, last, *_) = await snapshots.listed(draft.store), await draft.store.log.extent()
     usable = [each for each in kept if each.sequence >= first - 1]
     await draft.copy_blobs(each.key for each in usable)
     usable = [each for each in usable if each.key in draft.copied]

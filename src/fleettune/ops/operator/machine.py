@@ -21,8 +21,8 @@ from fleettune.ops.launch.logs import LOG_FILE, sync_log, trim_log
 from fleettune.ops.launch.preflight import check_no_disk_is_left_out, check_servers, check_stored_formats, note_disks
 from fleettune.ops.launch.supervisor import STOPPING_ORDER, Supervised, check_ports
 from fleettune.split.server import DRAIN_S
-from fleettune.store.damage import longest_check_s
 from fleettune.store.presence import BEAT_S
+from fleettune.store.segments import longest_check_s
 from fleettune.store.server import DATA_FOLDER
 from fleettune.wire.identity import Authority
 

@@ -72,7 +72,7 @@ async def _restore(deployment: Deployment, store: Store, folder: Path) -> tuple[
     earlier = _note_stores(deployment, await store.history())
     try:
         await backup.restore(store, folder, closing_entry, earlier)
-    except StoreFull:  # an entry is longer with its old time, so a snapshot stands in for a log that was nearly full
+    except StoreFull:  # a snapshot stands in for a log that does not fit
         await snapshots.save(store, state)
         await store.log.trim(state.sequence)
         await backup.restore(store, folder, closing_entry, earlier)

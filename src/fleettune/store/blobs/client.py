@@ -6,7 +6,7 @@ import logging
 import random
 import secrets
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from fleettune.store.blobs.calls import (
@@ -160,6 +160,19 @@ class Blobs:
         if not self._place:
             self._place = agreed(await self._ask(self._groups[0], Request("place"), agreed, NODES_PER_GROUP))
         return self._place
+
+    async def answering(self, first_group: int) -> set[str]:
+        """The addresses of the nodes that answer at once, from that group on."""
+
+        async def answers(peer: Peer) -> bool:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(1):
+                    return (await peer.call(Request("place"))).status is Status.OK
+            return False
+
+        peers = [peer for group in self._groups[first_group:] for peer in group]
+        heard = await asyncio.gather(*map(answers, peers))
+        return {str(peer.address) for peer, is_heard in zip(peers, heard, strict=True) if is_heard}
 
     async def close(self) -> None:
         """Lets third copies that are on their way arrive."""

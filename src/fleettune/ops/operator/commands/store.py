@@ -81,9 +81,7 @@ def scrub(deployment_file: Path) -> None:
 
     if findings := session.on_store(deployment_file, scrubbing.scrub):
         click.echo("\n".join(findings))
-        raise UserError(
-            "If one node is named, stop it, move its folder aside and start it again. If more are, see docs/store.md."
-        )
+        raise UserError("Start any node that is down, and scrub again. If one is still named, see docs/store.md.")
     click.echo("Every copy is sound.")
 
 
@@ -110,7 +108,7 @@ def vouch(node: str, deployment_file: Path) -> None:
     Run it on NODE's machine. It is your word that the node's disk has forgotten nothing, and holds for one start.
     """
     from fleettune.ops.launch.deployment import Deployment
-    from fleettune.store.gate import vouch_for_disk
+    from fleettune.store.startup.gate import vouch_for_disk
 
     deployment = Deployment.load(deployment_file)
     here = {server.name: server for server in deployment.of_role("store") if deployment.folder(server).is_dir()}

@@ -1,0 +1,158 @@
+"""When a store node may start its server: the start gate's decisions, as pure functions.
+
+A node that is back with an old or empty disk has forgotten, and cannot tell that it has. So no node trusts its disk, on
+any start. It joins two peers that hold everything without it, or all three compare their disks and begin a generation.
+"""
+
+import zlib
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from enum import Enum
+
+from fleettune.store.generation import Generation
+from fleettune.store.layout import NODES_PER_GROUP
+from fleettune.store.segments import Marks, Span, gaps
+
+STALL_S = 18.0  # an election takes up to 9 s, and may have to be held twice
+
+
+@dataclass(frozen=True)
+class Report:
+    """What a node's gate tells its peers."""
+
+    index: int
+    spell: str
+    """New each time that the node begins to wait."""
+    since_ns: int = 0
+    """When that was, by its clock."""
+    identity: str = ""
+    """Of the store that its disk belongs to."""
+    marks: Marks = field(default_factory=Marks)
+    holes: tuple[Span, ...] = ()
+    is_vouched: bool = False
+    generation: Generation | None = None
+    """The one in which it runs. None while it waits."""
+    invited: tuple[str, ...] = ()
+    """The spells of that generation's founders, if it is one of them."""
+    route_certificate: str = ""
+
+    @property
+    def spans(self) -> tuple[Span, ...]:
+        """The entries that it holds, or knows to be trimmed."""
+        return gaps(self.holes, (1, self.marks.last))
+
+
+class Step(Enum):
+    WAIT = "wait"
+    FOUND = "begin a generation"
+    JOIN = "start once the other two have confirmed everything without this node"
+
+
+@dataclass(frozen=True)
+class Decision:
+    step: Step
+    reason: str
+    identity: str = ""
+    generation: Generation | None = None
+    invited: tuple[str, ...] = ()
+
+
+_TWO_STORES = (
+    "the disks belong to different stores ({}), as before and after a restore; "
+    "move aside the folder of each node that has the wrong one, and see docs/store.md"
+)
+_TWO_EMPTY = "two disks are empty, so confirmed entries may be lost; to go on with what node {} holds, vouch for it"
+_TWO_BAD = "more than one disk is bad, and entries {} to {} are on none; see docs/store.md"
+
+
+def decide(me: Report, peers: Sequence[Report | None]) -> Decision:
+    """What a waiting node should do next. A peer that did not answer is None."""
+    heard = [peer for peer in peers if peer is not None]
+    for peer in heard:
+        if me.spell in peer.invited:
+            reason = f"node {peer.index} has compared the disks"
+            return Decision(Step.FOUND, reason, peer.identity, peer.generation, peer.invited)
+    reports = sorted([me, *heard], key=lambda report: report.index)
+    if len(heard) < len(peers) and not (heard and all(each.is_vouched for each in reports)):
+        return Decision(Step.WAIT, "both peers must answer, because this disk may be out of date")
+    generation, *others = {peer.generation for peer in heard}
+    if others or (generation and len(generation.members) < NODES_PER_GROUP):
+        return Decision(Step.WAIT, "its peers are about to stop, or to start")
+    if (identity := _agreed_identity(reports)) is None:
+        whose = "; ".join(f"node {each.index} to {each.identity or 'none, being empty'}" for each in reports)
+        return Decision(Step.WAIT, _TWO_STORES.format(whose))
+    if generation:
+        return Decision(Step.JOIN, "both peers are running", identity, generation)
+    reports = [each if each.identity == identity else Report(each.index, each.spell) for each in reports]
+    return replace(_compare_disks(reports), identity=identity)
+
+
+def must_stop(me: Report, peers: Sequence[Report | None]) -> str:
+    """Why a running node should stop its server and compare disks, if it should."""
+    assert me.generation is not None
+    heard = [peer for peer in peers if peer is not None]
+    running = [(peer.identity, peer.generation.number) for peer in heard if peer.generation]
+    waiting = [peer for peer in heard if not peer.generation and peer.spell not in me.invited]
+    if sum(identity != me.identity for identity, _ in running) == len(peers):
+        return "its peers run another store"
+    if any(identity == me.identity and number > me.generation.number for identity, number in running):
+        return "a peer runs a later generation"
+    if len(waiting) == len(peers):
+        return "both peers wait to compare disks"
+    if waiting and len(me.generation.members) < NODES_PER_GROUP:
+        return "it runs as one of two, and a peer waits"
+    if is_called_to_pair(me, peers):
+        return "one peer is gone, and the operator vouches for the other"
+    return ""
+
+
+def is_called_to_pair(me: Report, peers: Sequence[Report | None]) -> bool:
+    return None in peers and any(peer and peer.is_vouched and peer.spell not in me.invited for peer in peers)
+
+
+def has_stalled(stuck_s: float, stalls_in_a_row: int) -> bool:
+    """Stopping is always safe. The patience doubles, so that a server that is merely slow to start gets there."""
+    return stuck_s > STALL_S * (1 << stalls_in_a_row)
+
+
+def _agreed_identity(reports: Sequence[Report]) -> str | None:
+    """The store to go on with, or None if only the operator can tell.
+
+    One disk counts as empty if the other two have replaced its store. Otherwise they may be the old ones, unless they
+    run already and it knows nothing against them.
+    """
+    holders = [each for each in reports if each.marks != Marks() or each.generation]
+    if not holders:
+        return max(each.identity for each in reports) or reports[0].spell
+    [(identity, count)] = Counter(each.identity for each in holders).most_common(1)
+    if count == len(holders):
+        return identity
+    if count == 1:
+        return None
+    odd, *pair = sorted(holders, key=lambda each: each.identity == identity)
+    is_replaced = any(odd.identity in each.marks.replaces for each in pair)
+    is_outrun = all(each.generation for each in pair) and identity not in odd.marks.replaces
+    return identity if is_replaced or is_outrun else None
+
+
+def _compare_disks(reports: Sequence[Report]) -> Decision:
+    """A confirmed entry is on two disks, so the newest log has it, whichever one disk is bad.
+
+    The entries that only a damaged disk ever had were not confirmed, if the other two are sound.
+    """
+    *others, newest = sorted(reports, key=lambda each: (each.marks.level, each.marks.last, -len(each.holes)))
+    has_begun = newest.marks.last or (newest.marks.joined and not any(each.identity for each in others))
+    if has_begun and not newest.is_vouched:
+        if sum(bool(each.marks.joined) for each in reports) < 2:
+            return Decision(Step.WAIT, _TWO_EMPTY.format(newest.index))
+        if lost := gaps((span for each in reports for span in each.spans), (1, newest.marks.last)):
+            if not all(each.marks.joined and not each.holes for each in others):
+                return Decision(Step.WAIT, _TWO_BAD.format(*lost[0]))
+            newest = others[-1]
+    spells = tuple(each.spell for each in reports)
+    # Clocks and spells only keep it apart from the generations of disks that are not here.
+    number = max(max(each.marks.joined, each.since_ns) for each in reports) + 1 + zlib.crc32("".join(spells).encode())
+    generation = Generation(number, newest.marks.last, newest.marks.level, tuple(each.index for each in reports))
+    reason = f"node {newest.index} has the newest log, which ends at entry {generation.base}"
+    return Decision(Step.FOUND, reason, generation=generation, invited=spells)
