@@ -52,10 +52,10 @@ def _rig(switch: np.void) -> None:
     def surround(owner: type, name: str, points: Callable[[Any], tuple[str | None, str | None]]) -> None:
         method = getattr(owner, name)
 
-        async def surrounded(self: object, first: object, *others: object) -> object:
-            before, after = points(first)
+        async def surrounded(self: object, *arguments: object) -> object:
+            before, after = points(next(iter(arguments), None))
             reach(before)
-            result = await method(self, first, *others)
+            result = await method(self, *arguments)
             reach(after)
             return result
 
@@ -76,7 +76,7 @@ def _rig(switch: np.void) -> None:
     Worker.step = step_then_stop  # type: ignore[method-assign, assignment]
     surround(Ledger, "propose", lambda record: _AROUND_PROPOSAL.get(type(record), (None, None)))
     surround(Blobs, "put", lambda label: ("saving", "saved") if label.startswith(HALF) else (None, None))
-    surround(Blobs, "delete", lambda key: (None, "deleting"))
+    surround(Blobs, "delete", lambda key: (None, "deleting" if key else None))
     Merge.add = add_then_stop  # type: ignore[method-assign]
     time.time = lambda: true_time() + float(switch["skew_s"])
     if switch["slows_disk"]:
