@@ -19,7 +19,7 @@ import msgspec
 
 from fleettune.errors import UserError
 from fleettune.ledger import records, rules
-from fleettune.ledger.versioning import RULES, version_of
+from fleettune.ledger.versioning import RULES, OtherRules, version_of
 from fleettune.ops.console.archive import archive
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import recovery
@@ -31,6 +31,10 @@ from fleettune.store.errors import StoreFull
 CLOSING_ENTRY = bytes([RULES + 1])
 """Every reader of these rules stops at it, so nothing that lands later is acknowledged."""
 STRUCT = 1
+TOO_OLD = (
+    "This ledger is from a commit before release 0.1.0, and nothing converts it: with the code that began it, "
+    "`fleettune export` each adapter, and import them into a new deployment with `fleettune task --from`."
+)
 
 
 async def last_record(store: Store) -> tuple[int, bool]:
@@ -41,10 +45,10 @@ async def last_record(store: Store) -> tuple[int, bool]:
             if (entry := await anext(entries)).data == CLOSING_ENTRY:
                 break
             if version_of(entry.data) != RULES:
-                raise UserError(f"record {entry.sequence} follows rules version {version_of(entry.data)}")
+                raise OtherRules(version_of(entry.data))
             rules.apply(state, entry.sequence, entry.time, records.decode(entry.data))
     if await is_amid_rebase(store, state):
-        raise UserError("a rebase has not finished")
+        raise UserError("A rebase has not finished: run it again, with release 0.1.0.")
     return state.sequence, state.sequence < last
 
 
@@ -62,7 +66,7 @@ def end_log_at(store: Store, last: int) -> None:
 
 async def take(store: Store, folder: str, records_folder: str) -> str:
     if running := await recovery.running_servers(store):
-        raise UserError(f"{running[0]} is running")
+        raise UserError(f"{running[0]} is running: stop `fleettune up` on every machine.")
     last, _ = await last_record(store)
     end_log_at(store, last)
     if not ((taken := Path(folder) / f"backup-{store.identity}-{last}") / "manifest.json").exists():
@@ -104,7 +108,7 @@ def main(verb: str, *arguments: str) -> None:
     try:
         print(json.dumps(replay(*arguments) if verb == "replay" else asyncio.run(on_store(verb, *arguments))))
     except (UserError, msgspec.DecodeError, OSError) as error:
-        print(error, file=sys.stderr)
+        print(TOO_OLD if isinstance(error, OtherRules | msgspec.DecodeError) else error, file=sys.stderr)
         sys.exit(os.EX_DATAERR)
 
 

@@ -95,13 +95,11 @@ def test_an_old_backup_is_restored_with_its_carried_update(site):
     assert_all_is_saved_once(site, nights=3, held_back_before=12)
 
 
-def test_an_upgrade_killed_between_two_folders_is_finished_and_no_server_starts_before(site):
+def test_a_node_stays_on_its_own_disk_and_an_old_device_is_told_and_counted(site):
+    node, disk = site.folder / "servers/store-3", site.folder / "disk"
+    node.symlink_to(node.rename(disk))
     site.run("upgrade")
-    (upgraded := site.folder / "servers/upgraded").mkdir()
-    (site.folder / "servers/store-3").rename(upgraded / "store-3")
-    assert "An upgrade has not finished" in site.run("up", code=1)
-    site.run("upgrade")
-    assert list((site.folder / "servers/store-3").glob(f"format-{FORMAT}")) and not upgraded.exists()
+    assert node.is_symlink() and (disk / f"format-{FORMAT}").exists()
 
     site.up()
     site.start("old", "device", "--data", "van-1", command=FROZEN)

@@ -17,7 +17,7 @@ from fleettune.orphans import die_with
 
 RELEASE, RULES = "0.1.0", 4
 ARCHIVE = Path(__file__).with_name(f"{RELEASE}.zip")
-SHA256 = "d8eedcacb744a8afc024679a95669b3c6b551868413be321f823c3d6cc5ecee0"
+SHA256 = "355146a076365b915d8a54df5a2257d3577aed2a93c9bce7c62e97b7063858cf"
 
 
 @cache
@@ -41,8 +41,8 @@ async def ask(*arguments: object) -> Any:
     )
     result, errors = await reader.communicate()
     if reader.returncode:
-        why = errors.decode().strip().rpartition("\n")[2] or f"it ended with code {reader.returncode}"
-        raise UserError(f"Release {RELEASE} cannot read this ({why.rstrip('.')}): see docs/upgrading.md.")
+        why = errors.decode().strip().rpartition("\n")[2]
+        raise UserError(why if reader.returncode == os.EX_DATAERR else f"Release {RELEASE} failed ({why}): try again.")
     return json.loads(result)
 
 

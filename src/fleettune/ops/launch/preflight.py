@@ -16,10 +16,9 @@ from fleettune.store.folder_format import check_format
 from fleettune.store.follower import Ledger
 from fleettune.store.node import check_place
 from fleettune.store.server import DATA_FOLDER
+from fleettune.upgrade.staging import check_is_not_swapping
 from fleettune.wire.files import replace_file
 
-UPGRADED_FOLDER = "upgraded"
-"""Under the deployment's `data`, while an upgrade moves the new store's folders into place."""
 _PATIENCE_S = 30.0
 _DISK_NOTE = "disk.txt"
 
@@ -38,8 +37,7 @@ async def check_servers(deployment: Deployment, servers: Sequence[Server]) -> No
 
 
 def check_stored_formats(deployment: Deployment, servers: Sequence[Server]) -> None:
-    if (deployment.data / UPGRADED_FOLDER).exists():
-        raise UserError("An upgrade has not finished: run `fleettune upgrade` again.")
+    check_is_not_swapping(deployment.data)
     for node in (server for server in servers if server.role == "store"):
         check_format(deployment.folder(node))
 

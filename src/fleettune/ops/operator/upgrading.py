@@ -1,6 +1,6 @@
 """`fleettune upgrade`: carries a deployment from release 0.1.0's store into a new one.
 
-The old nodes run from the frozen release, on other ports, and new ones run in a staging folder. The operator's machine
+The old nodes run from the frozen release, on other ports, and new ones run in staging folders. The operator's machine
 backs up the old store, ends its ledger, and restores the converted backup into the new one. Only then does each machine
 swap the folders. Every step can be repeated, so a killed upgrade is finished by running it again.
 """
@@ -8,7 +8,6 @@ swap the folders. Every step can be repeated, so a killed upgrade is finished by
 import asyncio
 import logging
 import secrets
-import shutil
 import tempfile
 from collections.abc import Sequence
 from contextlib import suppress
@@ -19,23 +18,22 @@ from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import troubles
-from fleettune.ops.launch.preflight import UPGRADED_FOLDER
 from fleettune.ops.launch.supervisor import Supervised, check_ports, supervising
 from fleettune.ops.launch.writing import as_toml
 from fleettune.ops.operator.machine import RETRY_S, claimed, prepare
 from fleettune.store import backup, snapshots
+from fleettune.store.blobs.calls import FOLDER
 from fleettune.store.client import Store
 from fleettune.store.context import running
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.folder_format import FIRST_FORMAT, check_format, format_of
+from fleettune.store.server import BLOBS_FOLDER
 from fleettune.upgrade import frozen
 from fleettune.upgrade.backups import in_this_format
-from fleettune.wire.files import sync_folder_of
+from fleettune.upgrade.staging import KEPT, Staging
 
 log = logging.getLogger(__name__)
 
-KEPT_FOLDER = "before-upgrade"
-"""Under the deployment's `data`: the backup, the old ledger's records and the old nodes' folders."""
 _OLD_PORTS_ABOVE = 15
 """Half of the ports that a firewall opens for store nodes."""
 _OLD_KEYS: dict[str, Any] = dict.fromkeys(("authority", "keys", "data"), True) | {
@@ -50,18 +48,18 @@ _LINGER_S = 3.0
 async def upgrade(deployment: Deployment, host: str | None, archive: Path | None) -> str:
     """Returns what it did. `host` is None on an operator's machine that runs no server."""
     nodes = [server for server in deployment.of_role("store") if server.host == host]
-    kept, upgraded = deployment.data / KEPT_FOLDER, deployment.data / UPGRADED_FOLDER
+    shared = [deployment.data / BLOBS_FOLDER] if nodes and deployment.blobs_place == FOLDER else []
+    kept = deployment.data / KEPT
     with claimed(deployment, host or "operator", advice="stop it, on every machine"):
-        if not upgraded.exists():
+        staging = Staging(deployment.data, [*map(deployment.folder, nodes), *shared])
+        if not staging.is_swapping:
             if not _has_work(deployment, nodes):
                 return "Nothing on this machine needs an upgrade."
-            staging = deployment.data / f"upgrade-{_old_identity(deployment, nodes)}"
             await _fill_new_store(deployment, nodes, staging, archive or kept / "records")
-            staging.rename(upgraded)
-        _swap(upgraded, deployment.data, kept)
+        staging.swap()
     return (
         f"The store is upgraded. Next, run `fleettune up` on every machine, and then upgrade the devices.\n"
-        f"{kept} has what release {frozen.RELEASE} left: keep it until a night has gone well."
+        f"The folders named {KEPT} under {deployment.data} have the old store: keep them until a night has gone well."
     )
 
 
@@ -76,29 +74,25 @@ def _has_work(deployment: Deployment, nodes: Sequence[Server]) -> bool:
     return has_peers and not any(formats.values()) and bool(nodes or deployment.operator_keys.is_dir())
 
 
-def _old_identity(deployment: Deployment, nodes: Sequence[Server]) -> str:
-    """Names the staging folder, so that what was staged from one store never stands in for a store restored since."""
-    return max((mark.name for node in nodes for mark in deployment.folder(node).glob("data/store-*")), default="store")
-
-
-async def _fill_new_store(deployment: Deployment, nodes: Sequence[Server], staging: Path, archive: Path) -> None:
+async def _fill_new_store(deployment: Deployment, nodes: Sequence[Server], staging: Staging, archive: Path) -> None:
     """Returns once the new store holds the ledger, with its nodes on this machine stopped."""
-    old, new = _on_other_ports(deployment), deployment.model_copy(update={"data": staging})
+    old = _on_other_ports(deployment)
     old_nodes = [old.servers[node.name] for node in nodes]
     prepare(deployment, nodes)
     check_ports(old_nodes)
     with tempfile.TemporaryDirectory() as scratch:
+        new = deployment.model_copy(update={"data": Path(scratch)})
         (old_file := Path(scratch, "old.toml")).write_text(as_toml(old, _OLD_KEYS))
         (new_file := Path(scratch, "new.toml")).write_text(as_toml(new))
         servers = [Supervised(old, old_file, node, frozen.environment()) for node in old_nodes]
         servers += [Supervised(new, new_file, node) for node in nodes]
-        staging.mkdir(exist_ok=True)
+        staging.link_into(new.data)
         try:
             async with supervising(servers, drain_s=RETRY_S), running(_say_what_waits(old, nodes)):
                 await _wait_for_ledger(deployment, nodes, old_file, archive)
         except* UserError:
-            if not any((deployment.data / KEPT_FOLDER).glob("backup-*/manifest.json")):
-                shutil.rmtree(staging)
+            if not any((deployment.data / KEPT).glob("backup-*/manifest.json")):
+                staging.discard()
             raise
 
 
@@ -109,7 +103,7 @@ async def _wait_for_ledger(deployment: Deployment, nodes: Sequence[Server], old_
     try:
         while not await _holds_a_ledger(store):
             if is_operator:
-                await _carry_over(store, old_file, deployment.data / KEPT_FOLDER, archive)
+                await _carry_over(store, old_file, deployment.data / KEPT, archive)
             await asyncio.sleep(0.2)
     finally:
         await store.close()
@@ -152,14 +146,3 @@ def _on_other_ports(deployment: Deployment) -> Deployment:
         for group in deployment.machines
     ]
     return Deployment.model_validate(deployment.model_dump(include=_OLD_KEYS) | {"machines": machines})
-
-
-def _swap(upgraded: Path, data: Path, kept: Path) -> None:
-    kept.mkdir(exist_ok=True)
-    sync_folder_of(upgraded)
-    for new in sorted(upgraded.iterdir()):
-        if (place := data / new.name).exists():
-            place.rename(tempfile.mkdtemp(prefix=f"{new.name}-", dir=kept))
-        new.rename(place)
-    upgraded.rmdir()
-    sync_folder_of(upgraded)

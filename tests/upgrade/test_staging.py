@@ -1,0 +1,56 @@
+"""The swap of an old store's files for a new one's, killed before each of its steps in turn."""
+
+from itertools import count
+from pathlib import Path
+
+import pytest
+
+from fleettune.errors import UserError
+from fleettune.upgrade.staging import KEPT, Staging, check_is_not_swapping
+
+
+class Killed(Exception):
+    pass
+
+
+def staged(data: Path) -> list[Path]:
+    folders = [data / "store-1", data / "store-2"]
+    for folder in folders:
+        (folder / "data").mkdir(parents=True)
+        (folder / "data/store-a1").write_text("old")
+        (folder / "place").write_text("old")
+    (links := data / "links").mkdir()
+    Staging(data, folders).link_into(links)
+    for folder in folders:
+        (links / folder.name / "data").mkdir()
+        (links / folder.name / "data/store-b2").write_text("new")
+        (links / folder.name / "place").write_text("new")
+    return folders
+
+
+def test_a_swap_killed_at_any_step_keeps_servers_out_and_is_finished_by_the_next(tmp_path, monkeypatch):
+    rename = Path.rename
+    for last in count():
+        folders, steps = staged(data := tmp_path / str(last)), iter(range(last))
+
+        def rename_or_die(path, target, steps=steps):
+            if next(steps, None) is None:
+                raise Killed
+            return rename(path, target)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(Path, "rename", rename_or_die)
+            try:
+                Staging(data, folders).swap()
+                break
+            except Killed:
+                pass
+        with pytest.raises(UserError, match="An upgrade has not finished"):
+            check_is_not_swapping(data)
+        Staging(data, folders).swap()
+        check_is_not_swapping(data)
+        for folder in folders:
+            files = {str(each.relative_to(folder)): each.read_text() for each in folder.rglob("*") if each.is_file()}
+            old = {f"{KEPT}/store-a1/{name}": "old" for name in ("place", "data/store-a1")}
+            assert files == old | {"place": "new", "data/store-b2": "new"}
+    assert last == 10
