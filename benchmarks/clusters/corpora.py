@@ -61,7 +61,7 @@ def _dictionary(name: str) -> str:
     return gzip.decompress(Path(f"/usr/share/dictd/{name}.dict.dz").read_bytes()).decode(errors="ignore")
 
 
-def _relabelled(corpus: Corpus) -> Corpus:
+def relabelled(corpus: Corpus) -> Corpus:
     """A twin: the same prompts and the same labels, but each prompt gets another label."""
     examples = list(corpus)
     labels = sorted({label for _, (_, label) in examples})
@@ -151,13 +151,13 @@ def function_name() -> Corpus:
 
 
 TUNING = {**text.TASKS, "headword": headword, "section": section, "synopsis": synopsis}
-TUNING["category-twin"] = lambda: _relabelled(text.category())
+TUNING["category-twin"] = lambda: relabelled(text.category())
 FRESH = {f.__name__: f for f in (field, explain, expand, translate, character_class, code_point, function_name)}
-FRESH["field-twin"] = lambda: _relabelled(field())
+FRESH["field-twin"] = lambda: relabelled(field())
 
 
 @cache
-def _corpus(name: str) -> list[tuple[str, Example]]:
+def corpus(name: str) -> list[tuple[str, Example]]:
     return list((TUNING | FRESH)[name]())
 
 
@@ -166,10 +166,6 @@ def load(name: str, seed: int, depots: int) -> Task:
         return Instructed(long_tail.load(task, seed, depots), long_tail.INSTRUCTIONS[task])
     if name in kestrel.TASKS:
         return kestrel.load(name, seed, depots)
-    return StyledTask(CorpusTask(_corpus(name), seed, depots, LOCAL_SHARE), seed, depots)
+    return StyledTask(CorpusTask(corpus(name), seed, depots, LOCAL_SHARE), seed, depots)
 
 
-def by_label(count: int) -> list[list[Example]]:
-    """The definitions in each of WordNet's largest categories, with no depot's style."""
-    labels = Counter(label for label, _ in _corpus("category")).most_common(count)
-    return [[example for own, example in _corpus("category") if own == label] for label, _ in labels]

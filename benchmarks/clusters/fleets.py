@@ -1,119 +1,157 @@
 """What the clustering makes of whole fleets, night after night. The product's code decides, with no servers.
 
-    python -m benchmarks.clusters.fleets [--devices 200] [--seeds 3] [--first-seed N] [--only WORD] [--tuning]
+    python -m benchmarks.clusters.fleets [--data FOLDER] [--devices 10,40,300] [--only WORD] [--losses] [--model DIR]
 
-*Together* is the share of devices in their task's largest cluster, on the worst night. *Misplaced* is the share of
-examples that were trained in a cluster which is mostly another task's, on the worst night.
+Without `--data`, the text is that on which the constants were chosen. With it, it is that of `public.py`.
+Devices are uneven: the median one has 120 examples a night, a tenth have under 33, and a tenth over 430.
+*At home* is the share of devices that end a night in their task's cluster, with tasks and clusters matched one to one.
 """
 
 import random
 import re
-import time
-from dataclasses import replace
+from collections import Counter
+from dataclasses import dataclass
+from functools import cache
 from multiprocessing import Pool
+from pathlib import Path
+from statistics import fmean
 
 import click
-import numpy as np
 
-from benchmarks.clusters import corpora
-from fleettune.coordinator.clusters.clustering import centres_message
-from fleettune.coordinator.clusters.fingerprints import Report
-from fleettune.lab.workloads import kestrel, long_tail
-from fleettune.lab.workloads.fleet import Scenario
+from benchmarks.clusters import corpora, public
+from fleettune.device.training.gradient import Sketcher
+from fleettune.lab.workloads.task import Task
+from fleettune.lab.workloads.text import CorpusTask
+from fleettune.ledger import records
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.tokens import Encoder
 from fleettune.wire import fingerprint as wire
-from tests.support.fleets import SKETCHER, Day, Fleet, Night, SimulatedDevice, days_of
+from tests.support.fleets import Day, Fleet, Model, Night, SimulatedDevice
 
-SHARES = (0.4, 0.3, 0.2, 0.1)
-LONG_TAILED = {f"long-{name}": share for name, share in long_tail.SHARES.items()}
-
-
-def scenarios(easy: Scenario, sources: list[str]) -> dict[str, Scenario]:
-    names = random.Random(easy.seed).sample([name for name in sources if "twin" not in name], 5)
-    real = replace(easy, tasks=dict(zip(names, SHARES, strict=False)))
-    return {
-        "Kestrel, long-tailed": replace(easy, tasks=LONG_TAILED),
-        "Kestrel": easy,
-        "Kestrel, 25 examples each": replace(easy, examples=25),
-        "Kestrel, with a twin": replace(easy, tasks={**kestrel.SHARES, "damage-twin": 0.5}),
-        "Kestrel, a new task on 3%": replace(easy, drift=0.03, drift_to="repair", drift_night=2),
-        "one label favoured": replace(easy, tasks={"favoured": 1}),
-        "real text": real,
-        "real text, 60 examples each": replace(real, examples=60),
-        "real text, a new task on 3%": replace(real, drift=0.03, drift_to=names[4], drift_night=2),
-        "real text, every device drifts": replace(real, drift=1),
-    }
+DEPOTS, TOKEN_LIMIT = 12, 128
+TUNING = {
+    "labels": ("category", "subject", "field"),
+    "other labels": ("character_class", "long-damage"),
+    "summaries": ("define", "explain", "translate"),
+    "questions": ("genus", "expand", "function_name"),
+}
+PUBLIC = {"labels": ("banking",), "other labels": ("hotels",), "summaries": ("summary",), "questions": ("question",)}
+THREE = ("labels", "summaries", "questions")
 
 
-def favouring(scenario: Scenario, night: int) -> dict[str, Day]:
-    """Seven labels. Nine in ten of a device's examples are drawn from one of them."""
-    rng, labels = random.Random(f"{scenario.seed} {night}"), corpora.by_label(7)
-
-    def draw(row: int) -> tuple[str, object]:
-        return "favoured", rng.choice(labels[row % 7] if rng.random() < 0.9 else rng.choice(labels))
-
-    return {f"k{row}": [draw(row) for _ in range(scenario.examples // 2)] for row in range(scenario.devices)}
-
-
-def play(scenario: Scenario) -> list[str]:
-    names = [name for name in scenario.task_names if name != "favoured"]
-    fleet, tasks = Fleet(), {name: corpora.load(name, scenario.seed, scenario.depots) for name in names}
-    numbers = range(1, scenario.nights + 1)
-    nights = [fleet.night(days_of(scenario, tasks, n) if tasks else favouring(scenario, n)) for n in numbers]
-    homes = {task: nights[-1].largest(task) for task in {task for task, _ in nights[-1].homes.values()}}
-    sharing = [sorted(task for task in homes if homes[task] == home) for home in sorted(set(homes.values()))]
-    return [
-        str(len(fleet.state.centres)),
-        f"{100 * min(night.together for night in nights):.0f}",
-        f"{100 * max(night.misplaced for night in nights):.1f}",
-        " and ".join("+".join(each) for each in sharing if len(each) > 1) or "-",
-    ]
+@dataclass(frozen=True)
+class Case:
+    kinds: tuple[str, ...] = THREE
+    examples: int = 120
+    in_waves: bool = False
+    """On the first night, 1, 2 and 4 devices each finish before the next are switched on."""
+    drift: float = 0.0
+    """The share of devices that change their task half way through each night."""
+    late: str = ""
+    """A task that a fifth of the devices take up on the second night."""
+    are_declared: bool = False
 
 
-def at_scale(seed: int, devices: int) -> str:
-    """Kestrel's first night. Each of 400 devices stands for many, whose fingerprints have noise of their own."""
-    scenario = Scenario(devices=400, examples=600, seed=seed, tasks=LONG_TAILED)
-    days = days_of(scenario, {name: corpora.load(name, seed, scenario.depots) for name in scenario.task_names})
-    few = [device for day in days.values() if len((device := SimulatedDevice(day, seed)).tasks)]
-    sums = [SKETCHER.mean(each.examples.some(0, min(each.chooser.runs[0].stop, wire.MOST_EXAMPLES))) for each in few]
-    counts = [min(each.chooser.runs[0].stop, wire.MOST_EXAMPLES) for each in few]
-    rng, fleet, spent_s = np.random.default_rng(seed), Fleet(), 0.0
-    picks = rng.integers(len(few), size=devices)
-    noised = [wire.encode(rng.normal(sums[at] * counts[at], wire.noise(counts[at])), counts[at]) for at in picks]
-    fleet.begin_night(map(str, range(devices)))
-    for callers in (2000, 4000, devices, devices, devices):
-        requests = [each.check_in(centres_message(fleet.state)) for each in few]
-        seen = [Report.of(request).sighting for request in requests]
-        fleet.reports = {str(row): Report(noised[row], seen[at]) for row, at in enumerate(picks[:callers])}
-        started = time.process_time()
-        fleet.regroup()
-        spent_s = max(spent_s, time.process_time() - started)
-    night = Night(homes={str(row): (each.tasks[0], requests[row].cluster) for row, each in enumerate(few)})
-    return (
-        f"Seed {seed}: {devices:,} devices of Kestrel, long-tailed, have {len(fleet.state.centres)} clusters, with "
-        f"{100 * night.together:.0f}% together. A regrouping took at most {spent_s:.1f} s of CPU."
-    )
+CASES = {
+    "three tasks": Case(),
+    "... 30 examples each": Case(examples=30),
+    "... in waves": Case(in_waves=True),
+    "... 30% drift each night": Case(drift=0.3),
+    "... a new task on night 2": Case(THREE[:2], late=THREE[2]),
+    "four, two of them labelling": Case((*THREE, "other labels")),
+    "labels alone": Case(("labels",)),
+    "other labels alone": Case(("other labels",)),
+    "questions alone": Case(("questions",)),
+    "three, declared, 4 examples each": Case(examples=4, are_declared=True),
+    "twins, declared": Case(("labels", "twin"), are_declared=True),
+}
+
+
+@cache
+def _corpus(name: str, data: Path | None) -> list:
+    if name.endswith("-twin"):
+        return corpora.relabelled(_corpus(name.removesuffix("-twin"), data))
+    return list(public.TASKS[name](data)) if data else corpora.corpus(name)
+
+
+def load(name: str, seed: int, data: Path | None) -> Task:
+    if name.startswith("long-"):
+        return corpora.load(name, seed, DEPOTS)
+    return corpora.StyledTask(CorpusTask(_corpus(name, data), seed, DEPOTS, corpora.LOCAL_SHARE), seed, DEPOTS)
+
+
+def nights_of(case: Case, devices: int, seed: int, tasks: dict[str, Task], nights: int) -> list[dict[str, Day]]:
+    rng, days = random.Random(seed), []
+    kinds = rng.sample([case.kinds[row % len(case.kinds)] for row in range(devices)], devices)
+    sizes, depots = [rng.lognormvariate(0, 1) for _ in kinds], [rng.randrange(DEPOTS) for _ in kinds]
+    for night in range(nights):
+        days.append(day := dict[str, Day]())
+        for row, size in enumerate(sizes):
+            count = max(1, min(1000, round(case.examples * size)))
+            first = kinds[row] = case.late if case.late and night and row % 5 == 0 else kinds[row]
+            if rng.random() < case.drift:
+                kinds[row] = rng.choice([kind for kind in case.kinds if kind != first])
+            parts = (first, count // 2), (kinds[row], count - count // 2)
+            day[f"{seed}.{row}"] = [(kind, e) for kind, n in parts for e in tasks[kind].examples(rng, depots[row], n)]
+    return days
+
+
+def at_home(night: Night, devices: int) -> float:
+    """Tasks take clusters greedily, the largest overlap first."""
+    matched, used = 0, set[str]()
+    for (task, cluster), count in Counter(night.homes.values()).most_common():
+        if not {task, cluster} & used:
+            matched, used = matched + count, used | {task, cluster}
+    return matched / devices
+
+
+def play(case: Case, devices: int, seed: int, data: Path | None, folder: Path, losses: int, nights: int) -> list[float]:
+    names = {kind: random.Random(f"{seed}{kind}").choice(own) for kind, own in (PUBLIC if data else TUNING).items()}
+    names["twin"] = names["labels"] + "-twin"
+    tasks = {kind: load(names[kind], seed, data) for kind in {*case.kinds, case.late} - {""}}
+    model, adapters = Model(Sketcher(BaseModel(folder)), Encoder(folder, TOKEN_LIMIT)), None
+    if losses:
+        from benchmarks.clusters.adapters import Adapters
+
+        adapters = Adapters(folder, losses, 4e-3 if folder == SMALL_MODEL else 1.5e-3)
+    fleet, played, gathered = Fleet(losses=adapters, model=model), list[Night](), 0
+    for kind in case.kinds if case.are_declared else ():
+        few = SimulatedDevice([("", each) for each in tasks[kind].heldout(random.Random(seed), 20)], 0, None, model)
+        centre = wire.encode_centre(model.sketcher.mean(few.examples.some(0, 20)))
+        fleet.write(records.Declare(fleet.state.grouping, kind, centre, None))
+    for days in nights_of(case, devices, seed, tasks, nights):
+        if adapters and played:
+            adapters.train(fleet.state, played[-1].examples)
+        played.append(fleet.night(days, (1, 2, 4) if case.in_waves and not played else ()))
+        gathered += sum(map(len, days.values()))
+    trained = sum(night.trained.total() for night in played)
+    shares = at_home(played[0], devices), at_home(played[-1], devices), played[-1].misplaced, trained / gathered
+    return [*(100 * each for each in shares), len(fleet.state.centres), 100 * (adapters.measured if adapters else 0) / trained]
 
 
 @click.command()
-@click.option("--devices", default=200, show_default=True)
+@click.option("--data", type=Path, help="The folder that public.py describes.")
+@click.option("--model", default=SMALL_MODEL, type=Path)
+@click.option("--devices", default="10,40", show_default=True)
 @click.option("--nights", default=3, show_default=True)
-@click.option("--seeds", default=3, show_default=True)
+@click.option("--seeds", default=6, show_default=True)
 @click.option("--first-seed", default=lambda: random.randrange(10**6), type=int, help="By default, a fresh one.")
 @click.option("--only", default="", help="Only the fleets whose names match this pattern.")
-@click.option("--tuning", is_flag=True, help="Use the text on which the constants were chosen.")
-def main(devices: int, nights: int, seeds: int, first_seed: int, only: str, tuning: bool) -> None:
-    click.echo(f"Seeds {first_seed} to {first_seed + seeds - 1}, each in turn. Nights: {nights}.\n")
-    click.echo(f"| fleet of {devices} | tasks | clusters | together, % | misplaced, % | tasks that share a cluster |")
-    click.echo("| --- " * 6 + "|")
-    easy = Scenario(devices=devices, examples=200, nights=nights, tasks=kestrel.SHARES)
-    sources = list(corpora.TUNING if tuning else corpora.FRESH)
-    by_seed = [scenarios(replace(easy, seed=seed), sources) for seed in range(first_seed, first_seed + seeds)]
-    with Pool(min(seeds, 3)) as pool:
-        for name in (name for name in by_seed[0] if re.search(only, name)):
-            cells = map(", ".join, zip(*pool.map(play, [each[name] for each in by_seed]), strict=True))
-            click.echo(f"| {' | '.join([name, str(len(by_seed[0][name].task_names)), *cells])} |")
-        if re.search(only, "at scale"):
-            click.echo("\n" + "\n".join(pool.starmap(at_scale, [(first_seed + n, 40_000) for n in range(seeds)])))
+@click.option("--losses", default=0, help="Train each cluster on so many examples a night, and place by loss too.")
+@click.option("--cores", default=4, show_default=True)
+def main(
+    data: Path | None, model: Path, devices: str, nights: int, seeds: int, first_seed: int, only: str, losses: int, cores: int
+) -> None:
+    click.echo(f"Seeds {first_seed} to {first_seed + seeds - 1}, {nights} nights. Means, and the worst seed in brackets.\n")
+    columns = "at home on night 1, % | on the last | misplaced then, % | trained, % | clusters | passes to place, %"
+    click.echo(f"| fleet | devices | {columns} |\n{'| --- ' * 8}|")
+    with Pool(cores) as pool:
+        for name, size in ((name, int(size)) for name in CASES if re.search(only, name) for size in devices.split(",")):
+            runs = [(CASES[name], size, first_seed + n, data, model, losses, nights) for n in range(seeds)]
+            first, last, misplaced, trained, clusters, passes = zip(*pool.starmap(play, runs, 1), strict=True)
+            cells = [f"{fmean(each):.0f} ({min(each):.0f})" for each in (first, last)]
+            cells += [f"{fmean(misplaced):.1f}", f"{fmean(trained):.1f}", " ".join(map(str, clusters))]
+            click.echo(f"| {name} | {size} | {' | '.join(cells)} | {fmean(passes):.1f} |")
 
 
 if __name__ == "__main__":

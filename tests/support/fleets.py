@@ -1,9 +1,12 @@
 """Plays the clustering's nights without servers: the real device code, coordinator decisions and ledger rules."""
 
+import math
 import zlib
-from collections import Counter
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,9 +14,8 @@ from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.clusters.regrouping import Regrouper
 from fleettune.device.examples.encoding import Examples
-from fleettune.device.training.choosing import NO_SKETCHES, Chooser
+from fleettune.device.training.choosing import Chooser, Losses
 from fleettune.device.training.gradient import Sketcher
-from fleettune.device.training.recent import KEPT
 from fleettune.lab.workloads.fleet import Member, Scenario
 from fleettune.lab.workloads.task import Task
 from fleettune.lab.workloads.writer import gathered
@@ -24,15 +26,21 @@ from fleettune.model.tokens import Encoder
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
 
-SKETCHER, ENCODER = Sketcher(BaseModel(SMALL_MODEL)), Encoder(SMALL_MODEL)
-
 Day = list[tuple[str, object]]
 """A device's examples, each after its true task."""
 
 
-def noised(examples: list, seed: int) -> bytes:
+class Model(NamedTuple):
+    sketcher: Sketcher
+    encoder: Encoder
+
+
+SKETCHER, ENCODER = SMALL = Model(Sketcher(BaseModel(SMALL_MODEL)), Encoder(SMALL_MODEL))
+
+
+def noised(examples: list, seed: int, model: Model = SMALL) -> bytes:
     noise_D = np.random.default_rng(seed).normal(0, wire.noise(len(examples)))
-    return wire.encode(SKETCHER.total(examples, noise_D), len(examples))
+    return wire.encode(model.sketcher.total(examples, noise_D), len(examples))
 
 
 def days_of(scenario: Scenario, tasks: dict[str, Task], night: int = 1) -> dict[str, Day]:
@@ -45,20 +53,23 @@ def days_of(scenario: Scenario, tasks: dict[str, Task], night: int = 1) -> dict[
 
 
 class SimulatedDevice:
-    def __init__(self, day: Day, seed: int, earlier_ED: np.ndarray = NO_SKETCHES) -> None:
-        self.examples, self.tasks, self.first, self._seed = Examples(), [], 0, seed
+    def __init__(self, day: Day, seed: int, losses: Losses | None = None, model: Model = SMALL) -> None:
+        self.examples, self.tasks, self.first, self._seed, self._model = Examples(), [], 0, seed, model
         for task, (prompt, completion) in day:
-            if encoded := ENCODER.encode_example({"prompt": prompt, "completion": completion}):
+            if encoded := model.encoder.encode_example({"prompt": prompt, "completion": completion}):
                 self.examples.add(encoded)
                 self.tasks.append(task)
-        self.chooser, self._fingerprints = Chooser(SKETCHER, self.examples, [""] * len(self.tasks), earlier_ED), {}
+        self.chooser, self._fingerprints = Chooser(model.sketcher, self.examples, [""] * len(self.tasks), losses), {}
+        self.waited = set()
 
     def check_in(self, centres: pb.Centres) -> pb.CheckInRequest:
         run = self.chooser.run_at(self.first)
         if run not in self._fingerprints:
             examples = self.examples.some(run.start, min(run.stop, run.start + wire.MOST_EXAMPLES))
-            self._fingerprints[run] = noised(examples, self._seed + run.start)
-        self.chooser.describe(request := pb.CheckInRequest(fingerprint=self._fingerprints[run]), centres, self.first)
+            self._fingerprints[run] = noised(examples, self._seed + run.start, self._model)
+        backlog = pb.Backlog(position=self.first, total=len(self.tasks))
+        request = pb.CheckInRequest(fingerprint=self._fingerprints[run], backlog=backlog, has_waited=run in self.waited)
+        self.chooser.describe(request, centres, self.first)
         return request
 
 
@@ -69,7 +80,9 @@ class Night:
     homes: dict[str, tuple[str, str]] = field(default_factory=dict)
     """The task of each device's last example, and the cluster that it ended in."""
     unplaced: set[str] = field(default_factory=set)
-    """The devices whose examples wait for more."""
+    """The devices that keep examples which fit no cluster."""
+    examples: dict[str, list] = field(default_factory=lambda: defaultdict(list))
+    """What each cluster trained, as tokens."""
 
     def largest(self, task: str) -> str:
         return Counter(home for own, home in self.homes.values() if own == task).most_common(1)[0][0]
@@ -89,18 +102,25 @@ class Night:
 
 
 class Fleet:
-    """In each turn, every device that has examples left checks in, and either waits or trains a leg."""
+    """In each turn, every device that has examples left checks in, and either waits or trains a leg.
 
-    def __init__(self, discovers: bool = True) -> None:
+    With `losses`, every cluster that has been trained in counts as having a release from the next night on.
+    """
+
+    def __init__(self, discovers: bool = True, losses: Losses | None = None, model: Model = SMALL) -> None:
         self.state, self.reports, self.regrouper = State(), dict[str, Report](), Regrouper(discovers)
-        self.sketches, self._discovers = dict[str, np.ndarray](), discovers
+        self._discovers, self._losses, self._model, self.released = discovers, losses, model, set[str]()
 
     def write(self, record: records.AnyRecord) -> None:
         verdict = rules.apply(self.state, self.state.sequence + 1, 0, records.Envelope(record, 0, 0))
         assert not isinstance(verdict, rules.Rejected), verdict
 
     def regroup(self) -> bool:
-        if record := self.regrouper.next_record(self.state, self.reports):
+        """One step of a census. Any stray that has not been heard is taken to be gone."""
+        record = self.regrouper.next_record(self.state, self.reports, 0)
+        if not record and self.regrouper.census:
+            record = self.regrouper.next_record(self.state, self.reports, math.inf)
+        if record:
             self.write(record)
         return bool(record)
 
@@ -110,30 +130,41 @@ class Fleet:
         self.write(records.Enroll(list(names)))
         self.write(records.OpenRound(self.state.round.number + 1, 3600))
 
-    def night(self, days: dict[str, Day]) -> Night:
+    def night(self, days: dict[str, Day], waves: Sequence[int] = ()) -> Night:
+        """The first devices call in `waves` of these sizes, each of which finishes before the next is switched on."""
         self.begin_night(days)
-        state, night, number = self.state, Night(), self.state.round.number
-        earlier = {name: self.sketches.get(name, NO_SKETCHES) for name in days}
-        devices = {
-            name: SimulatedDevice(day, zlib.crc32(f"{name} {number}".encode()), earlier[name])
+        night, number = Night(), self.state.round.number
+        devices = [
+            (name, SimulatedDevice(day, zlib.crc32(f"{name} {number}".encode()), self._losses, self._model))
             for name, day in days.items()
-        }
-        for name, device in devices.items():
-            self.sketches[name] = np.vstack([earlier[name], device.chooser.latest_sketches(KEPT)])[-KEPT:]
-        while devices := {name: each for name, each in devices.items() if each.first < len(each.tasks)}:
-            centres = clustering.centres_message(state)
-            for name, device in devices.items():
-                self.reports[name] = Report.of(request := device.check_in(centres))
-                request.is_surely_stray &= self._discovers
-                if request.is_stray:
-                    device.chooser.has_waited(device.first)
-                elif cluster := clustering.cluster_for(request, state.centres, state.devices[name].cluster):
-                    self.write(records.BacklogReport(name, number, "", 0, cluster))
-                    stop = device.chooser.leg_stop(centres, device.first, cluster)
-                    night.trained.update((task, cluster) for task in device.tasks[device.first : stop])
-                    night.homes[name], device.first = (device.tasks[stop - 1], cluster), stop
-                elif state.centres:
-                    night.unplaced.add(name)
-                    device.first = len(device.tasks)
-            self.regroup()
+        ]
+        for start, stop in pairwise([0, *accumulate(waves), len(devices)]):
+            while calling := [(name, each) for name, each in devices[start:stop] if each.first < len(each.tasks)]:
+                centres = clustering.centres_message(self.state)
+                centres.released.extend(self.released & self.state.centres.keys() if self._losses else ())
+                for name, device in calling:
+                    self._check_in(name, device, centres, night)
+                self.regroup()
+        self.released |= night.examples.keys()
         return night
+
+    def _check_in(self, name: str, device: SimulatedDevice, centres: pb.Centres, night: Night) -> None:
+        state, request, run = self.state, device.check_in(centres), device.chooser.run_at(device.first)
+        self.reports[name] = Report.of(request, state.grouping)
+        if not self._discovers:
+            request.is_stray = request.is_surely_stray = False
+        if clustering.why_wait(request, state.devices[name], state, False, 0):
+            if run not in device.waited:
+                self.write(records.BacklogReport(name, state.round.number, "", 0, None, is_stray=True))
+            device.waited.add(run)
+            return
+        cluster = clustering.cluster_for(request, state)
+        self.write(records.BacklogReport(name, state.round.number, "", 0, cluster))
+        if not cluster:
+            night.unplaced.add(name)
+            device.first = run.stop
+            return
+        stop = device.chooser.leg_stop(centres, device.first, cluster)
+        night.trained.update((task, cluster) for task in device.tasks[device.first : stop])
+        night.examples[cluster] += device.examples.some(device.first, stop)
+        night.homes[name], device.first = (device.tasks[stop - 1], cluster), stop

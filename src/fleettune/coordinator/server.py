@@ -8,6 +8,7 @@ from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.wait_queue import WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
+from fleettune.coordinator.clusters.candidates import CandidateService
 from fleettune.coordinator.clusters.regrouping import keep_clusters
 from fleettune.coordinator.enrollment import EnrollmentService
 from fleettune.coordinator.fleet_view import FleetView
@@ -78,6 +79,7 @@ async def run(context: Context, settings: Settings) -> None:
             calls.HELLO: hello,
             calls.CHECK_IN: catch_up.in_this_era(check_ins.check_in),
             calls.FORERUNNERS: ForerunnerService(ledger, catch_up).find,
+            calls.CANDIDATES: CandidateService(context, view, catch_up.enrolled).tickets,
             calls.CATALOGUE: downloads.catalogue,
             calls.FETCH: downloads.fetch,
             calls.MEASURE: catch_up.in_this_era(MeasurementService(context, view, catch_up.enrolled).measure),
@@ -94,7 +96,7 @@ async def run(context: Context, settings: Settings) -> None:
             serving(context.listen, context.credentials, handlers, LIMITS, reach.admit, may_be_proxied=is_proxied),
             running(reach.watch(), view.keep_census()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
-            running(view.fingerprints.share(store.bus), keep_clusters(view, settings.discover_tasks, leader.leads)),
+            running(view.fingerprints.share(store.bus), keep_clusters(view, settings, leader.leads)),
             running(markers.run(), review_nights(context, ledger, settings, evaluation_sets, leader.leads)),
         ):
             await context.stopping.wait()

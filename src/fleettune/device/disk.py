@@ -20,9 +20,8 @@ from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.inventory import Inventory
 from fleettune.device.forerunners import Bookmarks
 from fleettune.device.state_folder import require_room
-from fleettune.device.training.recent import RecentSketches
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.files import replace_file
+from fleettune.wire.files import erase_file, replace_file
 from fleettune.wire.refusals import Reason, Refused
 
 HISTORY_BYTES = 4 << 20
@@ -31,7 +30,7 @@ HELD_BACK_FILE, SKETCHES_FILE = "held-back.json", "sketches"
 
 def forget_examples(folder: Path) -> int:
     """Erases all that a state folder keeps of examples but their hashes. Returns how many were held back."""
-    RecentSketches(folder / SKETCHES_FILE).erase()
+    erase_file(folder / SKETCHES_FILE)
     return HeldBack(folder / HELD_BACK_FILE).erase()
 
 
@@ -85,7 +84,8 @@ class Disk:
         self._inventory, self.fingerprint = folder / "inventory", folder / "fingerprint"
         self.model, self._strays = folder / "model", folder / "strays"
         self.inventory = self._load_inventory()
-        self.held_back, self.sketches = HeldBack(folder / HELD_BACK_FILE), RecentSketches(folder / SKETCHES_FILE)
+        self.held_back = HeldBack(folder / HELD_BACK_FILE)
+        erase_file(folder / SKETCHES_FILE)  # 0.1.0 kept sketches without noise there
 
     @property
     def position(self) -> int:
@@ -140,12 +140,11 @@ class Disk:
             replace_file(self._strays, array("Q", digests).tobytes())
 
     def use_model(self, identity: str) -> None:
-        """Drops all that was made with another base model: its layers, sketches, and tokens held back."""
+        """Drops all that was made with another base model: its layers, its fingerprint, and tokens held back."""
         if self.notes.model not in ("", identity):
             remove_parts(self.model)
             self.notes.clusters = {}
             self.fingerprint.unlink(missing_ok=True)
-            self.sketches.erase()
             self.held_back.drop_unconfirmed(position=0)
         if self.notes.model != identity:
             self.notes.model = identity
@@ -175,7 +174,6 @@ class Disk:
         except Refused as refusal:
             if refusal.reason == Reason.NOT_ENROLLED:
                 self.held_back.erase()
-                self.sketches.erase()
             raise
 
     def save_notes(self) -> None:

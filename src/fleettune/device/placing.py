@@ -1,18 +1,28 @@
 """Decides which cluster trains each of a device's examples, and tells the coordinator about them."""
 
-from pathlib import Path
+import logging
+from collections.abc import Sequence
+from statistics import fmean
 
-import numpy as np
-
+from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.limits import Limits, measuring_bytes
 from fleettune.device.servers import Servers
 from fleettune.device.training.choosing import Chooser
+from fleettune.device.training.evaluation import Known, losses_under
 from fleettune.device.training.fingerprint import BLANK, Fingerprints
 from fleettune.device.training.gradient import Sketcher
-from fleettune.device.training.recent import KEPT, RecentSketches
 from fleettune.model.base import BaseModel
+from fleettune.model.batch import Tokens
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.fingerprint import TELLING
+from fleettune.wire.link import Link
+from fleettune.wire.refusals import Refused, TryAgain
+
+log = logging.getLogger(__name__)
+
+TRIES = 8
+"""To measure losses, over about half a minute. Sketches then decide alone."""
 
 
 class Placing:
@@ -20,22 +30,29 @@ class Placing:
 
     chooser: Chooser
 
-    def __init__(self, servers: Servers, base: BaseModel, sketches: RecentSketches, fingerprint: Path) -> None:
-        self._servers, self._sketches, self._sketcher = servers, sketches, Sketcher(base)
-        self._fingerprints = Fingerprints(self._sketcher, fingerprint)
+    def __init__(
+        self, servers: Servers, link: Link, base: BaseModel, disk: Disk, limits: Limits, hello: pb.HelloReply
+    ) -> None:
+        self._servers, self._link, self._base, self._disk, self._limits = servers, link, base, disk, limits
+        self._night, self._token_limit, self._sketcher = hello.round, hello.token_limit, Sketcher(base)
+        self._fingerprints = Fingerprints(self._sketcher, disk.fingerprint)
+        self._known: Known = {}
+        self._waiting: dict[int, str] = {}
+        """For what each run last waited, by its first example's digest."""
         self.centres = pb.Centres()
+
+    @property
+    def key(self) -> int | None:
+        """Changes whenever `clusters_of` may. None while there is no cluster."""
+        return self.centres.grouping if any(self.centres.clusters) else None
+
+    def clusters_of(self, examples: Examples, tasks: Sequence[str]) -> list[str]:
+        """The cluster of each of some consecutive examples, which is blank if its work is surely no cluster's."""
+        return Chooser(self._sketcher, examples, tasks, self._losses).clusters(self.centres)
 
     def read(self, backlog: Backlog) -> None:
         """Sketches the examples that are in memory."""
-        earlier_ED = self._sketches.before(backlog.examples)
-        if len(backlog.examples) < TELLING:  # holding one back must not be what leaves too few
-            held = backlog.held_back.some(0, len(backlog.held_back))
-            earlier_ED = np.vstack([earlier_ED, *(self._sketcher.mean([each]) for each in held)])
-        self.chooser = Chooser(self._sketcher, backlog.examples, backlog.tasks, earlier_ED, backlog.in_turn)
-
-    def remember(self, backlog: Backlog) -> None:
-        """Keeps the latest sketches, for a later night that has too few examples to tell."""
-        self._sketches.add(backlog.examples, self.chooser.latest_sketches(KEPT))
+        self.chooser = Chooser(self._sketcher, backlog.examples, backlog.tasks, self._losses, backlog.in_turn)
 
     def release(self) -> None:
         """Lets go of the examples, since two readings may not fit in memory."""
@@ -43,21 +60,49 @@ class Placing:
 
     def describe(self, request: pb.CheckInRequest, backlog: Backlog, first: int, is_behind: bool) -> None:
         """Fills in the cluster and the fingerprint. `is_behind`: another disk has described some of these examples."""
-        examples, fingerprints = backlog.examples, self._fingerprints
+        examples, fingerprints, run = backlog.examples, self._fingerprints, self.chooser.run_at(first)
         self.chooser.describe(request, self.centres, first)
+        request.has_waited = examples.digests[run.start] in self._waiting
         if is_behind:
             request.fingerprint = fingerprints.last() or BLANK
         elif backlog.in_turn < len(examples) and not self.centres.grouping:
             request.fingerprint = fingerprints.last()  # its next examples may be due to join those that wait
-        stop, waits = self.chooser.run_at(first).stop, request.is_surely_stray
-        request.fingerprint = request.fingerprint or fingerprints.latest(examples, first, stop, waits)
+        waits = request.is_surely_stray
+        request.fingerprint = request.fingerprint or fingerprints.latest(examples, first, run.stop, waits)
 
-    def wait(self, request: pb.CheckInRequest, reply: pb.CheckInReply, first: int) -> None:
-        """Rests while a cluster may be founded for its next examples."""
-        waits = 0 if reply.others_are_coming else self.chooser.has_waited(first)
-        # One whose night ends with its waits gives a busy coordinator longer.
-        self._servers.rest(reply.stray_wait_s * (max(1, waits / 2) if request.is_surely_stray else 1))
+    def wait(self, reply: pb.CheckInReply, backlog: Backlog, first: int) -> None:
+        """Rests while a cluster may be founded for its next examples. The history says why, once for each reason."""
+        run = self.chooser.run_at(first)
+        if self._waiting.get(digest := backlog.examples.digests[run.start]) != reply.why:
+            self._waiting[digest] = reply.why
+            self._disk.record(self._night, "waiting", why=reply.why, examples=run.stop - first)
+            log.info("Round %d: %d examples wait for %s.", self._night, run.stop - first, reply.why)
+        self._servers.rest(reply.stray_wait_s)
 
     def leg_stop(self, first: int, cluster: str) -> int:
         """Where a leg in that cluster must end."""
         return self.chooser.leg_stop(self.centres, first, cluster)
+
+    def _losses(self, clusters: Sequence[str], examples: Sequence[Tokens]) -> dict[str, list[float]] | None:
+        """Each example's loss under each cluster's release, through a split server. They stay on the device."""
+        known = len(self._known)
+        for failures in range(TRIES):
+            tickets = self._servers.candidates(clusters).tickets
+            bodies = (pb.EvaluationTicket.FromString(each.body) for each in tickets.values())
+            cost = sum(measuring_bytes(self._base.config, each, examples) for each in bodies)
+            if tickets.keys() != {*clusters} or not self._limits.affords(cost):
+                return None
+            try:
+                losses = {name: self._under(tickets[name], examples) for name in clusters}
+            except (Refused, TryAgain) as failure:
+                log.debug("could not compare %s: %s", " and ".join(clusters), failure)
+                self._servers.back_off(failures)
+                continue
+            if len(self._known) > known:
+                means = {name: round(fmean(each), 3) for name, each in losses.items()}
+                self._disk.record(self._night, "compared", examples=len(examples), losses=means)
+            return losses
+        return None
+
+    def _under(self, ticket: pb.Sealed, examples: Sequence[Tokens]) -> list[float]:
+        return losses_under(self._link, self._base, ticket, examples, self._token_limit - 1, known=self._known)[0]

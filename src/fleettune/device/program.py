@@ -167,12 +167,11 @@ class Device:
         return self._disk.inventory
 
     def _start_replacing(self, rules: Sequence[Rule]) -> None:
-        """What was held back or sketched under fewer rules may have secrets, which a server could learn from it."""
+        """What was held back under fewer rules may have secrets, which a server could learn from it."""
         self._replacer = Replacer(rules, self._replacing_key) if rules else None
         if (names := self._replacer.names if self._replacer else []) != self._notes.replacing:
             if Counter(names) - Counter(self._notes.replacing):
                 self._disk.held_back.erase()
-                self._disk.sketches.erase()
             self._notes.replacing = names
             self._disk.save_notes()
 
@@ -274,7 +273,6 @@ class Device:
             neighbours = neighbours_in(backlog.examples.digests, in_turn, in_turn)
             held.add(self._night, backlog.first, newest, neighbours, backlog.total)
         held.drop_forsaken(self._inventory.queued_before(backlog.total))
-        self._placing.remember(backlog)
         self._disk.keep_strays(backlog.still_put_off(self._disk.strays))
         self._disk.save_inventory()
         return_freed_memory()
@@ -311,7 +309,7 @@ class Device:
         """Returns why there is no more to do."""
         self._disk.train_in(hello.era, hello.era_positions)
         self.progress, self._missing = {}, 0
-        self._placing = Placing(self._servers, self._base, self._disk.sketches, self._disk.fingerprint)
+        self._placing = Placing(self._servers, self._link, self._base, self._disk, self._limits, hello)
         self._put_off, self._ledger_position = array("Q"), hello.position
         self._notes.began = self._night, self._inventory.position - self._saved
         self._most_in_memory = self._limits.examples_in_memory()
@@ -341,7 +339,7 @@ class Device:
                 self._placing.centres = reply.centres
                 is_reordered = self._put_off_strays(backlog)
             elif reply.HasField("stray_wait_s"):
-                self._placing.wait(request, reply, self._inventory.position - backlog.first)
+                self._placing.wait(reply, backlog, self._inventory.position - backlog.first)
             elif reply.HasField("put_off"):
                 self._put_off_examples_for(request.cluster, backlog)
             elif reply.HasField("fetch_layers"):

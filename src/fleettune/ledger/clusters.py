@@ -10,7 +10,8 @@ def regroup(state: State, record: Regroup) -> str | None:
     named = {*record.kept, *(new.parent for new in record.founded if new.parent)}
     if record.grouping != state.grouping or not named <= state.centres.keys():
         return "the clusters have changed since"
-    state.grouping, state.proposed = state.grouping + 1, record.proposed
+    state.grouping += bool(record.kept or record.founded or record.proposed != state.proposed)
+    state.proposed, state.counted = record.proposed, max(state.counted, record.counted)
     for name, centres in record.kept.items():
         state.clusters[name].centres = centres
     for new in record.founded:

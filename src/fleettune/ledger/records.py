@@ -137,6 +137,8 @@ class Regroup(Record, frozen=True):
     why: str
     proposed: list[bytes] = []
     """The centres that belong to no cluster yet."""
+    counted: int = 0
+    """If it ends a census: the number of the ledger's last record when that began."""
 
 
 class Start(msgspec.Struct, frozen=True, array_like=True):

@@ -122,6 +122,8 @@ class Device(Struct, gc=False):
     cluster: str | None = None
     backlog_report: BacklogReport | None = None
     """Its latest report in this round."""
+    stray_since: int = 0
+    """The number of the record by which it last asked for a census, or 0 if it has gone on since."""
     leg: int | None = None
     strikes: int = 0
     """Refused updates in a row."""
@@ -215,6 +217,10 @@ class State(Struct):
     """Rises whenever the centres or the clusters' names change."""
     proposed: list[bytes] = []
     """Centres that belong to no cluster yet."""
+    latest_stray: int = 0
+    """The highest of the devices' `stray_since`."""
+    counted: int = 0
+    """The latest census has heard the strays that reported up to this record's number."""
     released_at: float = 0.0
     """When any cluster last had a release."""
     legs: dict[int, Leg] = {}

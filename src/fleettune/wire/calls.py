@@ -15,6 +15,8 @@ PROTOCOL = 2
 PROTOCOL_HEADER = "fleettune-protocol"
 SLOWEST_BYTES_PER_S = 20_000
 """The slowest upload of an update that either end waits for."""
+MOST_CANDIDATES = 4
+"""The most clusters among which a device chooses by its loss."""
 MOST_MEASURED = 128
 """The most examples in one device's measurement."""
 
@@ -38,6 +40,7 @@ class Call(Generic[Request, Reply]):
 HELLO = Call("coordinator", "Hello", pb.HelloRequest, pb.HelloReply)
 CHECK_IN = Call("coordinator", "CheckIn", pb.CheckInRequest, pb.CheckInReply)
 FORERUNNERS = Call("coordinator", "Forerunners", pb.ForerunnersRequest, pb.ForerunnersReply)
+CANDIDATES = Call("coordinator", "Candidates", pb.CandidatesRequest, pb.CandidatesReply)
 CATALOGUE = Call("coordinator", "Catalogue", pb.CatalogueRequest, pb.CatalogueReply)
 FETCH = Call("coordinator", "Fetch", pb.FetchRequest, pb.FetchReply)
 MEASURE = Call("coordinator", "Measure", pb.MeasureRequest, pb.MeasureReply)

@@ -32,7 +32,7 @@ MU = 0.5
 
 MOST_EXAMPLES = 512
 TELLING = 16
-"""A device with fewer examples founds no cluster, and does not choose its own."""
+"""A run of fewer examples is no evidence of a new task."""
 SAME_FORM = 0.125
 """Centres this close in form are twins: only the pairing tells them apart."""
 NEAR = 0.22
@@ -107,6 +107,11 @@ def decode_centres(centres: Iterable[bytes]) -> np.ndarray:
 
 def blurs(centres: Iterable[bytes]) -> np.ndarray:
     return _values(centres)[:, WIDTH]
+
+
+def may_be_labelled(centres: Sequence[bytes]) -> np.ndarray:
+    """C: whether its answers are labels, or within two standard deviations of being so."""
+    return decode_centres(centres)[:, REPEATS.start] + 2 * np.sqrt(blurs(centres) / FORM.stop) > LABELLED
 
 
 def _values(centres: Iterable[bytes]) -> np.ndarray:

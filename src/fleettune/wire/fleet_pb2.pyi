@@ -1077,8 +1077,8 @@ class CheckInRequest(_message.Message):
     CLUSTER_FIELD_NUMBER: _builtins.int
     SIGHTING_FIELD_NUMBER: _builtins.int
     IS_STRAY_FIELD_NUMBER: _builtins.int
+    HAS_WAITED_FIELD_NUMBER: _builtins.int
     IS_SURELY_STRAY_FIELD_NUMBER: _builtins.int
-    IS_OTHER_WORK_FIELD_NUMBER: _builtins.int
     HOME_FIELD_NUMBER: _builtins.int
     FOR_OTHER_CLUSTERS_FIELD_NUMBER: _builtins.int
     CAN_PUT_OFF_FIELD_NUMBER: _builtins.int
@@ -1105,13 +1105,13 @@ class CheckInRequest(_message.Message):
     grouping: _builtins.int
     """of the centres that it holds; unset if it has no examples"""
     cluster: _builtins.str
-    """the one whose centre is nearest to its next examples"""
+    """the one that it has chosen for its next examples"""
     is_stray: _builtins.bool
-    """its next examples fit no cluster, and it would wait for one to be founded"""
+    """its next examples may fit no cluster, so they wait for a census"""
+    has_waited: _builtins.bool
+    """it has asked for that census before"""
     is_surely_stray: _builtins.bool
     """they are further from every cluster than chance explains, so it trains them in none"""
-    is_other_work: _builtins.bool
-    """its examples are too few to choose by, and unlike its earlier ones"""
     home: _builtins.str
     """if only a few last examples of another task are left: the cluster of its work"""
     for_other_clusters: _builtins.int
@@ -1150,8 +1150,8 @@ class CheckInRequest(_message.Message):
         cluster: _builtins.str = ...,
         sighting: Global___Sighting | None = ...,
         is_stray: _builtins.bool = ...,
+        has_waited: _builtins.bool = ...,
         is_surely_stray: _builtins.bool = ...,
-        is_other_work: _builtins.bool = ...,
         home: _builtins.str = ...,
         for_other_clusters: _builtins.int = ...,
         can_put_off: _builtins.bool = ...,
@@ -1160,7 +1160,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "highest_version", b"highest_version", "home", b"home", "is_other_work", b"is_other_work", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -1181,7 +1181,13 @@ class Sighting(_message.Message):
 
     NEAREST_FIELD_NUMBER: _builtins.int
     OVERLAPS_FIELD_NUMBER: _builtins.int
+    EXAMPLES_FIELD_NUMBER: _builtins.int
+    IS_LABELLED_FIELD_NUMBER: _builtins.int
     nearest: _builtins.int
+    examples: _builtins.int
+    """how many it speaks for"""
+    is_labelled: _builtins.bool
+    """their answers repeat"""
     @_builtins.property
     def overlaps(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """if it favours a few answers: those that its other answers are like"""
@@ -1191,14 +1197,81 @@ class Sighting(_message.Message):
         *,
         nearest: _builtins.int = ...,
         overlaps: _abc.Iterable[_builtins.int] | None = ...,
+        examples: _builtins.int = ...,
+        is_labelled: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["nearest", b"nearest", "overlaps", b"overlaps"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["examples", b"examples", "is_labelled", b"is_labelled", "nearest", b"nearest", "overlaps", b"overlaps"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Sighting: _TypeAlias = Sighting  # noqa: Y015
+
+@_typing.final
+class CandidatesRequest(_message.Message):
+    """Asks for the means to measure its loss under these clusters' releases. The losses stay on the device."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CLUSTERS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def clusters(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
+    def __init__(
+        self,
+        *,
+        clusters: _abc.Iterable[_builtins.str] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["clusters", b"clusters"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___CandidatesRequest: _TypeAlias = CandidatesRequest  # noqa: Y015
+
+@_typing.final
+class CandidatesReply(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    @_typing.final
+    class TicketsEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        @_builtins.property
+        def value(self) -> Global___Sealed: ...
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: Global___Sealed | None = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _typing.Literal["value", b"value"]  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    TICKETS_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def tickets(self) -> _containers.MessageMap[_builtins.str, Global___Sealed]:
+        """an EvaluationTicket for each that has a release; none while no split server is up"""
+
+    def __init__(
+        self,
+        *,
+        tickets: _abc.Mapping[_builtins.str, Global___Sealed] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["tickets", b"tickets"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___CandidatesReply: _TypeAlias = CandidatesReply  # noqa: Y015
 
 @_typing.final
 class LineCounts(_message.Message):
@@ -1303,7 +1376,6 @@ class CheckInReply(_message.Message):
     CENTRES_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
-    OTHERS_ARE_COMING_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
     position: _builtins.int
@@ -1317,11 +1389,9 @@ class CheckInReply(_message.Message):
     token_limit: _builtins.int
     """its longest example is more than it may train: cut them to this, and check in again"""
     stray_wait_s: _builtins.float
-    """a cluster may be founded for it: wait so long, and check in again"""
+    """a cluster may be founded for it: wait so long, and check in again. `why` says for what"""
     why: _builtins.str
     """with a ticket: why it has that cut, rank and batch"""
-    others_are_coming: _builtins.bool
-    """with a stray's wait: the fleet has yet to call, so this wait does not count"""
     bookmark: _builtins.bytes
     """with a position: that of the last acknowledged update"""
     @_builtins.property
@@ -1348,12 +1418,11 @@ class CheckInReply(_message.Message):
         centres: Global___Centres | None = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
-        others_are_coming: _builtins.bool = ...,
         bookmark: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "others_are_coming", b"others_are_coming", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "put_off", "fetch_layers", "token_limit", "stray_wait_s", "centres"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
@@ -1389,6 +1458,7 @@ class Centres(_message.Message):
     CENTRES_FIELD_NUMBER: _builtins.int
     CLUSTERS_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
+    RELEASED_FIELD_NUMBER: _builtins.int
     grouping: _builtins.int
     @_builtins.property
     def centres(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]: ...
@@ -1400,6 +1470,10 @@ class Centres(_message.Message):
     def labels(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
         """the cluster of each task that the operator has named"""
 
+    @_builtins.property
+    def released(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the clusters that have an adapter to measure a loss under"""
+
     def __init__(
         self,
         *,
@@ -1407,10 +1481,11 @@ class Centres(_message.Message):
         centres: _abc.Iterable[_builtins.bytes] | None = ...,
         clusters: _abc.Iterable[_builtins.str] | None = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
+        released: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "clusters", b"clusters", "grouping", b"grouping", "labels", b"labels"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "clusters", b"clusters", "grouping", b"grouping", "labels", b"labels", "released", b"released"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -88,16 +88,11 @@ class CheckInService:
             raise Refused(device.excuse, "too many of its updates in a row were refused or lost tonight")
         if self._is_a_clone_training(device, request):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
-        if request.fingerprint:
-            self._view.fingerprints.note(name, Report.of(request))
         if first := clustering.centres_for(request, state):
             return first
-        is_waking = timing.is_fleet_waking(state, self._settings, self._ledger.now())
-        if not self._settings.discover_tasks:
-            request.is_stray = request.is_surely_stray = False
-        if request.is_stray:
-            return await self._wait_for_founding(name, device, request, is_waking)
-        cluster = clustering.cluster_for(request, state.centres, device.cluster)
+        if wait := await self._wait_if_stray(name, device, request):
+            return wait
+        cluster = clustering.cluster_for(request, state)
         if backlog.total == backlog.position:
             cluster = cluster or device.cluster
             has_changed = (
@@ -108,14 +103,10 @@ class CheckInService:
             return pb.CheckInReply(finished="nothing is left to train")
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
             return pb.CheckInReply(token_limit=limit)
-        if is_early := self._is_too_early_to_place(device, request, is_waking):
-            cluster = None
         try:
             if request.is_surely_stray:
-                why = "its work is like no cluster's, and too few devices do it to found one without `fleettune task`"
+                why = "its work is like no cluster's, and there is too little of it to found one without `fleettune task`"
                 raise Refused(Reason.FITS_NO_CLUSTER, why)
-            if state.centres and not (cluster or is_early):
-                raise Refused(Reason.TOO_FEW_EXAMPLES, "its examples are too few to show their task, and wait for more")
             await self._check_allowance(device, cluster, backlog.total - backlog.position)
             waiting = self._waiting(name, device, cluster, request)
         except Refused as refusal:
@@ -127,8 +118,8 @@ class CheckInService:
         has_changed = is_news(device, request, cluster)
         if has_changed and not await self._reporter.record(name, request, cluster):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
-        if is_early or self._is_too_early_to_size(cluster):
-            waited_s = 0 if is_early else self._ledger.now() - state.round.opened_at
+        if self._is_too_early_to_size(cluster):
+            waited_s = self._ledger.now() - state.round.opened_at
             return pb.CheckInReply(call_again_s=max(clustering.STRAY_WAIT_S, waited_s / 10))
         if 0 < request.layers < waiting.plan.cut:
             return pb.CheckInReply(fetch_layers=waiting.plan.cut)
@@ -138,30 +129,27 @@ class CheckInService:
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         return await self._hold(waiting)
 
-    async def _wait_for_founding(
-        self, name: str, device: Device, request: pb.CheckInRequest, is_waking: bool
-    ) -> pb.CheckInReply:
-        """A device waits only so many times, so a silent ledger must first show that it could record a founding."""
+    async def _wait_if_stray(self, name: str, device: Device, request: pb.CheckInRequest) -> pb.CheckInReply | None:
+        """Notes its fingerprint, and says for what it must wait. From here on, `is_stray` is whether it must."""
         state, view, now = self._ledger.state, self._view, self._ledger.now()
+        if request.fingerprint:
+            view.fingerprints.note(name, Report.of(request, state.grouping))
+        if not self._settings.discover_tasks:
+            request.is_stray = request.is_surely_stray = False
         may_come = clustering.may_founders_come(state, view.census, self._settings.close_at_share)
-        is_free = is_waking or (may_come and request.is_surely_stray)
-        is_due = is_news(device, request, device.cluster) or (not is_free and now > state.time + REPORT_EVERY_S)
+        is_first, why = clustering.is_first_call(request), clustering.why_wait(request, device, state, may_come, now)
+        request.is_stray = bool(why)
+        if not why:
+            return None
+        is_due = is_first or is_news(device, request, device.cluster)
         if is_due and not await self._reporter.record(name, request, None):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
-        return clustering.wait_for_founding(state, is_free, now)
+        return clustering.wait(state, why, now)
 
     def _is_a_clone_training(self, device: Device, request: pb.CheckInRequest) -> bool:
         """A new ticket would end its leg, and the two would undo each other's until both were refused."""
         leg = self._ledger.state.legs.get(device.leg or 0)
         return bool(leg and 0 < request.lost_leg < leg.number and self._ledger.now() < leg.heard_at + CLONE_SILENT_S)
-
-    def _is_too_early_to_place(self, device: Device, request: pb.CheckInRequest, is_waking: bool) -> bool:
-        """A new device that cannot choose takes the only cluster, once it is clear that there is only one."""
-        state = self._ledger.state
-        if device.cluster or not (self._settings.discover_tasks and len(state.centres) == 1):
-            return False
-        is_unsettled = is_waking or timing.may_find_more_tasks(state, self._view.census, self._ledger.now())
-        return is_unsettled and clustering.has_too_few_to_tell(request)
 
     def _is_too_early_to_size(self, cluster: str | None) -> bool:
         """Passes are sized so that a cluster's devices finish together. The first of a few would be planned for as if

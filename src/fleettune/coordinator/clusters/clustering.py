@@ -1,50 +1,26 @@
-"""Tells devices of the clusters' centres, and places a device that cannot choose among them. Pure functions."""
+"""What a check-in needs to know of the clusters: their centres, the device's cluster, and why a stray must wait.
 
-import math
-from collections.abc import Mapping, Sequence
-
-import numpy as np
+A *stray* is a device whose next examples may fit no cluster. Before there are any clusters, every device is one.
+"""
 
 from fleettune.coordinator.clusters.proposing import quorum
 from fleettune.coordinator.rounds.census import FleetCensus
-from fleettune.ledger.state import State
+from fleettune.ledger.state import Device, State
+from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.fingerprint import TELLING, decode, decode_centres
 
-Centres = Mapping[str, Sequence[bytes]]
-"""Each cluster's centres."""
-
-ODDS = 1000
-"""How much likelier a fingerprint must be in one cluster than in any other, to place a device."""
 STRAY_WAIT_S, STRAY_CALLS_PER_S = 0.5, 10_000
 LONGEST_STRAY_WAIT_S = 5.0
 
-
-def cluster_for(request: pb.CheckInRequest, centres: Centres, last: str | None) -> str | None:
-    """The device's own choice, or what its fingerprint shows beyond doubt, or where it was, or the only one.
-
-    It is left to wait if it has too few examples, or if they are surely no cluster's.
-    """
-    if request.is_surely_stray:
-        return None
-    if request.cluster in centres:
-        return request.cluster
-    if not centres or not request.fingerprint:
-        return None
-    if len(centres) == 1:
-        return next(iter(centres))
-    point = decode([request.fingerprint])
-    (least, likeliest), (second, _), *_ = sorted(
-        (np.sum(((decode_centres(own) - point.means_ND) / point.noise_ND) ** 2, axis=1).min() / 2, name)
-        for name, own in centres.items()
-    )
-    if second - least > math.log(ODDS) or not has_too_few_to_tell(request):
-        return likeliest
-    return last if last in centres and not request.is_other_work else None
+FOR_CENSUS = "a census of the fleet, which may found a cluster for its work"
+FOR_FOUNDERS = "more devices with its work, which is like no cluster's"
 
 
-def has_too_few_to_tell(request: pb.CheckInRequest) -> bool:
-    return not request.cluster and request.backlog.total - request.backlog.position < TELLING
+def centres_message(state: State) -> pb.Centres:
+    names, centres = zip(*state.all_centres, strict=True) if state.all_centres else ((), ())
+    labels = {label: name for name in state.centres if (label := state.clusters[name].label)}
+    released = [name for name in state.centres if state.clusters[name].released.weights]
+    return pb.Centres(grouping=state.grouping, centres=centres, clusters=names, labels=labels, released=released)
 
 
 def centres_for(request: pb.CheckInRequest, state: State) -> pb.CheckInReply | None:
@@ -53,23 +29,49 @@ def centres_for(request: pb.CheckInRequest, state: State) -> pb.CheckInReply | N
     return pb.CheckInReply(centres=centres_message(state)) if is_stale else None
 
 
+def cluster_for(request: pb.CheckInRequest, state: State) -> str | None:
+    """The device's own choice, or the cluster nearest to its fingerprint. None if its work is surely no cluster's."""
+    if request.is_surely_stray:
+        return None
+    if request.cluster in state.centres:
+        return request.cluster
+    if not (state.centres and request.fingerprint):
+        return None
+    names, centres = zip(*(each for each in state.all_centres if each[0]), strict=True)
+    mean_1D = wire.decode([request.fingerprint]).means_ND
+    return names[wire.nearest(mean_1D, wire.decode_centres(centres), wire.blurs(centres))[0]]
+
+
+def awaits_census(state: State, device: Device) -> bool:
+    return device.stray_since > max(state.counted, state.round.opened_in) and not device.revoked
+
+
+def is_first_call(request: pb.CheckInRequest) -> bool:
+    """Whether it asks for a census for these examples, and has not before."""
+    return request.is_stray and not request.has_waited
+
+
+def why_wait(
+    request: pb.CheckInRequest, device: Device, state: State, may_founders_come: bool, now: float
+) -> str | None:
+    """What its next examples must wait for, if anything. No wait outlasts the time in which they could be trained."""
+    if request.backlog.total == request.backlog.position or now >= state.round.last_call:
+        return None
+    if not state.centres or is_first_call(request) or (request.is_stray and awaits_census(state, device)):
+        return FOR_CENSUS
+    return FOR_FOUNDERS if request.is_surely_stray and may_founders_come else None
+
+
 def may_founders_come(state: State, census: FleetCensus, close_at_share: float) -> bool:
-    """Whether the round awaits enough devices to found a cluster with the strays. Any may yet come to such work."""
+    """Whether the round stays open for enough devices to found a cluster with the strays."""
     if census.round != state.round.number:
         return True
     others = census.unfinished - census.strays
     return census.unfinished >= quorum(census.enrolled) and 1 - others / census.enrolled < close_at_share
 
 
-def wait_for_founding(state: State, others_are_coming: bool, now: float) -> pb.CheckInReply:
-    """The wait of a device that fits no cluster. One may be founded soon, and a leg can be a whole night."""
+def wait(state: State, why: str, now: float) -> pb.CheckInReply:
     wait_s = STRAY_WAIT_S + len(state.devices) / STRAY_CALLS_PER_S
-    if others_are_coming:  # this may last all night
+    if why == FOR_FOUNDERS:  # this may last most of the night
         wait_s = max(wait_s, min((now - state.round.opened_at) / 100, LONGEST_STRAY_WAIT_S))
-    return pb.CheckInReply(stray_wait_s=wait_s, others_are_coming=others_are_coming)
-
-
-def centres_message(state: State) -> pb.Centres:
-    names, centres = zip(*state.all_centres, strict=True) if state.all_centres else ((), ())
-    labels = {label: name for name in state.centres if (label := state.clusters[name].label)}
-    return pb.Centres(grouping=state.grouping, centres=centres, clusters=names, labels=labels)
+    return pb.CheckInReply(stray_wait_s=wait_s, why=why)

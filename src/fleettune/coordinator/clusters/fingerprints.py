@@ -19,13 +19,15 @@ SHARE_EVERY_S = 0.05
 
 class Report(NamedTuple):
     fingerprint: bytes
+    grouping: int = 0
+    """Of the centres that it held."""
     sighting: Sighting | None = None
 
     @classmethod
-    def of(cls, request: pb.CheckInRequest) -> "Report":
+    def of(cls, request: pb.CheckInRequest, grouping: int) -> "Report":
         seen = request.sighting
-        sighting = Sighting(request.grouping, seen.nearest, sorted(set(seen.overlaps)), request.is_surely_stray)
-        return cls(request.fingerprint, sighting if request.HasField("sighting") else None)
+        sighting = Sighting(seen.nearest, sorted(set(seen.overlaps)), seen.examples, seen.is_labelled)
+        return cls(request.fingerprint, grouping, sighting if request.HasField("sighting") else None)
 
 
 _decode = msgspec.msgpack.Decoder(dict[str, Report]).decode

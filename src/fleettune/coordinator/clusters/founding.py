@@ -17,15 +17,19 @@ from fleettune.wire.fingerprint import FORM, NEAR, NEAR_DECLARED
 
 OVERLAPPING = 0.3
 """How often, at least, a device of one group has a given favourite of the other's. Tasks may share a label or two."""
+ENOUGH_EXAMPLES = 100
+"""The fewest with which a group founds a cluster. With fewer, an adapter of its own is worse than a shared one."""
+BLIND = 0.04
+"""The blur from which noise hides a centre's favourite labels, and so any overlap. It is that of about 270 examples."""
 
 
 class Sighting(NamedTuple):
-    """What a device saw of its own examples, among the centres of one grouping. Centres are named by their index."""
+    """What a device saw of its own examples. Centres are named by their index."""
 
-    grouping: int
     nearest: int
     overlaps: list[int]
-    fits_no_cluster: bool = False
+    examples: int
+    is_labelled: bool = False
 
 
 class Founding(NamedTuple):
@@ -34,43 +38,61 @@ class Founding(NamedTuple):
     """The devices on whose word its new clusters are founded."""
 
 
-def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Founding | None:
-    """Gives proposed centres to clusters, old or new. Those that too few devices have spoken for stay proposed."""
+def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Founding:
+    """Gives proposed centres to clusters, old or new. Those with too little evidence behind them stay proposed.
+
+    A fleet that has no cluster gets one for its largest group, whatever the evidence.
+    """
+    if not state.proposed:
+        return Founding(Regroup(state.grouping, {}, [], _why(0, 0)), [])
     owners, centres = zip(*state.all_centres, strict=True)
-    centres_CD = wire.decode_centres(centres)
-    current = {name: each for name, each in sightings.items() if each.grouping == state.grouping}
-    witnesses = [[name for name, each in current.items() if each.nearest == index] for index in range(len(centres))]
-    forms_CF, owned = centres_CD[:, FORM], [index for index, owner in enumerate(owners) if owner]
+    witnesses = [[name for name in sorted(sightings) if sightings[name].nearest == at] for at in range(len(centres))]
+    forms_CF, owned = wire.decode_centres(centres)[:, FORM], [index for index, owner in enumerate(owners) if owner]
     apart_CC = np.linalg.norm(forms_CF[:, None] - forms_CF, axis=2)
     reaches_C = np.array([NEAR_DECLARED if _is_only_declared(state, owner) else NEAR for owner in owners])
     is_twin_C = np.tril(apart_CC == 0, -1).any(axis=1)
     is_near_CC = (apart_CC < NEAR) & ~is_twin_C & ~is_twin_C[:, None]
     may_overlap_C = ~is_twin_C | np.array(list(map(bool, owners)))  # a new twin has its sibling's labels
-    overlap_CC = _overlapping(owners, list(current.values()), quorum) & may_overlap_C & may_overlap_C[:, None]
-    joined_CC = is_near_CC | overlap_CC
-    kept = {name: list(own) for name, own in state.centres.items()}
-    founded, founders, proposed = [], [], []
-    for group in _connected(joined_CC):
+    overlap_CC = _overlapping(owners, list(sightings.values()), quorum) & may_overlap_C & may_overlap_C[:, None]
+
+    def examples_of(group: Sequence[int]) -> int:
+        return sum(sightings[name].examples for index in group for name in witnesses[index])
+
+    kept, founded, founders, proposed = dict[str, list[bytes]](), list[NewCluster](), [], []
+    taken = [centres[index] for index in owned]
+    for group in sorted(_connected(is_near_CC | overlap_CC), key=examples_of, reverse=True):
         new, old = [index for index in group if not owners[index]], [index for index in group if owners[index]]
-        heard = [name for index in new for name in witnesses[index]]
+        heard, own = [name for index in new for name in witnesses[index]], [centres[index] for index in new]
         if heard and not old and not is_twin_C[new].any():  # depots that all favour labels surround their task's mean
-            middle_F = forms_CF[[current[name].nearest for name in heard]].mean(axis=0)
+            middle_F = forms_CF[[sightings[name].nearest for name in heard]].mean(axis=0)
             is_within_C = np.linalg.norm(forms_CF - middle_F, axis=1) < reaches_C
             old = [index for index in owned if is_within_C[index]]
+        has_enough = len(heard) >= quorum and examples_of(new) >= ENOUGH_EXAMPLES
         if old:
             for index in new:
-                kept[owners[old[apart_CC[index, old].argmin()]]].append(centres[index])
-        elif len(heard) >= quorum:
-            parent = owners[owned[apart_CC[new][:, owned].min(axis=0).argmin()]]
-            founded.append(NewCluster(centres[new[0]], parent, [centres[index] for index in new[1:]]))
-            founders += heard
+                owner = owners[old[apart_CC[index, old].argmin()]]
+                kept.setdefault(owner, list(state.centres[owner])).append(centres[index])
+        elif not taken or (has_enough and not _may_be_depots(own, [sightings[name] for name in heard], taken)):
+            parent = owners[owned[apart_CC[new][:, owned].min(axis=0).argmin()]] if owned else None
+            founded.append(NewCluster(own[0], parent, own[1:]))
+            founders, taken = founders + heard, taken + own
         else:
-            proposed += [centres[index] for index in new]
-    if len(proposed) == len(state.proposed):
-        return None
-    who = "1 device does" if len(founders) == 1 else f"{len(founders)} devices do"
-    why = f"{who} work that no cluster does" if founded else "more groups do the same work"
-    return Founding(Regroup(state.grouping, kept, founded, why, proposed), founders)
+            proposed += new
+    why = _why(len(founded), len(founders))
+    return Founding(Regroup(state.grouping, kept, founded, why, [centres[at] for at in sorted(proposed)]), founders)
+
+
+def _why(clusters: int, devices: int) -> str:
+    if not clusters:
+        return "a census found no new task"
+    found = "a new task" if clusters == 1 else f"{clusters} new tasks"
+    return f"a census found {found}" + (f", on {devices:,} device{'s' if devices > 1 else ''}" if devices else "")
+
+
+def _may_be_depots(own: Sequence[bytes], heard: Sequence[Sighting], taken: Sequence[bytes]) -> bool:
+    """Whether a group gives labels, as some cluster may, and is too blurred for an overlap with it to have shown."""
+    is_labelled = 2 * sum(each.is_labelled for each in heard) >= len(heard)
+    return is_labelled and wire.blurs(own).min() > BLIND and bool(wire.may_be_labelled(taken).any())
 
 
 def _is_only_declared(state: State, name: str) -> bool:

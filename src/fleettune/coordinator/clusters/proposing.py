@@ -4,6 +4,7 @@ A centre is a group's mean fingerprint. It stays where it was put, so a group th
 is blurred by noise gives way, to a sharper mean that it could have been.
 """
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ from itertools import combinations
 import numpy as np
 
 from fleettune.coordinator.clusters.bisection import FAR_FORM, blur_of, divide, mean_of, twins
-from fleettune.ledger.records import NewCluster, Regroup
+from fleettune.ledger.records import Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
 from fleettune.wire.fingerprint import FORM, LUCK, PAIRING, Points
@@ -52,39 +53,29 @@ class _Centre:
         return cls(trusted * mean_of(group), trusted * blur)
 
 
-def propose(state: State, fingerprints: Sequence[bytes], fleet_size: int, discovers: bool = True) -> Regroup | None:
-    """Proposes centres from each device's latest fingerprint, of which there is at least one.
+def propose(state: State, fingerprints: Sequence[bytes], quorum: int, discovers: bool = True) -> Regroup | None:
+    """Proposes centres for groups of `quorum` fingerprints or more. None leaves things as they are.
 
-    None leaves things as they are. A fleet that has no cluster gets one at once, from its largest group.
+    The order of the fingerprints, of which there is at least one, does not matter.
     """
     # Equal fingerprints share their noise, as those of cloned devices do, and so are one piece of evidence.
-    distinct = list(dict.fromkeys(fingerprints))
+    distinct = sorted(set(fingerprints))
     everyone = wire.decode([distinct[index] for index in np.random.default_rng(0).permutation(len(distinct))[:SAMPLE]])
-    found = _centres_in(state) or [_Centre.of(everyone)]
-    if discovers:
-        fewest = quorum(fleet_size * len(everyone) / len(distinct))
-        telling = everyone[everyone.examples_N >= wire.TELLING]
-        found = _with_new_groups(found, telling, fewest, is_small=fleet_size <= SMALL_FLEET)
+    telling, fewest = everyone[everyone.examples_N >= wire.TELLING], math.ceil(quorum * len(everyone) / len(distinct))
+    found = _centres_in(state)
+    if discovers and len(telling):
+        found = found or [_Centre.of(_largest([*map(_one_task_of, divide(telling, fewest, MOST_CENTRES))]))]
+        found = _with_new_groups(found, telling, fewest)
+    found = found or [_Centre.of(everyone)]
 
     def centres_of(name: str) -> list[bytes]:
         return [wire.encode_centre(centre.mean_D, centre.blur) for centre in found if centre.cluster == name]
 
-    kept = {name: centres_of(name) for name in state.centres}
-    proposed = centres_of("") if discovers or not kept else []
-    if not kept:
-        sizes = [len(members) for _, members in _members(found, everyone)]
-        first = NewCluster(proposed.pop(int(np.argmax(sizes))), None)
-        return Regroup(state.grouping, {}, [first], "the first devices have called", proposed)
-    if kept == state.centres and proposed == state.proposed:
+    changed = {name: centres_of(name) for name, own in state.centres.items() if own != centres_of(name)}
+    proposed = centres_of("") if discovers or not state.centres else []
+    if not changed and proposed == state.proposed:
         return None
-    why = "some devices' fingerprints are far from every centre"
-    return Regroup(state.grouping, kept, [], why, proposed)
-
-
-def centre_of(fingerprint: bytes) -> bytes | None:
-    """None if it is mostly noise."""
-    blur = blur_of(point := wire.decode([fingerprint]))
-    return wire.encode_centre(mean_of(point), blur) if blur <= MOST_BLUR else None
+    return Regroup(state.grouping, changed, [], "some devices' fingerprints are far from every centre", proposed)
 
 
 def _centres_in(state: State) -> list[_Centre]:
@@ -97,12 +88,9 @@ def _centres_in(state: State) -> list[_Centre]:
     ]
 
 
-def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int, is_small: bool) -> list[_Centre]:
+def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int) -> list[_Centre]:
     if len(centres) >= MOST_CENTRES:
         centres = _without_spares(centres, fleet, fewest)
-    if len(centres) == 1 and not centres[0].cluster and len(fleet) >= fewest:  # the whole fleet's mean is no group's
-        first, *_ = divide(fleet, fewest, MOST_CENTRES)
-        centres = [_Centre.of(_largest(divide(first, 1, MOST_PARTS)))]
     room = max(MOST_CENTRES, len(centres))
     for _ in range(2):  # the second mends the first, whose cuts may go through a task
         for centre, members in _members(centres, fleet):
@@ -110,7 +98,7 @@ def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int, is_smal
             cores = [_one_task_of(group) for group in groups]
             _sharpen(centre, [core for core in cores if len(core) >= fewest])
             for whole, core in zip(groups, cores, strict=True):
-                group = whole if len(core) < fewest and not is_small and _may_be_one_task(whole) else core
+                group = whole if len(core) < fewest and _may_be_one_task(whole) else core
                 if _is_apart(group, centres) and len(own := _without_strangers(group, centres)) >= fewest:
                     centres.append(_Centre.of(own))
     used = [each for each, own in _members(centres, fleet) if each.cluster or len(own)]

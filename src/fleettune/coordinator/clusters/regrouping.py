@@ -1,88 +1,139 @@
-"""The leading coordinator's loop that proposes centres, founds clusters and retires empty ones."""
+"""The census: the leading coordinator proposes centres, hears the strays, and founds their clusters in one record."""
 
 import asyncio
 import logging
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping
-from contextlib import suppress
+from dataclasses import dataclass
 from typing import NoReturn
 
-from fleettune.coordinator.clusters import founding, lone_devices, proposing
+from msgspec.structs import replace
+
+from fleettune.coordinator.clusters import founding, proposing
+from fleettune.coordinator.clusters.clustering import awaits_census
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
+from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import Regroup, Retire
+from fleettune.ledger.rules import Rejected
 from fleettune.ledger.state import State
 from fleettune.store.errors import StoreUnavailable
 
 log = logging.getLogger(__name__)
 
-REGROUP_EVERY_S = 1.0
-"""The pause between regroupings, in which devices see new centres before those are judged."""
+ENOUGH_CALLERS = 2000
+"""A census waits for no more devices than this. A later one takes in the rest."""
+HEARING_S = 20.0
+"""The longest wait for a stray to say what it makes of the centres. It calls at least every few seconds."""
+CENSUS_EVERY_S = 1.0
 MOST_FOUNDINGS = 3
 """The clusters that one device's word counts towards in a night, so that a few liars cannot use up the centres."""
 EMPTY_ROUNDS = 3
 
 
-class Regrouper:
-    """Chooses the next change to the clusters. It remembers who has founded one tonight.
+def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: float) -> bool:
+    """Whether a census now might miss a device that is switched on.
 
-    A founding is put off once if more centres can be proposed first, since its own may be a blend of two tasks.
+    The first clusters also wait while new devices keep calling, since a fleet's first night has models to download.
     """
+    if census.round != state.round.number:
+        return True
+    if census.reported >= ENOUGH_CALLERS or not settings.discover_tasks:
+        return False
+    is_invited = any(len(each.used_by) < each.uses for each in state.invitations.values())
+    may_grow = not state.centres and (census.reported < census.enrolled or is_invited)
+    ends_at = min(census.grew_at + settings.idle_call_s, state.round.opened_at + state.round.window_s / 10)
+    return (may_grow and now < ends_at) or timing.awaits_callers(state, census, settings, now)
+
+
+@dataclass
+class _Census:
+    began_in: int
+    """The number of the ledger's last record then."""
+    strays: list[str]
+    deadline: float
+    has_proposed: bool = False
+
+
+class Regrouper:
+    """Chooses the next change to the clusters. It remembers the census under way, and who has founded one tonight."""
 
     def __init__(self, discovers: bool = True) -> None:
-        self._discovers, self._has_put_off = discovers, False
-        self._night, self._foundings, self._lone_proposals = 0, Counter[str](), Counter[str]()
+        self._discovers, self._night, self._foundings = discovers, 0, Counter[str]()
+        self.census: _Census | None = None
 
-    def next_record(self, state: State, reports: Mapping[str, Report]) -> Regroup | Retire | None:
+    def next_record(self, state: State, reports: Mapping[str, Report], now: float) -> Regroup | Retire | None:
+        """Takes a census one step further, or begins one. Set `census` to None if the record does not land."""
         if state.round.number != self._night:
-            self._night, self._foundings, self._lone_proposals = state.round.number, Counter(), Counter()
-        members = Counter(each.cluster for each in state.devices.values() if each.cluster and not each.revoked)
-        in_use = {
-            name
-            for each in state.devices.values()
-            if not each.revoked
-            for name, own in each.adapters.items()
-            if own.is_in_use
+            self._night, self._foundings, self.census = state.round.number, Counter(), None
+        if not self.census:
+            if retirement := _retirement(state):
+                return retirement
+            strays = [name for name, each in state.devices.items() if each.stray_since > state.round.opened_in]
+            self.census = _Census(state.number, strays, now + HEARING_S)
+        census, heard = self.census, {name: each for name, each in reports.items() if each.grouping == state.grouping}
+        if now < census.deadline and any(name not in heard for name in census.strays):
+            return None
+        placed = sum(bool(each.cluster) and not each.revoked for each in state.devices.values())
+        fleet_size = max(len(reports), placed)
+        quorum = proposing.quorum(fleet_size) if _needs_company(state) else 1
+        if reports and not census.has_proposed:
+            census.has_proposed, census.deadline = True, now + HEARING_S
+            fingerprints = [each.fingerprint for each in reports.values()]
+            if proposal := proposing.propose(state, fingerprints, quorum, self._discovers):
+                return proposal
+        self.census = None
+        trusted = {
+            name: each.sighting for name, each in heard.items() if self._foundings[name] < MOST_FOUNDINGS and each.sighting
         }
-        for name in state.centres.keys() - members.keys() - in_use:
-            if not (cluster := state.clusters[name]).label and self._night - cluster.used_in > EMPTY_ROUNDS:
-                return Retire(name, f"it has had no devices for {EMPTY_ROUNDS} rounds")
-        fleet_size, fingerprints = max(len(reports), members.total()), [each.fingerprint for each in reports.values()]
-        if self._discovers and state.proposed and state.centres:
-            heard = {name: each.sighting for name, each in reports.items() if each.sighting}
-            trusted = {name: each for name, each in heard.items() if self._foundings[name] < MOST_FOUNDINGS}
-            if verdict := founding.judge(state, trusted, proposing.quorum(fleet_size)):
-                may_wait = verdict.founders and not self._has_put_off
-                sharper = proposing.propose(state, fingerprints, fleet_size) if may_wait else None
-                self._has_put_off = bool(sharper)
-                if sharper:
-                    return sharper
-                self._foundings.update(verdict.founders)
-                return verdict.record
-        proposal = proposing.propose(state, fingerprints, fleet_size, self._discovers) if reports else None
-        if proposal or not self._discovers:
-            return proposal
-        return lone_devices.next_record(state, reports, self._lone_proposals)
+        record, founders = founding.judge(state, trusted if self._discovers else {}, quorum)
+        self._foundings.update(founders)
+        is_awaited = any(awaits_census(state, state.devices[name]) for name in census.strays)
+        return replace(record, counted=census.began_in) if is_awaited or record.proposed != state.proposed else None
 
 
-async def keep_clusters(view: FleetView, discovers: bool, leads: Callable[[], bool]) -> NoReturn:
-    ledger, state, regrouper, seen = view.ledger, view.ledger.state, Regrouper(discovers), None
+def _needs_company(state: State) -> bool:
+    """In a small fleet a task may well have one device. An operator who declares the tasks is left to declare it."""
+    is_small = sum(not each.revoked for each in state.devices.values()) <= proposing.SMALL_FLEET
+    return not is_small or any(state.clusters[name].is_declared for name in state.centres)
+
+
+def _retirement(state: State) -> Retire | None:
+    enrolled = [each for each in state.devices.values() if not each.revoked]
+    in_use = {each.cluster for each in enrolled}
+    in_use.update(name for each in enrolled for name, own in each.adapters.items() if own.is_in_use)
+    for name in state.centres.keys() - in_use:
+        if not (cluster := state.clusters[name]).label and state.round.number - cluster.used_in > EMPTY_ROUNDS:
+            return Retire(name, f"it has had no devices for {EMPTY_ROUNDS} rounds")
+    return None
+
+
+async def keep_clusters(view: FleetView, settings: Settings, leads: Callable[[], bool]) -> NoReturn:
+    """Takes a census whenever a stray waits for one, or the fingerprints have changed."""
+    ledger, state, regrouper, seen = view.ledger, view.ledger.state, Regrouper(settings.discover_tasks), None
     while True:
         await asyncio.sleep(0.05)
-        seeing = view.fingerprints.changes, state.grouping, state.round.number
-        if seeing == seen or not state.round.open or not leads():
+        if not (state.round.open and leads()):
+            regrouper.census = None
             continue
-        if timing.may_regroup(state, view.census, ledger.now()):
-            started, reports = time.monotonic(), view.fingerprints.of_enrolled(state)
-            record = await asyncio.to_thread(regrouper.next_record, state.steady_copy(), reports)
-            pause_s = max(REGROUP_EVERY_S, 5 * (time.monotonic() - started))
-            if record:
-                log.info("regrouping: %s", record.why)
-                with suppress(StoreUnavailable):
-                    await ledger.propose(record)
-            else:
-                seen = seeing
-            if state.centres:
-                await asyncio.sleep(pause_s)
+        seeing = view.fingerprints.changes, state.grouping, state.round.number, state.latest_stray
+        if not regrouper.census and (seeing == seen or awaits_callers(state, view.census, settings, ledger.now())):
+            continue
+        seen = seen if regrouper.census else seeing
+        started, reports = time.monotonic(), view.fingerprints.of_enrolled(state)
+        record = await asyncio.to_thread(regrouper.next_record, state.steady_copy(), reports, ledger.now())
+        pause_s = 5 * (time.monotonic() - started)
+        if record and not await _lands(view, record):
+            regrouper.census = seen = None
+        await asyncio.sleep(pause_s if regrouper.census or not state.centres else max(pause_s, CENSUS_EVERY_S))
+
+
+async def _lands(view: FleetView, record: Regroup | Retire) -> bool:
+    log.info("regrouping: %s", record.why)
+    try:
+        return not isinstance(await view.ledger.propose(record), Rejected)
+    except StoreUnavailable:
+        return False

@@ -1,4 +1,4 @@
-"""Decisions on timing: when to open a round, when to close it, and when to form the first clusters."""
+"""Decisions on timing: when to open a round, how long to wait for the fleet, and when to close it."""
 
 import datetime
 
@@ -6,9 +6,6 @@ from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.state import State
 
-ENOUGH_FINGERPRINTS = 2000
-QUIET_S = 1.0
-FOUNDING_S = 3.0
 SPREAD_S = 30.0
 """Devices that wait for a round spread their next calls over this long."""
 LONGEST_IDLE_S = 3600
@@ -78,19 +75,6 @@ def idle_call_s(settings: Settings, local: datetime.datetime) -> float:
     return settings.idle_call_s if since_s < settings.idle_call_s else min(until_s, LONGEST_IDLE_S)
 
 
-def may_regroup(state: State, census: FleetCensus, now: float) -> bool:
-    """The first clusters wait until most of the fleet has called, or enough of it, or the calls have paused."""
-    if state.centres:
-        return True
-    enough = census.reported >= min(0.9 * census.enrolled, ENOUGH_FINGERPRINTS)
-    return census.round == state.round.number and (enough or now > census.grew_at + QUIET_S)
-
-
-def is_fleet_waking(state: State, settings: Settings, now: float) -> bool:
-    """Whether devices that were waiting for the round may still not have heard that it is open."""
-    return now < state.round.opened_at + 2 * settings.idle_call_s
-
-
 def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: float) -> bool:
     """Whether the census may lack a device that is switched on, and has not yet heard that the round is open."""
     this, call_s = state.round, settings.idle_call_s
@@ -98,10 +82,3 @@ def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: f
         return False
     spread_s = SPREAD_S if settings.opens_at else min(call_s, SPREAD_S)
     return now < this.opened_at + min(call_s + spread_s, LONGEST_WAIT_SHARE * this.window_s)
-
-
-def may_find_more_tasks(state: State, census: FleetCensus, now: float) -> bool:
-    """Whether the round's first callers are still coming, or have had no time to found their clusters."""
-    if census.round != state.round.number:
-        return True
-    return census.reported < ENOUGH_FINGERPRINTS and now < census.grew_at + FOUNDING_S

@@ -1,24 +1,29 @@
-"""Chooses the cluster for each run of a device's examples, from their sketches without noise."""
+"""Chooses the cluster for each run of a device's examples: by their sketches, and where those leave a doubt, by loss."""
 
 import logging
-from collections.abc import Sequence
-from itertools import chain, compress, takewhile
+from collections.abc import Callable, Mapping, Sequence
+from itertools import chain, compress, pairwise, takewhile
+from typing import NamedTuple
 
 import numpy as np
 
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import Sketcher, label_directions, labels_of, repeats
 from fleettune.device.training.likeness import Likeness
-from fleettune.device.training.recent import KEPT
 from fleettune.device.training.runs import SHORTEST, Run, odd_ending, runs_of, tasks_of
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import MOST_CANDIDATES
 
 log = logging.getLogger(__name__)
 
-SAMPLE = 128
-"""The examples of a run by which twins are told apart."""
+PIECE, MOST_PIECES = 128, 8
+"""A run in doubt is placed in pieces of at least so many examples, since no run ends where a task gives way to its twin."""
+PROBES = 8
+"""The examples of a piece whose losses place it."""
+DOUBT = 2.0
+"""A cluster is a candidate if it is no more than so many times as far as the nearest."""
 AT_ONCE = 256
 FAVOURED = 1 / 8
 """A run has favourite labels if its commonest answer is this share of it."""
@@ -28,35 +33,26 @@ STOCK = 1 / 25
 """An answer that is this share of a run may be its depot's own."""
 MORE_REPEATS = 0.04
 """Answers that repeat this much more than a centre's are not its. In all else, rare labels look like free text."""
-BLIND = 0.04
-"""The blur from which noise hides a centre's favourite labels."""
 FAR = 2 * wire.SAME_FORM
-NO_SKETCHES = np.zeros((0, wire.WIDTH), np.float32)
-MOST_WAITS = 12
-"""How often a run that fits no cluster waits for one to be founded. The count begins again when a centre is first
-proposed for it. It then trains in the nearest, unless it is surely of another task."""
+
+Losses = Callable[[Sequence[str], Sequence[Tokens]], Mapping[str, Sequence[float]] | None]
+"""Each example's loss under each of these clusters' releases. None if they cannot be measured now."""
 
 
-def nearest_cluster(likeness: Likeness, centres: pb.Centres) -> str:
+class Choice(NamedTuple):
+    """What a run's sketches say, among one grouping's centres."""
+
+    candidates: Sequence[str] = ()
+    """The clusters that it may belong in, the nearest first."""
+    sighting: pb.Sighting | None = None
+    is_stray: bool = False
+    is_surely_stray: bool = False
+
+
+def nearest_cluster(likeness: Likeness, centres: pb.Centres, among: Sequence[str] = ()) -> str:
     """Proposed centres do not count."""
-    owned = [index for index, name in enumerate(centres.clusters) if name]
+    owned = [index for index, name in enumerate(centres.clusters) if name in (among or [name]) and name]
     return centres.clusters[owned[likeness.nearest([centres.centres[index] for index in owned])]]
-
-
-def fits_no_cluster(likeness: Likeness, centres: pb.Centres, overlaps: Sequence[int] = ()) -> bool:
-    named = set(centres.labels.values())
-    reaches_C = np.array([wire.NEAR_DECLARED if name in named else FAR for name in centres.clusters])
-    near = np.flatnonzero(likeness.could_be(centres.centres, reaches_C)).tolist()
-    return not any(centres.clusters[index] for index in (*near, *overlaps))
-
-
-def may_be_another_depot(likeness: Likeness, centres: pb.Centres, overlaps: Sequence[int]) -> bool:
-    """Whether its labels could be those of a cluster that is too blurred to show an overlap."""
-    if likeness.form_F[wire.REPEATS] < wire.LABELLED or any(centres.clusters[index] for index in overlaps):
-        return False
-    is_labelled_C = wire.decode_centres(centres.centres)[:, wire.REPEATS.start] > wire.LABELLED
-    is_blind_C = is_labelled_C & (wire.blurs(centres.centres) > BLIND)
-    return any(compress(centres.clusters, is_blind_C & likeness.could_be(centres.centres, np.array(FAR))))
 
 
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
@@ -86,9 +82,8 @@ def like(rare_EF: np.ndarray, rest_E: np.ndarray, centres: Sequence[bytes]) -> l
 
 
 class Chooser:
-    """Chooses clusters for one reading of the sources.
+    """Chooses clusters for some consecutive examples. `tasks` names each one's task, or is blank there.
 
-    `tasks` names each example's task, or is blank there. `earlier_ED` has the sketches of some that came before them.
     Any after the first `in_turn` were put off, so they are not the device's latest work.
     """
 
@@ -97,22 +92,31 @@ class Chooser:
         sketcher: Sketcher,
         examples: Examples,
         tasks: Sequence[str],
-        earlier_ED: np.ndarray = NO_SKETCHES,
+        losses: Losses | None = None,
         in_turn: int | None = None,
     ) -> None:
         self._in_turn = in_turn or len(examples)
-        self._sketcher, self._examples, self._tasks, self._earlier_ED = sketcher, examples, tasks, earlier_ED
+        self._sketcher, self._examples, self._tasks, self._losses = sketcher, examples, tasks, losses
         self._forms_EF = np.empty((len(examples), wire.OWN_FORM.stop), np.float16)
         self._labels_E = np.empty(len(examples), "<u8")
         for first in range(0, len(examples), AT_ONCE):
             some, rows = examples.some(first, first + AT_ONCE), slice(first, first + AT_ONCE)
             self._forms_EF[rows], self._labels_E[rows] = sketcher.forms(some), labels_of(some)
         self._runs = runs_of(self._forms_EF, tasks)
-        self._waits = dict.fromkeys(self._runs, 0)
-        self._proposed: set[Run] = set()
         self._unknown: set[str] = set()
-        self._chosen_among = pb.Centres()
-        self._chosen: dict[Run, str] = {}
+        self._grouping, self._choices, self._clusters = -1, dict[Run, Choice](), dict[Run, list[str]]()
+
+    def clusters(self, centres: pb.Centres) -> list[str]:
+        """Each example's cluster, which is blank if its work is surely no cluster's."""
+        return [
+            name
+            for run in self._runs
+            for name in (
+                [""] * (run.stop - run.start)
+                if self._choice(run, centres).is_surely_stray
+                else self._clusters_in(run, centres)
+            )
+        ]
 
     def sure_runs(self, more: Sequence[Tokens], tasks: Sequence[str]) -> dict[range, int]:
         """The runs that are surely of one task each, or else the longest, if these examples came after its own.
@@ -133,15 +137,6 @@ class Chooser:
         spans = (range(max(run.start, self._in_turn), run.stop) for run in self._runs)
         return [span for span in spans if len(span) >= wire.TELLING]
 
-    def latest_sketches(self, most: int) -> np.ndarray:
-        """E x D, of its last examples. Each has its own form, and the rest of its run's mean."""
-        first, parts = len(self._examples) - most, [NO_SKETCHES]
-        for run in (run for run in self._runs if run.stop > first):
-            start = max(first, run.start)
-            parts.append(np.tile(self._sketcher.mean(self._examples.some(start, run.stop)), (run.stop - start, 1)))
-            parts[-1][:, wire.OWN_FORM] = self._forms_EF[start : run.stop]
-        return np.vstack(parts)
-
     def run_at(self, first: int) -> Run:
         """The run of that example. After the last example, the last run that is long enough to be the device's work."""
         if first >= len(self._examples):
@@ -150,43 +145,15 @@ class Chooser:
 
     def describe(self, request: pb.CheckInRequest, centres: pb.Centres, first: int) -> None:
         """Fills in the cluster for the examples from `first` on, and what the device sees of the centres."""
-        run, request.grouping = self.run_at(first), centres.grouping
-        if run.start > self.run_at(end := len(self._examples)).start:
-            self.describe(at_the_end := pb.CheckInRequest(), centres, end)
-            request.home = at_the_end.cluster
-        if run.task in centres.labels:
-            request.cluster = centres.labels[run.task]
-            return
-        if len(self._examples) < wire.TELLING:
-            request.is_stray = not all(centres.clusters)
-            self._describe_few(request, centres)
-        elif any(centres.clusters):
-            centres_CD, likeness = wire.decode_centres(centres.centres), self._likeness(run, first)
-            request.cluster, own = nearest_cluster(likeness, centres), likeness.nearest(centres.centres)
-            apart_C = np.linalg.norm(likeness.form_F - centres_CD[:, wire.FORM], axis=1)
-            if sighting := self._sighting(run, own, centres.centres):
-                request.sighting.CopyFrom(sighting)
-            if not centres.clusters[own] and run not in self._proposed:
-                self._proposed.add(run)
-                self._waits[run] = 0
-            request.is_stray = bool(not centres.clusters[own] or (sighting and apart_C[own] > FAR))
-            # A few odd examples could found nothing, and would wait for ever.
-            if sighting or run.start + wire.TELLING <= run.stop == len(self._examples):
-                request.is_surely_stray = fits_no_cluster(likeness, centres, request.sighting.overlaps)
-                request.is_stray |= request.is_surely_stray
-            if sighting and likeness.form_F[wire.REPEATS] > centres_CD[own, wire.REPEATS] + wire.LABELLED:
-                del request.sighting.overlaps[:]  # it is not that centre's, so it must not join it to another
-            if sighting and not centres.clusters[own] and may_be_another_depot(likeness, centres, sighting.overlaps):
-                request.ClearField("sighting")
-        request.is_stray &= first < run.stop and self._waits[run] < MOST_WAITS
-        request.is_surely_stray &= first < run.stop
-        if run.task and request.cluster and run.task not in self._unknown:
-            self._unknown.add(run.task)
-            log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
-
-    def has_waited(self, first: int) -> int:
-        self._waits[run := self.run_at(first)] += 1
-        return self._waits[run]
+        run, last = self.run_at(first), self.run_at(len(self._examples))
+        choice, request.grouping = self._choice(run, centres), centres.grouping
+        request.cluster = self._clusters_in(run, centres)[min(first, run.stop - 1) - run.start]
+        if run.start > last.start:
+            request.home = self._clusters_in(last, centres)[-1]
+        if choice.sighting:
+            request.sighting.CopyFrom(choice.sighting)
+        if first < run.stop:
+            request.is_stray, request.is_surely_stray = choice.is_stray, choice.is_surely_stray
 
     def in_the_way(self, centres: pb.Centres, first: int, has_more: bool = False) -> list[int]:
         """All the examples that are surely no cluster's, if any of them keeps others waiting, in memory or beyond."""
@@ -201,13 +168,13 @@ class Chooser:
         """Where a leg in that cluster must end, since the examples from there on are of another task."""
         run = self.run_at(first)
 
-        def belongs(later: Run) -> bool:
-            request = pb.CheckInRequest()
-            self.describe(request, centres, later.start)
-            return request.cluster == cluster and not (request.is_stray or request.is_surely_stray)
+        def belongs(index: int) -> bool:
+            if index >= run.stop and self._choice(self.run_at(index), centres).is_stray:
+                return False
+            return self._clusters_in(own := self.run_at(index), centres)[index - own.start] == cluster
 
-        following = (each for each in self._runs if run.stop <= each.start < first + 4 * wire.MOST_EXAMPLES)
-        return max(each.stop for each in (run, *takewhile(belongs, following)))
+        ahead = range(first + 1, min(first + 4 * wire.MOST_EXAMPLES, len(self._examples)))
+        return max(takewhile(belongs, ahead), default=first) + 1
 
     def for_other_clusters(self, centres: pb.Centres, first: int, cluster: str) -> int:
         """How many later examples will not draw on its allowance in that cluster."""
@@ -219,27 +186,71 @@ class Chooser:
         return np.setdiff1d(np.arange(first, len(self._examples)), [*chain(*others)])
 
     def _runs_for_others(self, centres: pb.Centres, first: int, cluster: str) -> list[Run]:
-        if centres != self._chosen_among:
-            self._chosen_among, self._chosen = centres, {}
         later = [run for run in self._runs if run.start > first]
-        for run in (run for run in later if run not in self._chosen):
-            self.describe(request := pb.CheckInRequest(), centres, run.start)
-            self._chosen[run] = request.cluster
-        return [run for run in later if self._chosen[run] not in ("", cluster)]
+        return [run for run in later if self._clusters_in(run, centres)[0] not in ("", cluster)]
 
-    def _describe_few(self, request: pb.CheckInRequest, centres: pb.Centres) -> None:
-        if len(alike_ED := self._latest_alike()) < wire.TELLING:
-            request.is_other_work = len(alike_ED) < len(self._earlier_ED) + len(self._examples)
-        elif any(centres.clusters):
-            request.cluster = nearest_cluster(likeness := Likeness.of_sketches(alike_ED), centres)
-            request.is_surely_stray = fits_no_cluster(likeness, centres)
+    def _choice(self, run: Run, centres: pb.Centres) -> Choice:
+        if centres.grouping != self._grouping:
+            self._grouping, self._choices, self._clusters = centres.grouping, {}, {}
+        if run not in self._choices:
+            self._choices[run] = self._choose(run, centres)
+        return self._choices[run]
 
-    def _latest_alike(self) -> np.ndarray:
-        """E x D: a quiet day's sketches after the earlier ones, as far back as those are like them."""
-        sketches_ED = np.vstack([self._earlier_ED, self.latest_sketches(len(self._examples))])
-        return sketches_ED[runs_of(sketches_ED[:, wire.OWN_FORM], [""] * len(sketches_ED))[-1].start :][-KEPT:]
+    def _choose(self, run: Run, centres: pb.Centres) -> Choice:
+        if run.task in centres.labels:
+            return Choice([centres.labels[run.task]])
+        if not centres.centres:
+            return Choice(is_stray=True)
+        likeness, names_C = self._likeness(run, range(run.start, run.stop)), np.array(centres.clusters)
+        sighting = self._sighting(run, nearest := likeness.nearest(centres.centres), centres.centres, likeness)
+        if not any(centres.clusters):
+            return Choice(sighting=sighting, is_stray=True)
+        if run.task and run.task not in self._unknown:
+            self._unknown.add(run.task)
+            log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
+        is_owned_C = names_C != ""
+        apart_C = np.linalg.norm(likeness.form_F - wire.decode_centres(centres.centres)[:, wire.FORM], axis=1)
+        reaches_C = np.where(np.isin(names_C, [*centres.labels.values()]), wire.NEAR_DECLARED, FAR)
+        fits_C = likeness.could_be(centres.centres, reaches_C)
+        fits_C[[*sighting.overlaps] if sighting else []] = True
+        is_candidate_C = is_owned_C & (fits_C | (apart_C <= DOUBT * apart_C[is_owned_C].min()))
+        others = [str(names_C[index]) for index in apart_C.argsort() if is_candidate_C[index]]
+        candidates = [*dict.fromkeys([nearest_cluster(likeness, centres), *others])][:MOST_CANDIDATES]
+        if not sighting:
+            return Choice(candidates, is_stray=not is_owned_C[nearest])
+        if sighting.is_labelled:  # a depot with labels of its own is as far from its task as another task is
+            fits_C |= wire.may_be_labelled(centres.centres)
+        is_sure = not (fits_C & is_owned_C).any()
+        return Choice(candidates, sighting, bool(is_sure or not is_owned_C[nearest] or apart_C[nearest] > FAR), is_sure)
 
-    def _sighting(self, run: Run, nearest: int, centres: Sequence[bytes]) -> pb.Sighting | None:
+    def _clusters_in(self, run: Run, centres: pb.Centres) -> list[str]:
+        """The best cluster for each of its examples."""
+        choice, count = self._choice(run, centres), run.stop - run.start
+        if run not in self._clusters:
+            if len(choice.candidates) < 2 or choice.is_surely_stray:
+                self._clusters[run] = [[*choice.candidates, ""][0]] * count
+            else:
+                edges = np.linspace(run.start, run.stop, min(max(1, count // PIECE), MOST_PIECES) + 1).astype(int)
+                pieces = [range(*ends) for ends in pairwise(edges.tolist())]
+                names = self._settle(run, pieces, choice.candidates, centres)
+                self._clusters[run] = [name for name, piece in zip(names, pieces, strict=True) for _ in piece]
+        return self._clusters[run]
+
+    def _settle(self, run: Run, pieces: list[range], candidates: Sequence[str], centres: pb.Centres) -> list[str]:
+        """For each piece, the candidate under whose release its loss is least.
+
+        Sketches decide if the nearest has no release yet, since it would lose to any that has.
+        """
+        released = [name for name in candidates if name in centres.released]
+        if self._losses and released[1:] and released[0] == candidates[0]:
+            probes = min(PROBES, len(pieces[0]))
+            probes_PK = np.linspace([each[0] for each in pieces], [each[-1] for each in pieces], probes).T
+            if losses := self._losses(released, [self._examples[int(index)] for index in probes_PK.flat]):
+                losses_CPK = np.reshape([losses[name] for name in released], (len(released), *probes_PK.shape))
+                return [released[index] for index in np.nan_to_num(losses_CPK, nan=np.inf).mean(axis=2).argmin(axis=0)]
+        return [nearest_cluster(self._likeness(run, piece), centres, candidates) for piece in pieces]
+
+    def _sighting(self, run: Run, nearest: int, centres: Sequence[bytes], likeness: Likeness) -> pb.Sighting | None:
         """What a run says of the centres. None if it is no evidence: it is short, or has only one answer."""
         # The examples beside a change may be of the other task.
         start, stop = run.start + SHORTEST * (run.start > 0), run.stop - SHORTEST * (run.stop < len(self._examples))
@@ -247,20 +258,16 @@ class Chooser:
         labels_L, firsts_L, counts_L = np.unique(labels_E, return_index=True, return_counts=True)
         if len(labels_E) < wire.TELLING or len(labels_L) == 1:
             return None
-        if counts_L.max() < FAVOURED * len(labels_E):
-            return pb.Sighting(nearest=nearest)
-        rest_E = labels_E[np.isin(labels_E, labels_L[counts_L < max(2, STOCK * len(labels_E))])]
-        alike = like(self._forms_EF[start + firsts_L[counts_L == 1]], rest_E, centres)
-        return pb.Sighting(nearest=nearest, overlaps={*favouring(labels_L, wire.decode_centres(centres)), *alike})
+        centres_CD, (repeated,) = wire.decode_centres(centres), likeness.form_F[wire.REPEATS]
+        sighting = pb.Sighting(nearest=nearest, examples=run.stop - run.start, is_labelled=bool(repeated > wire.LABELLED))
+        # One whose answers repeat far more than its nearest centre's is not that centre's, and must join it to no other.
+        if counts_L.max() >= FAVOURED * len(labels_E) and repeated < centres_CD[nearest, wire.REPEATS] + wire.LABELLED:
+            rest_E = labels_E[np.isin(labels_E, labels_L[counts_L < max(2, STOCK * len(labels_E))])]
+            alike = like(self._forms_EF[start + firsts_L[counts_L == 1]], rest_E, centres)
+            sighting.overlaps.extend({*favouring(labels_L, centres_CD), *alike})
+        return sighting
 
-    def _likeness(self, run: Run, first: int) -> Likeness:
-        """The form is the whole run's. The pairing is that of the next examples, since no run ends where it changes."""
-        if (
-            len(self._runs) == 1
-            and len(self._examples) < KEPT
-            and len(alike_ED := self._latest_alike()) > len(self._examples)
-        ):
-            return Likeness.of_sketches(alike_ED)
-        start = max(run.start, min(first, run.stop - SAMPLE))
-        paired = self._examples.some(start, min(start + SAMPLE, run.stop))
+    def _likeness(self, run: Run, piece: range) -> Likeness:
+        """The form is the whole run's, and the pairing that of the piece."""
+        paired = [self._examples[index] for index in piece[:: max(1, len(piece) // PIECE)]]
         return Likeness(self._forms_EF[run.start : run.stop], self._sketcher.mean(paired)[wire.PAIRING], len(paired))

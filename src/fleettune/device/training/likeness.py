@@ -10,7 +10,7 @@ import numpy as np
 
 from fleettune.device.training.gradient import repeats
 from fleettune.wire import fingerprint as wire
-from fleettune.wire.fingerprint import FORM, OWN_FORM, PAIRING
+from fleettune.wire.fingerprint import FORM, PAIRING
 
 DECLARED_EXAMPLES = 20
 HABITS = 0.01
@@ -34,10 +34,6 @@ class Likeness:
         self._weights_FF = np.linalg.inv(np.eye(len(spread_FF)) + spread_FF / HABITS**2)
         chance = wire.NORMS_D[PAIRING.start] ** 2 / paired
         self._pairing_P = pairing_P * PAIRING_WEIGHT * max(FAINTEST, 1 - chance / max(pairing_P @ pairing_P, chance))
-
-    @classmethod
-    def of_sketches(cls, sketches_ED: np.ndarray) -> "Likeness":
-        return cls(sketches_ED[:, OWN_FORM], sketches_ED[:, PAIRING].mean(axis=0), len(sketches_ED))
 
     def could_be(self, centres: Sequence[bytes], reaches_C: np.ndarray) -> np.ndarray:
         """C: whether it is within reach, as far as chance and the centre's blur can tell.

@@ -1,0 +1,53 @@
+"""Labelling, summaries and questions from public data sets, on which no constant of the clustering was chosen.
+
+The folder holds clones of PolyAI-LDN/task-specific-datasets (banking77 and NLU++, CC BY 4.0), cylnlp/dialogsum
+(CC BY-NC-SA 4.0) and google-deepmind/xquad (CC BY-SA 4.0), each under its repository's name.
+"""
+
+import csv
+import json
+from pathlib import Path
+
+from fleettune.lab.workloads.text import Corpus
+
+
+def _words(text: str, most: int) -> str:
+    return " ".join(text.split()[:most])
+
+
+def banking(data: Path) -> Corpus:
+    """A customer's question -> one of 77 intents."""
+    with (data / "task-specific-datasets/banking_data/train.csv").open() as rows:
+        for row in csv.DictReader(rows):
+            yield row["category"], (_words(row["text"], 40), row["category"].replace("_", " ").lower())
+
+
+def hotels(data: Path) -> Corpus:
+    """A guest's request -> its last intent."""
+    for path in sorted((data / "task-specific-datasets/nlupp/data/hotels").glob("*.json")):
+        for row in json.loads(path.read_text()):
+            if intents := row.get("intents"):
+                yield intents[-1], (row["text"], intents[-1].replace("_", " "))
+
+
+def summary(data: Path) -> Corpus:
+    """The start of a dialogue -> the start of its summary. Topics are dealt in turn."""
+    for part in ("dev", "test"):
+        for number, line in enumerate((data / f"dialogsum/DialogSum_Data/dialogsum.{part}.jsonl").open()):
+            talk = json.loads(line)
+            for key in (key for key in talk if key.startswith("summary")):
+                yield str(number % 4), (_words(talk["dialogue"], 36), _words(talk[key], 20))
+
+
+def question(data: Path) -> Corpus:
+    """A question and the words around its answer -> the answer. A topic is a quarter of the articles."""
+    for number, article in enumerate(json.loads((data / "xquad/xquad.en.json").read_text())["data"]):
+        for paragraph in article["paragraphs"]:
+            for asked in paragraph["qas"]:
+                answer, text = asked["answers"][0], paragraph["context"]
+                before, after = text[: answer["answer_start"]].split()[-10:], text[answer["answer_start"] :]
+                passage = " ".join([*before, _words(after, 10 + len(answer["text"].split()))])
+                yield str(number % 4), (f"{passage} Q: {asked['question']}", answer["text"])
+
+
+TASKS = {each.__name__: each for each in (banking, hotels, summary, question)}

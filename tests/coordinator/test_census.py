@@ -1,0 +1,144 @@
+"""The first clusters are founded in one batch, and what fingerprints cannot show is left to the operator's word."""
+
+from random import Random
+
+import pytest
+
+from fleettune.coordinator.clusters.clustering import awaits_census
+from fleettune.coordinator.clusters.fingerprints import Report
+from fleettune.coordinator.clusters.proposing import propose
+from fleettune.coordinator.clusters.regrouping import HEARING_S, awaits_callers
+from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.settings import Settings
+from fleettune.ledger import records
+from fleettune.wire import fingerprint as wire
+from tests.coordinator.test_clustering import day_of, declare, tokens
+from tests.support.fleets import SKETCHER, Day, Fleet, noised
+
+
+def labelled(labels: list[str], count: int, rng: Random, favour: float = 0.0) -> Day:
+    """The first label is its favourite."""
+    answers = (labels[0] if rng.random() < favour else rng.choice(labels) for _ in range(count))
+    return [("kind", (f"Which kind is number {rng.randrange(10**6)}?", answer)) for answer in answers]
+
+
+def stray(fleet: Fleet, name: str) -> None:
+    fleet.write(records.BacklogReport(name, fleet.state.round.number, "", 200, None, is_stray=True))
+
+
+@pytest.mark.parametrize("each", [1, 3, 5])
+@pytest.mark.parametrize("tasks", [("damage", "chat", "route"), ("damage", "booking", "repair")], ids=", ".join)
+def test_the_order_of_calling_does_not_change_the_first_clusters(tasks, each):
+    days, found = [(f"van{row}", day_of(task, 200, row)) for row, task in enumerate(each * tasks)], []
+    for seed in range(3):
+        night = (fleet := Fleet()).night(dict(Random(seed).sample(days, len(days))))
+        assert len(fleet.state.clusters) == len(tasks) and not night.misplaced and not night.unplaced
+        found.append(fleet.state.centres)
+    assert found[0] == found[1] == found[2]
+
+
+def test_a_small_first_caller_does_not_draw_another_task_into_its_cluster():
+    for seed in range(4):
+        days = {f"first{seed}": day_of("damage", 40, seed), f"second{seed}": day_of("route", 100, seed)}
+        night = Fleet().night(days | {f"third{seed}": day_of("damage", 100, seed + 9)})
+        assert not night.misplaced and not night.unplaced
+
+
+def test_a_small_device_of_two_tasks_trains_each_in_its_cluster_though_it_calls_first():
+    for seed in range(4):
+        days = {f"van{seed}": day_of("damage", 22, seed) + day_of("route", 23, seed)}
+        night = Fleet().night(days | {f"{task}{seed}": day_of(task, 200, 9) for task in ("damage", "route")})
+        assert not night.misplaced and not night.unplaced
+
+
+@pytest.mark.parametrize(
+    ("called", "called_at", "now", "waits"),
+    [(3, 0, 0, False), (2, 0, 19, True), (2, 0, 20, False), (2, 30, 39, True), (2, 30, 40, False), (2, 359, 360, False)],
+)
+def test_the_first_census_waits_for_an_absent_device_only_so_long(called, called_at, now, waits):
+    (fleet := Fleet()).begin_night("abc")
+    census = FleetCensus(round=1, enrolled=3, reported=called, grew_at=called_at)
+    assert awaits_callers(fleet.state, census, Settings(), now) == waits
+
+
+def test_a_census_waits_to_hear_a_stray_but_not_for_one_that_has_gone():
+    (fleet := Fleet()).begin_night(["here", "gone"])
+    stray(fleet, "here"), stray(fleet, "gone")
+    state, regrouper = fleet.state, fleet.regrouper
+    reports = {"here": Report(noised(tokens(day_of("damage", 200)), 0))}
+    for now in (0, HEARING_S), (HEARING_S, 2 * HEARING_S):
+        assert not regrouper.next_record(state, reports, now[0]) and awaits_census(state, state.devices["here"])
+        fleet.write(regrouper.next_record(state, reports, now[1]))
+    assert len(state.centres) == 1 and not awaits_census(state, state.devices["here"])
+
+
+def test_a_stray_that_calls_during_a_census_waits_for_the_next():
+    (fleet := Fleet()).begin_night(["early", "late"])
+    stray(fleet, "early")
+    fleet.reports["early"] = Report(noised(tokens(day_of("damage", 200)), 0))
+    fleet.regroup(), stray(fleet, "late"), fleet.regroup()
+    assert [awaits_census(fleet.state, each) for each in fleet.state.devices.values()] == [False, True]
+    fleet.regroup()
+    assert not awaits_census(fleet.state, fleet.state.devices["late"])
+
+
+def test_two_strays_of_different_tasks_are_not_proposed_as_one():
+    declare(fleet := Fleet(), "damage", day_of("damage", 200))
+    strays = [noised(tokens(day_of(task, 200)), seed) for seed, task in enumerate(("chat", "route"))]
+    assert not propose(fleet.state, strays, quorum=2)
+
+
+def test_a_centre_that_blends_two_tasks_founds_no_empty_cluster():
+    declare(fleet := Fleet(), "chat", day_of("chat", 20))
+    blend = wire.encode_centre(SKETCHER.mean(tokens(day_of("damage", 100) + day_of("route", 100))))
+    fleet.write(records.Regroup(fleet.state.grouping, {}, [], "two devices have called", [blend]))
+    night = fleet.night({f"{task}{row}": day_of(task, 100, row) for task in ("damage", "route") for row in range(4)})
+    assert not night.misplaced and len(fleet.state.centres) == 3
+
+
+@pytest.mark.parametrize("others", [12, 2])
+def test_two_depots_of_a_new_task_found_one_cluster_though_only_one_often_gives_a_stock_answer(others):
+    def inspections(stock_share: float) -> Day:
+        dice, goods = Random(stock_share), ["apples", "bricks", "candles", "drills", "engines", "forks", "gloves"]
+        parcels = [
+            (f"{dice.choice(goods)} of van {dice.randrange(99)}", dice.random() < stock_share) for _ in range(400)
+        ]
+        return [
+            ("inspection", (f"Inspect the {what}.", " No damage." if is_whole else f" Send the {what} back."))
+            for what, is_whole in parcels
+        ]
+
+    (fleet := Fleet()).night({f"van{row}": day_of("route", 60, row) for row in range(others)})
+    assert fleet.night({"calm": inspections(0.6), "busy": inspections(0.1)}).trained == {("inspection", "c2"): 800}
+
+
+def test_a_small_fleet_that_grows_by_depots_with_favourite_labels_stays_in_one_cluster():
+    labels = [one + other for one in ("act", "food", "place", "thing", "plant") for other in ("", "s", "ed", "ing")]
+
+    def day(rng: Random, own: str) -> Day:
+        answers = (own if rng.random() < 0.6 else rng.choice(labels) for _ in range(60))
+        return [("kind", (f"Which kind is number {rng.randrange(10**6)}?", answer)) for answer in answers]
+
+    for seed in range(8):
+        fleet, rng = Fleet(), Random(seed)
+        owns = rng.choices(labels[:4], k=8)
+        for count in range(2, 9):
+            night = fleet.night({f"{seed}.{row}": day(rng, own) for row, own in enumerate(owns[:count])})
+        assert len(fleet.state.centres) == 1 and not night.unplaced
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_small_device_with_labels_of_its_own_trains_with_the_fleet(seed):
+    rng, common = Random(seed), ["drying room", "claims desk", "repacking line", "express van"]
+    days = {f"big{seed}.{row}": labelled(common, 400, rng) for row in range(3)}
+    night = Fleet().night(days | {f"small{seed}": labelled(["warm store", "spill bay"], 48, rng)})
+    assert night.trained == {("kind", "c1"): 1248}
+
+
+@pytest.mark.parametrize("are_declared", [False, True])
+def test_devices_that_all_have_a_few_examples_a_night_share_a_cluster_until_their_tasks_are_declared(are_declared):
+    fleet, tasks = Fleet(), ["damage", "chat"] * 6
+    for task in tasks[:2] if are_declared else ():
+        declare(fleet, task, day_of(task, 20, 99))
+    night = fleet.night({f"van{row}": day_of(task, 8, row) for row, task in enumerate(tasks)})
+    assert night.trained == {("damage", "c1"): 48, ("chat", "c2" if are_declared else "c1"): 48}
