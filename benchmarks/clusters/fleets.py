@@ -122,8 +122,9 @@ def play(case: Case, devices: int, seed: int, data: Path | None, folder: Path, l
     for days in nights_of(case, devices, seed, tasks, nights):
         if adapters and played:
             adapters.train(fleet.state, played[-1].examples)
-        played.append(fleet.night(days, (1, 2, 4) if case.in_waves and not played else ()))
         gathered += sum(map(len, days.values()))
+        days = {name: (played[-1].unplaced.get(name, []) if played else []) + day for name, day in days.items()}
+        played.append(fleet.night(days, (1, 2, 4) if case.in_waves and not played else ()))
     trained = sum(night.trained.total() for night in played)
     shares = at_home(played[0], devices), at_home(played[-1], devices), played[-1].misplaced, trained / gathered
     return [*(100 * each for each in shares), len(fleet.state.centres), 100 * (adapters.measured if adapters else 0) / trained]

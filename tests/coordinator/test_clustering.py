@@ -159,21 +159,12 @@ def test_a_named_run_goes_to_that_task_whatever_it_looks_like():
     assert legs == [("c2", 3), ("c1", 63)]
 
 
-def test_devices_with_too_little_to_tell_found_nothing_and_are_not_placed_by_noise():
+def test_devices_with_a_few_examples_train_and_found_nothing():
     fleet = Fleet()
     chat = fleet.night(days()).largest("chat")
-    fleet.night({f"few{seed}": day_of("booking", wire.TELLING - 1, seed) for seed in range(100)})
-    centres, chats = fleet.state.centres, [tokens(day_of("chat", 100, seed)) for seed in range(20)]
-    assert len(centres) == 3 and not fleet.state.proposed
-
-    def places(examples: int, last: str | None = None) -> set:
-        fingerprints = (noised(day[:examples], seed) for seed, day in enumerate(chats))
-        requests = (pb.CheckInRequest(fingerprint=each, backlog=pb.Backlog(total=examples)) for each in fingerprints)
-        return {cluster_for(request, centres, last) for request in requests}
-
-    other = min(centres.keys() - {chat})
-    assert places(1) == places(6) == {None} and places(1, other) == places(6, other) == {other}
-    assert places(40, other) == places(100, other) == {chat}
+    night = fleet.night({f"few{seed}": day_of("booking", wire.TELLING - 1, seed) for seed in range(100)})
+    assert len(fleet.state.centres) == 3 and not fleet.state.proposed and not night.unplaced
+    assert fleet.night({f"few{seed}": day_of("chat", 4, seed) for seed in range(20)}).trained == {("chat", chat): 80}
 
 
 def test_copies_of_a_fingerprint_are_no_task_of_their_own():
@@ -191,8 +182,7 @@ def test_made_up_fingerprints_found_no_cluster_and_move_no_centre():
     for fleet.reports in (honest | hostile, hostile, honest):
         assert not fleet.regroup() and fleet.state.all_centres == before
     for each in made_up:
-        request = pb.CheckInRequest(fingerprint=each, backlog=pb.Backlog(total=wire.TELLING))
-        assert cluster_for(request, fleet.state.centres, None) in fleet.state.centres
+        assert cluster_for(pb.CheckInRequest(fingerprint=each), fleet.state) in fleet.state.centres
     assert not wire.is_valid(b"") and not wire.is_valid(b"x" * 5000)
 
 
@@ -205,9 +195,9 @@ def conspire(fleet: Fleet, liars: int, turns: int) -> None:
         for liar in range(liars):
             fleet.reports[f"eve{liar}"] = Report(wire.encode(rng.normal(512 * mean_D), 512))
         fleet.regroup()
-        sighting = Sighting(fleet.state.grouping, len(fleet.state.all_centres) - 1, [])
+        sighting, grouping = Sighting(len(fleet.state.all_centres) - 1, [], 512), fleet.state.grouping
         for liar in range(liars):
-            fleet.reports[f"eve{liar}"] = fleet.reports[f"eve{liar}"]._replace(sighting=sighting)
+            fleet.reports[f"eve{liar}"] = fleet.reports[f"eve{liar}"]._replace(sighting=sighting, grouping=grouping)
         fleet.regroup()
         assert len(fleet.state.all_centres) <= MOST_CENTRES
 
@@ -269,6 +259,6 @@ def test_only_the_latest_fingerprint_of_an_enrolled_device_is_held_and_no_record
 def test_a_lone_device_of_a_known_task_is_not_blended_into_a_new_tasks_centre():
     declare(fleet := Fleet(), "damage", day_of("damage", 400))
     working = [day_of("damage", 400, 1), *(day_of("route", 100, seed) for seed in range(5))]
-    record = propose(fleet.state, [noised(tokens(day), seed) for seed, day in enumerate(working)], 6)
+    record = propose(fleet.state, [noised(tokens(day), seed) for seed, day in enumerate(working)], quorum=2)
     (centre_D,) = wire.decode_centres(record.proposed)
     assert np.linalg.norm((centre_D - SKETCHER.mean(tokens(day_of("route", 400))))[wire.FORM]) < wire.NEAR

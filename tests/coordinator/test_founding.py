@@ -16,7 +16,7 @@ from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
 from tests.coordinator.test_clustering import LABELS, day_of, days, declare, favouring, tokens
-from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice, noised
+from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -30,8 +30,7 @@ def test_a_few_devices_of_one_task_stay_in_one_cluster_night_after_night(seed):
 @pytest.mark.parametrize("seed", range(4))
 def test_the_first_callers_noise_neither_cuts_its_task_in_two_nor_joins_it_to_another(seed):
     fleet = Fleet()
-    fleet.reports["first"] = Report(noised(tokens(day_of("damage", 40)), seed))
-    fleet.regroup()
+    fleet.night({f"first{seed}": day_of("damage", 40)})
     night = fleet.night(days(seed=seed))
     assert night.largest("damage") == "c1" and len(fleet.state.clusters) == 3 and night.misplaced < 0.01
 
@@ -39,8 +38,7 @@ def test_the_first_callers_noise_neither_cuts_its_task_in_two_nor_joins_it_to_an
 @pytest.mark.parametrize("seed", range(6))
 def test_a_centre_that_is_all_noise_takes_no_declared_tasks_devices_and_keeps_no_task_from_its_cluster(seed):
     fleet = Fleet()
-    fleet.reports["first"] = Report(noised(tokens(day_of("damage", 3)), seed))
-    fleet.regroup()
+    fleet.night({f"first{seed}": day_of("damage", 3)})
     fleet.write(records.NameCluster("c1", "named"))
     declare(fleet, "chat", day_of("chat", 20))
     night = fleet.night(days(seed=seed, devices=20))
@@ -51,9 +49,9 @@ def test_one_device_cannot_give_a_new_task_to_a_cluster_whose_devices_are_away()
     declare(fleet := Fleet(), "chat", day_of("chat", 20))
     centre = wire.encode_centre(SKETCHER.mean(tokens(day_of("damage", 100))))
     fleet.write(records.Regroup(fleet.state.grouping, {}, [], "a new task", [centre]))
-    witnesses = {f"van{row}": Sighting(fleet.state.grouping, 1, []) for row in range(60)}
+    witnesses = {f"van{row}": Sighting(1, [], 100) for row in range(60)}
     for nearest, heard in (0, witnesses), (1, dict(list(witnesses.items())[:2])):
-        lie = Sighting(fleet.state.grouping, nearest, [1 - nearest])
+        lie = Sighting(nearest, [1 - nearest], 100)
         assert founding.judge(fleet.state, heard | {"eve": lie}, quorum=2).record.founded
 
 
@@ -63,7 +61,7 @@ def test_labels_and_short_free_answers_of_the_same_form_are_two_tasks(repeats, c
     near_D[wire.FORM.start], near_D[wire.REPEATS] = 0.2, repeats
     first = records.NewCluster(wire.encode_centre(free_D), None)
     fleet.write(records.Regroup(0, {}, [first], "by hand", [wire.encode_centre(near_D)]))
-    witnesses = {f"van{row}": Sighting(fleet.state.grouping, 1, []) for row in range(5)}
+    witnesses = {f"van{row}": Sighting(1, [], 100) for row in range(5)}
     fleet.write(founding.judge(fleet.state, witnesses, quorum=2).record)
     assert len(fleet.state.centres) == clusters
 
@@ -97,9 +95,9 @@ def test_a_third_tasks_devices_do_not_join_labels_to_the_free_answers_that_they_
     first = records.NewCluster(wire.encode_centre(free_D), None)
     fleet.write(records.Regroup(0, {}, [first], "by hand", [wire.encode_centre(labelled_D)]))
     centres = centres_message(fleet.state)
-    heard = {name: Report.of(SimulatedDevice(day, 0).check_in(centres)).sighting for name, day in third.items()}
+    heard = {name: Report.of(SimulatedDevice(day, 0).check_in(centres), 0).sighting for name, day in third.items()}
     assert {each.nearest for each in heard.values()} == {0}
-    heard |= {f"own{row}": Sighting(fleet.state.grouping, 1, [1]) for row in range(5)}
+    heard |= {f"own{row}": Sighting(1, [1], 100) for row in range(5)}
     assert founding.judge(fleet.state, heard, quorum=2).record.founded
 
 
@@ -108,7 +106,7 @@ def test_twins_are_not_joined_by_the_labels_that_they_share():
     one_D[wire.PAIRING], other_D[wire.PAIRING] = 0.005, -0.005
     first = records.NewCluster(wire.encode_centre(one_D), None)
     fleet.write(records.Regroup(0, {}, [first], "by hand", [wire.encode_centre(other_D)]))
-    witnesses = {f"van{row}": Sighting(fleet.state.grouping, row % 2, [0, 1]) for row in range(30)}
+    witnesses = {f"van{row}": Sighting(row % 2, [0, 1], 100) for row in range(30)}
     assert founding.judge(fleet.state, witnesses, quorum=2).record.founded
 
 

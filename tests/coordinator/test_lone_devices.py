@@ -5,8 +5,8 @@ import pytest
 
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.clusters.founding import Sighting
-from fleettune.coordinator.clusters.lone_devices import MOST_PROPOSALS
 from fleettune.coordinator.clusters.proposing import SMALL_FLEET
+from fleettune.coordinator.clusters.regrouping import MOST_FOUNDINGS
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from tests.device.test_placing import chats
@@ -31,9 +31,9 @@ def test_a_task_that_one_device_of_a_small_fleet_does_is_trained_in_a_cluster_of
     assert night.trained == {("sum", "c1"): 200 * others, ("chat", "c2"): 400}
 
 
-def test_so_is_the_second_task_of_a_fleets_only_device():
+def test_the_second_task_of_a_fleets_only_device_gets_a_cluster():
     (fleet := Fleet()).night(vans(1))
-    assert fleet.night({"van0": chatting(48)}).trained == {("chat", "c2"): 48}
+    assert fleet.night({"van0": chatting(120)}).trained == {("chat", "c2"): 120}
 
 
 def test_two_devices_of_one_task_are_not_left_out_beside_a_centre_that_blends_it_with_a_third_devices():
@@ -47,20 +47,21 @@ def test_two_devices_of_one_task_are_not_left_out_beside_a_centre_that_blends_it
 
 def test_one_device_of_a_larger_fleet_founds_nothing():
     (fleet := Fleet()).night(vans(SMALL_FLEET))
-    assert fleet.night(vans(SMALL_FLEET, 2) | {"desk": chatting(200)}).unplaced == {"desk"}
+    assert fleet.night(vans(SMALL_FLEET, 2) | {"desk": chatting(200)}).unplaced.keys() == {"desk"}
 
 
-def test_nor_does_one_whose_fingerprint_is_mostly_noise():
+def test_a_task_with_too_few_examples_to_learn_from_waits_for_more():
     (fleet := Fleet()).night(vans(3))
-    assert fleet.night(vans(3, 2) | {"desk": chatting(30)}).unplaced == {"desk"}
+    assert fleet.night(vans(3, 2) | {"desk": chatting(60)}).unplaced.keys() == {"desk"}
+    assert fleet.night(vans(3, 3) | {"desk": chatting(120)}).trained[("chat", "c2")] == 120
 
 
 def test_a_liar_founds_only_a_few_in_a_night():
     (fleet := Fleet()).night(vans(3))
     state, dice = fleet.state, np.random.default_rng(0)
-    for _ in range(3 * MOST_PROPOSALS):
+    for _ in range(3 * MOST_FOUNDINGS):
         made_up = wire.encode(512 * dice.normal(0, 0.05, wire.WIDTH), 512)
         for _ in range(2):
-            fleet.reports["van0"] = Report(made_up, Sighting(state.grouping, len(state.all_centres) - 1, [], True))
+            fleet.reports["van0"] = Report(made_up, state.grouping, Sighting(len(state.all_centres) - 1, [], 512))
             fleet.regroup()
-    assert len(state.centres) == 1 + MOST_PROPOSALS
+    assert len(state.centres) == 1 + MOST_FOUNDINGS

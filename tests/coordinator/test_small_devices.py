@@ -1,19 +1,13 @@
-"""Devices of about 25 examples a night, a third of which have too few to show their task at first."""
+"""Devices of about 25 examples a night, a third of which have too few to be evidence of their task."""
 
 from fleettune.lab.workloads import kestrel
 from tests.coordinator.test_clustering import days
 from tests.support.fleets import Fleet
 
-ENOUGH = 16
 
-
-def test_a_small_device_is_in_its_tasks_cluster_as_soon_as_it_has_had_enough_examples():
-    fleet, had = Fleet(), {}
+def test_small_devices_are_in_their_tasks_clusters_from_the_first_night():
+    fleet = Fleet()
     for number in 1, 2:
-        night = fleet.night(gathered := days(number, devices=200, examples=25))
-        had = {name: had.get(name, 0) + len(day) for name, day in gathered.items()}
+        night = fleet.night(days(number, devices=200, examples=25))
         assert len({night.largest(task) for task in kestrel.SHARES}) == len(fleet.state.centres) == 3
-        assert all(had[name] < ENOUGH for name in night.unplaced) and night.misplaced < 0.03
-        at_home = [home == night.largest(task) for task, home in night.homes.values()]
-        assert sum(at_home) >= 0.95 * len(at_home)
-    assert night.together >= 0.95
+        assert not night.unplaced and night.misplaced < 0.03 and night.together >= 0.95

@@ -331,10 +331,10 @@ async def test_no_fingerprints_break_the_clustering():
             fleet.reports.clear()
             for index, kind in enumerate(dice.choices(kinds, k=dice.choice((1, 2, 3, 7, 60)))):
                 nearest, *overlaps = dice.choices((0, 1, 2, 3, 47, 2**32 - 1), k=dice.randrange(1, 4))
-                sighting = pb.Sighting(nearest=nearest, overlaps=overlaps)
+                sighting = pb.Sighting(nearest=nearest, overlaps=overlaps, fits=overlaps[1:], examples=2**32 - 1)
                 request = pb.CheckInRequest(fingerprint=kind, grouping=fleet.state.grouping, sighting=sighting)
-                fleet.reports[str(index)] = Report.of(request)
-            fleet.regroup()
+                fleet.reports[str(index)] = Report.of(request, fleet.state.grouping)
+            fleet.regroup(), fleet.regroup()
             centres = fleet.state.centres
             assert all(own and np.isfinite(fingerprint.decode_centres(own)).all() for own in centres.values())
-            assert clustering.cluster_for(check_in(fingerprint=odd_fingerprint(dice)), centres, None) in centres
+            assert clustering.cluster_for(check_in(fingerprint=odd_fingerprint(dice)), fleet.state) in centres

@@ -55,10 +55,12 @@ def days_of(scenario: Scenario, tasks: dict[str, Task], night: int = 1) -> dict[
 class SimulatedDevice:
     def __init__(self, day: Day, seed: int, losses: Losses | None = None, model: Model = SMALL) -> None:
         self.examples, self.tasks, self.first, self._seed, self._model = Examples(), [], 0, seed, model
+        self.day: Day = []
         for task, (prompt, completion) in day:
             if encoded := model.encoder.encode_example({"prompt": prompt, "completion": completion}):
                 self.examples.add(encoded)
                 self.tasks.append(task)
+                self.day.append((task, (prompt, completion)))
         self.chooser, self._fingerprints = Chooser(model.sketcher, self.examples, [""] * len(self.tasks), losses), {}
         self.waited = set()
 
@@ -79,8 +81,8 @@ class Night:
     """Examples, by their task and the cluster that they were trained in."""
     homes: dict[str, tuple[str, str]] = field(default_factory=dict)
     """The task of each device's last example, and the cluster that it ended in."""
-    unplaced: set[str] = field(default_factory=set)
-    """The devices that keep examples which fit no cluster."""
+    unplaced: dict[str, Day] = field(default_factory=dict)
+    """The examples that devices keep, since they fit no cluster."""
     examples: dict[str, list] = field(default_factory=lambda: defaultdict(list))
     """What each cluster trained, as tokens."""
 
@@ -92,7 +94,7 @@ class Night:
         """The share of devices that are in their task's largest cluster. One that waits is in none."""
         largest = {task: self.largest(task) for task in {task for task, _ in self.homes.values()}}
         placed = sum(largest[task] == home for task, home in self.homes.values())
-        return placed / len(self.homes.keys() | self.unplaced)
+        return placed / len(self.homes.keys() | self.unplaced.keys())
 
     @property
     def misplaced(self) -> float:
@@ -161,7 +163,7 @@ class Fleet:
         cluster = clustering.cluster_for(request, state)
         self.write(records.BacklogReport(name, state.round.number, "", 0, cluster))
         if not cluster:
-            night.unplaced.add(name)
+            night.unplaced.setdefault(name, []).extend(device.day[device.first : run.stop])
             device.first = run.stop
             return
         stop = device.chooser.leg_stop(centres, device.first, cluster)

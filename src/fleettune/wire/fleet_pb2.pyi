@@ -1183,6 +1183,7 @@ class Sighting(_message.Message):
     OVERLAPS_FIELD_NUMBER: _builtins.int
     EXAMPLES_FIELD_NUMBER: _builtins.int
     IS_LABELLED_FIELD_NUMBER: _builtins.int
+    FITS_FIELD_NUMBER: _builtins.int
     nearest: _builtins.int
     examples: _builtins.int
     """how many it speaks for"""
@@ -1192,6 +1193,10 @@ class Sighting(_message.Message):
     def overlaps(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """if it favours a few answers: those that its other answers are like"""
 
+    @_builtins.property
+    def fits(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """those that could be the mean of its task, allowing for chance and for favourite answers"""
+
     def __init__(
         self,
         *,
@@ -1199,10 +1204,11 @@ class Sighting(_message.Message):
         overlaps: _abc.Iterable[_builtins.int] | None = ...,
         examples: _builtins.int = ...,
         is_labelled: _builtins.bool = ...,
+        fits: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["examples", b"examples", "is_labelled", b"is_labelled", "nearest", b"nearest", "overlaps", b"overlaps"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["examples", b"examples", "fits", b"fits", "is_labelled", b"is_labelled", "nearest", b"nearest", "overlaps", b"overlaps"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -17,6 +17,8 @@ from fleettune.wire.fingerprint import FORM, NEAR, NEAR_DECLARED
 
 OVERLAPPING = 0.3
 """How often, at least, a device of one group has a given favourite of the other's. Tasks may share a label or two."""
+import os
+V=os.environ.get("V","")
 ENOUGH_EXAMPLES = 100
 """The fewest with which a group founds a cluster. With fewer, an adapter of its own is worse than a shared one."""
 BLIND = 0.04
@@ -30,6 +32,7 @@ class Sighting(NamedTuple):
     overlaps: list[int]
     examples: int
     is_labelled: bool = False
+    fits: list[int] = []
 
 
 class Founding(NamedTuple):
@@ -59,23 +62,28 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
         return sum(sightings[name].examples for index in group for name in witnesses[index])
 
     kept, founded, founders, proposed = dict[str, list[bytes]](), list[NewCluster](), [], []
-    taken = [centres[index] for index in owned]
+    taken = [[index for index in owned if owners[index] == name] for name in state.centres]
     for group in sorted(_connected(is_near_CC | overlap_CC), key=examples_of, reverse=True):
         new, old = [index for index in group if not owners[index]], [index for index in group if owners[index]]
         heard, own = [name for index in new for name in witnesses[index]], [centres[index] for index in new]
-        if heard and not old and not is_twin_C[new].any():  # depots that all favour labels surround their task's mean
+        if "S" not in V and heard and not old and not is_twin_C[new].any():  # depots that all favour labels surround their task's mean
             middle_F = forms_CF[[sightings[name].nearest for name in heard]].mean(axis=0)
             is_within_C = np.linalg.norm(forms_CF - middle_F, axis=1) < reaches_C
             old = [index for index in owned if is_within_C[index]]
-        has_enough = len(heard) >= quorum and examples_of(new) >= ENOUGH_EXAMPLES
+        if "L" in V and len(heard) == 1 or "G" in V and not is_twin_C[new].any():
+            if 2 * sum(bool(set(sightings[n].fits) & {i for t in taken for i in t}) for n in heard) > len(heard):
+                heard = []
+        if "W" in V and not is_twin_C[new].any():
+            heard = [n for n in heard if not set(sightings[n].fits) & {i for t in taken for i in t}]
+        has_enough = len(heard) >= quorum and sum(sightings[n].examples for n in heard) >= ENOUGH_EXAMPLES
         if old:
             for index in new:
                 owner = owners[old[apart_CC[index, old].argmin()]]
                 kept.setdefault(owner, list(state.centres[owner])).append(centres[index])
-        elif not taken or (has_enough and not _may_be_depots(own, [sightings[name] for name in heard], taken)):
+        elif not taken or (has_enough and not _may_be_depots(own, [sightings[name] for name in heard], [[centres[i] for i in t] for t in taken])):
             parent = owners[owned[apart_CC[new][:, owned].min(axis=0).argmin()]] if owned else None
             founded.append(NewCluster(own[0], parent, own[1:]))
-            founders, taken = founders + heard, taken + own
+            founders, taken = founders + heard, [*taken, new]
         else:
             proposed += new
     why = _why(len(founded), len(founders))
@@ -92,7 +100,14 @@ def _why(clusters: int, devices: int) -> str:
 def _may_be_depots(own: Sequence[bytes], heard: Sequence[Sighting], taken: Sequence[bytes]) -> bool:
     """Whether a group gives labels, as some cluster may, and is too blurred for an overlap with it to have shown."""
     is_labelled = 2 * sum(each.is_labelled for each in heard) >= len(heard)
-    return is_labelled and wire.blurs(own).min() > BLIND and bool(wire.may_be_labelled(taken).any())
+    rivals = [each for each in taken if wire.may_be_labelled(each).any()]
+    if not (is_labelled and rivals):
+        return False
+    if "B" in V:
+        return sum(each.examples for each in heard) < 100 or (wire.blurs(own).min() > BLIND and any(wire.blurs(each).min() > BLIND for each in rivals))
+    if "N" in V:
+        return sum(each.examples for each in heard) < 100
+    return wire.blurs(own).min() > BLIND
 
 
 def _is_only_declared(state: State, name: str) -> bool:

@@ -203,6 +203,10 @@ class Chooser:
             return Choice(is_stray=True)
         likeness, names_C = self._likeness(run, range(run.start, run.stop)), np.array(centres.clusters)
         sighting = self._sighting(run, nearest := likeness.nearest(centres.centres), centres.centres, likeness)
+        reaches_C = np.where(np.isin(names_C, [*centres.labels.values()]), wire.NEAR_DECLARED, FAR)
+        fits_C = likeness.could_be(centres.centres, reaches_C)
+        if sighting:
+            sighting.fits.extend(np.flatnonzero(fits_C).tolist())
         if not any(centres.clusters):
             return Choice(sighting=sighting, is_stray=True)
         if run.task and run.task not in self._unknown:
@@ -210,8 +214,6 @@ class Chooser:
             log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
         is_owned_C = names_C != ""
         apart_C = np.linalg.norm(likeness.form_F - wire.decode_centres(centres.centres)[:, wire.FORM], axis=1)
-        reaches_C = np.where(np.isin(names_C, [*centres.labels.values()]), wire.NEAR_DECLARED, FAR)
-        fits_C = likeness.could_be(centres.centres, reaches_C)
         fits_C[[*sighting.overlaps] if sighting else []] = True
         is_candidate_C = is_owned_C & (fits_C | (apart_C <= DOUBT * apart_C[is_owned_C].min()))
         others = [str(names_C[index]) for index in apart_C.argsort() if is_candidate_C[index]]
