@@ -17,12 +17,8 @@ from fleettune.wire.fingerprint import FORM, NEAR, NEAR_DECLARED
 
 OVERLAPPING = 0.3
 """How often, at least, a device of one group has a given favourite of the other's. Tasks may share a label or two."""
-import os
-V=os.environ.get("V","")
 ENOUGH_EXAMPLES = 100
 """The fewest with which a group founds a cluster. With fewer, an adapter of its own is worse than a shared one."""
-BLIND = 0.04
-"""The blur from which noise hides a centre's favourite labels, and so any overlap. It is that of about 270 examples."""
 
 
 class Sighting(NamedTuple):
@@ -31,8 +27,8 @@ class Sighting(NamedTuple):
     nearest: int
     overlaps: list[int]
     examples: int
-    is_labelled: bool = False
-    fits: list[int] = []
+    fits: Sequence[int] = ()
+    """Those that could be its task's, for all that noise and its own few examples can tell."""
 
 
 class Founding(NamedTuple):
@@ -53,7 +49,7 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
     forms_CF, owned = wire.decode_centres(centres)[:, FORM], [index for index, owner in enumerate(owners) if owner]
     apart_CC = np.linalg.norm(forms_CF[:, None] - forms_CF, axis=2)
     reaches_C = np.array([NEAR_DECLARED if _is_only_declared(state, owner) else NEAR for owner in owners])
-    is_twin_C = np.tril(apart_CC == 0, -1).any(axis=1)
+    is_twin_C, has_twin_C = np.tril(apart_CC == 0, -1).any(axis=1), (apart_CC == 0).sum(axis=1) > 1
     is_near_CC = (apart_CC < NEAR) & ~is_twin_C & ~is_twin_C[:, None]
     may_overlap_C = ~is_twin_C | np.array(list(map(bool, owners)))  # a new twin has its sibling's labels
     overlap_CC = _overlapping(owners, list(sightings.values()), quorum) & may_overlap_C & may_overlap_C[:, None]
@@ -61,29 +57,25 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
     def examples_of(group: Sequence[int]) -> int:
         return sum(sightings[name].examples for index in group for name in witnesses[index])
 
-    kept, founded, founders, proposed = dict[str, list[bytes]](), list[NewCluster](), [], []
-    taken = [[index for index in owned if owners[index] == name] for name in state.centres]
+    kept, founded, founders, proposed = dict[str, list[bytes]](), list[NewCluster](), list[str](), list[int]()
+    taken = set(owned)
     for group in sorted(_connected(is_near_CC | overlap_CC), key=examples_of, reverse=True):
         new, old = [index for index in group if not owners[index]], [index for index in group if owners[index]]
         heard, own = [name for index in new for name in witnesses[index]], [centres[index] for index in new]
-        if "S" not in V and heard and not old and not is_twin_C[new].any():  # depots that all favour labels surround their task's mean
+        if heard and not old and not is_twin_C[new].any():  # depots that all favour labels surround their task's mean
             middle_F = forms_CF[[sightings[name].nearest for name in heard]].mean(axis=0)
             is_within_C = np.linalg.norm(forms_CF - middle_F, axis=1) < reaches_C
             old = [index for index in owned if is_within_C[index]]
-        if "L" in V and len(heard) == 1 or "G" in V and not is_twin_C[new].any():
-            if 2 * sum(bool(set(sightings[n].fits) & {i for t in taken for i in t}) for n in heard) > len(heard):
-                heard = []
-        if "W" in V and not is_twin_C[new].any():
-            heard = [n for n in heard if not set(sightings[n].fits) & {i for t in taken for i in t}]
-        has_enough = len(heard) >= quorum and sum(sightings[n].examples for n in heard) >= ENOUGH_EXAMPLES
+        doubters = sum(not taken.isdisjoint(sightings[name].fits) for name in heard)
+        is_apart = 2 * doubters <= len(heard) or has_twin_C[new].any()
         if old:
             for index in new:
                 owner = owners[old[apart_CC[index, old].argmin()]]
                 kept.setdefault(owner, list(state.centres[owner])).append(centres[index])
-        elif not taken or (has_enough and not _may_be_depots(own, [sightings[name] for name in heard], [[centres[i] for i in t] for t in taken])):
+        elif not taken or (is_apart and len(heard) >= quorum and examples_of(new) >= ENOUGH_EXAMPLES):
             parent = owners[owned[apart_CC[new][:, owned].min(axis=0).argmin()]] if owned else None
             founded.append(NewCluster(own[0], parent, own[1:]))
-            founders, taken = founders + heard, [*taken, new]
+            founders, taken = founders + heard, taken | {*new}
         else:
             proposed += new
     why = _why(len(founded), len(founders))
@@ -95,19 +87,6 @@ def _why(clusters: int, devices: int) -> str:
         return "a census found no new task"
     found = "a new task" if clusters == 1 else f"{clusters} new tasks"
     return f"a census found {found}" + (f", on {devices:,} device{'s' if devices > 1 else ''}" if devices else "")
-
-
-def _may_be_depots(own: Sequence[bytes], heard: Sequence[Sighting], taken: Sequence[bytes]) -> bool:
-    """Whether a group gives labels, as some cluster may, and is too blurred for an overlap with it to have shown."""
-    is_labelled = 2 * sum(each.is_labelled for each in heard) >= len(heard)
-    rivals = [each for each in taken if wire.may_be_labelled(each).any()]
-    if not (is_labelled and rivals):
-        return False
-    if "B" in V:
-        return sum(each.examples for each in heard) < 100 or (wire.blurs(own).min() > BLIND and any(wire.blurs(each).min() > BLIND for each in rivals))
-    if "N" in V:
-        return sum(each.examples for each in heard) < 100
-    return wire.blurs(own).min() > BLIND
 
 
 def _is_only_declared(state: State, name: str) -> bool:

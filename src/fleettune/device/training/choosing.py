@@ -67,18 +67,14 @@ def favouring(labels_L: np.ndarray, centres_CD: np.ndarray) -> list[int]:
     return np.flatnonzero(is_favourite_LC.any(axis=0)).tolist()
 
 
-def like(rare_EF: np.ndarray, rest_E: np.ndarray, centres: Sequence[bytes]) -> list[int]:
-    """The centres that could be the mean of the examples whose answers occur once: free text, beside stock answers.
-
-    `rest_E` are the labels of all but the stock answers.
-    """
+def like(rare_EF: np.ndarray, centres: Sequence[bytes]) -> np.ndarray:
+    """C: whether it could be the mean of the examples whose answers occur once: free text, beside stock answers."""
     if len(rare_EF) < wire.TELLING:
-        return []
-    rare_EF, centres_CD = rare_EF.astype(np.float32), wire.decode_centres(centres)
+        return np.zeros(len(centres), bool)
+    rare_EF = rare_EF.astype(np.float32)
     chance_C = rare_EF.var(axis=0).sum() / len(rare_EF) + wire.blurs(centres)
-    apart_C = np.linalg.norm(centres_CD[:, wire.OWN_FORM] - rare_EF.mean(axis=0), axis=1)
-    repeats_so_C = centres_CD[:, wire.REPEATS.start] > repeats(rest_E) / len(rest_E) - MORE_REPEATS
-    return np.flatnonzero(repeats_so_C & (apart_C**2 - chance_C < wire.SAME_FORM**2)).tolist()
+    apart_C = np.linalg.norm(wire.decode_centres(centres)[:, wire.OWN_FORM] - rare_EF.mean(axis=0), axis=1)
+    return apart_C**2 - chance_C < wire.SAME_FORM**2
 
 
 class Chooser:
@@ -202,11 +198,9 @@ class Chooser:
         if not centres.centres:
             return Choice(is_stray=True)
         likeness, names_C = self._likeness(run, range(run.start, run.stop)), np.array(centres.clusters)
-        sighting = self._sighting(run, nearest := likeness.nearest(centres.centres), centres.centres, likeness)
         reaches_C = np.where(np.isin(names_C, [*centres.labels.values()]), wire.NEAR_DECLARED, FAR)
-        fits_C = likeness.could_be(centres.centres, reaches_C)
-        if sighting:
-            sighting.fits.extend(np.flatnonzero(fits_C).tolist())
+        nearest, fits_C = likeness.nearest(centres.centres), likeness.could_be(centres.centres, reaches_C)
+        sighting = self._sighting(run, likeness, centres.centres, nearest, fits_C)
         if not any(centres.clusters):
             return Choice(sighting=sighting, is_stray=True)
         if run.task and run.task not in self._unknown:
@@ -220,7 +214,7 @@ class Chooser:
         candidates = [*dict.fromkeys([nearest_cluster(likeness, centres), *others])][:MOST_CANDIDATES]
         if not sighting:
             return Choice(candidates, is_stray=not is_owned_C[nearest])
-        if sighting.is_labelled:  # a depot with labels of its own is as far from its task as another task is
+        if likeness.form_F[wire.REPEATS] > wire.LABELLED:  # a depot with labels of its own is as far from its task as another task is
             fits_C |= wire.may_be_labelled(centres.centres)
         is_sure = not (fits_C & is_owned_C).any()
         return Choice(candidates, sighting, bool(is_sure or not is_owned_C[nearest] or apart_C[nearest] > FAR), is_sure)
@@ -252,7 +246,7 @@ class Chooser:
                 return [released[index] for index in np.nan_to_num(losses_CPK, nan=np.inf).mean(axis=2).argmin(axis=0)]
         return [nearest_cluster(self._likeness(run, piece), centres, candidates) for piece in pieces]
 
-    def _sighting(self, run: Run, nearest: int, centres: Sequence[bytes], likeness: Likeness) -> pb.Sighting | None:
+    def _sighting(self, run: Run, likeness: Likeness, centres: Sequence[bytes], nearest: int, fits_C: np.ndarray) -> pb.Sighting | None:
         """What a run says of the centres. None if it is no evidence: it is short, or has only one answer."""
         # The examples beside a change may be of the other task.
         start, stop = run.start + SHORTEST * (run.start > 0), run.stop - SHORTEST * (run.stop < len(self._examples))
@@ -260,13 +254,16 @@ class Chooser:
         labels_L, firsts_L, counts_L = np.unique(labels_E, return_index=True, return_counts=True)
         if len(labels_E) < wire.TELLING or len(labels_L) == 1:
             return None
-        centres_CD, (repeated,) = wire.decode_centres(centres), likeness.form_F[wire.REPEATS]
-        sighting = pb.Sighting(nearest=nearest, examples=run.stop - run.start, is_labelled=bool(repeated > wire.LABELLED))
+        centres_CD = wire.decode_centres(centres)
+        rest_E = labels_E[np.isin(labels_E, labels_L[counts_L < max(2, STOCK * len(labels_E))])]
+        repeats_C, (own_repeats,) = centres_CD[:, wire.REPEATS.start], likeness.form_F[wire.REPEATS]
+        repeats_so_C = repeats_C > repeats(rest_E) / max(1, len(rest_E)) - MORE_REPEATS
+        fits = np.flatnonzero(fits_C & (repeats_so_C | wire.may_be_labelled(centres))).tolist()
+        sighting = pb.Sighting(nearest=nearest, examples=run.stop - run.start, fits=fits)
         # One whose answers repeat far more than its nearest centre's is not that centre's, and must join it to no other.
-        if counts_L.max() >= FAVOURED * len(labels_E) and repeated < centres_CD[nearest, wire.REPEATS] + wire.LABELLED:
-            rest_E = labels_E[np.isin(labels_E, labels_L[counts_L < max(2, STOCK * len(labels_E))])]
-            alike = like(self._forms_EF[start + firsts_L[counts_L == 1]], rest_E, centres)
-            sighting.overlaps.extend({*favouring(labels_L, centres_CD), *alike})
+        if counts_L.max() >= FAVOURED * len(labels_E) and own_repeats < repeats_C[nearest] + wire.LABELLED:
+            alike = np.flatnonzero(repeats_so_C & like(self._forms_EF[start + firsts_L[counts_L == 1]], centres))
+            sighting.overlaps.extend({*favouring(labels_L, centres_CD), *alike.tolist()})
         return sighting
 
     def _likeness(self, run: Run, piece: range) -> Likeness:
