@@ -19,7 +19,11 @@ class Adapters:
 
     def __init__(self, folder: Path, most: int, rate: float) -> None:
         torch.manual_seed(0)
-        self._base, self._most, self._rate = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32), most, rate
+        self._base, self._most, self._rate = (
+            AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32),
+            most,
+            rate,
+        )
         self._model = get_peft_model(self._base, LoraConfig(r=16, lora_alpha=32, target_modules="all-linear"))
         self._weights: dict[str | None, dict[str, torch.Tensor]] = {None: self._copy()}
         self.measured = 0

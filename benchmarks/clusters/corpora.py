@@ -9,7 +9,6 @@ import gzip
 import re
 import subprocess
 import sysconfig
-from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import cache
 from pathlib import Path
@@ -167,5 +166,3 @@ def load(name: str, seed: int, depots: int) -> Task:
     if name in kestrel.TASKS:
         return kestrel.load(name, seed, depots)
     return StyledTask(CorpusTask(corpus(name), seed, depots, LOCAL_SHARE), seed, depots)
-
-

@@ -127,7 +127,11 @@ def play(case: Case, devices: int, seed: int, data: Path | None, folder: Path, l
         played.append(fleet.night(days, (1, 2, 4) if case.in_waves and not played else ()))
     trained = sum(night.trained.total() for night in played)
     shares = at_home(played[0], devices), at_home(played[-1], devices), played[-1].misplaced, trained / gathered
-    return [*(100 * each for each in shares), len(fleet.state.centres), 100 * (adapters.measured if adapters else 0) / trained]
+    return [
+        *(100 * each for each in shares),
+        len(fleet.state.centres),
+        100 * (adapters.measured if adapters else 0) / trained,
+    ]
 
 
 @click.command()
@@ -141,9 +145,19 @@ def play(case: Case, devices: int, seed: int, data: Path | None, folder: Path, l
 @click.option("--losses", default=0, help="Train each cluster on so many examples a night, and place by loss too.")
 @click.option("--cores", default=4, show_default=True)
 def main(
-    data: Path | None, model: Path, devices: str, nights: int, seeds: int, first_seed: int, only: str, losses: int, cores: int
+    data: Path | None,
+    model: Path,
+    devices: str,
+    nights: int,
+    seeds: int,
+    first_seed: int,
+    only: str,
+    losses: int,
+    cores: int,
 ) -> None:
-    click.echo(f"Seeds {first_seed} to {first_seed + seeds - 1}, {nights} nights. Means, and the worst seed in brackets.\n")
+    click.echo(
+        f"Seeds {first_seed} to {first_seed + seeds - 1}, {nights} nights. Means, and the worst seed in brackets.\n"
+    )
     columns = "at home on night 1, % | on the last | misplaced then, % | trained, % | clusters | passes to place, %"
     click.echo(f"| fleet | devices | {columns} |\n{'| --- ' * 8}|")
     with Pool(cores) as pool:

@@ -145,19 +145,13 @@ def test_twins_that_are_declared_from_twenty_examples_are_parted():
     assert np.mean(is_right) >= 0.98
 
 
-def test_a_quiet_day_moves_no_device_to_its_tasks_twin():
-    fleet = Fleet(discovers=False)
-    for task in ("damage", "damage-twin"):
+@pytest.mark.parametrize("are_declared", [False, True])
+def test_twins_on_a_few_devices_share_a_cluster_until_they_are_declared(are_declared):
+    fleet, twins = Fleet(), {"damage": 1, "damage-twin": 1}
+    for task in twins if are_declared else ():
         declare(fleet, task, day_of(task, 40))
-    for count in (100, wire.TELLING):
-        night = fleet.night({f"van{row}": day_of("damage", count, count + row) for row in range(60)})
-        assert night.trained.keys() == {("damage", "c1")}
-
-
-@pytest.mark.xfail(strict=True, reason="Tasks that look alike share a cluster until they are declared.")
-def test_two_small_tasks_of_one_form_each_get_a_cluster():
-    night = Fleet().night(days(devices=12, examples=200, tasks={"damage": 1, "damage-twin": 1}))
-    assert night.largest("damage") != night.largest("damage-twin")
+    night = fleet.night(days(devices=12, examples=200, tasks=twins))
+    assert len({*map(night.largest, twins)}) == 1 + are_declared and night.together == 1
 
 
 def test_one_devices_fingerprint_does_not_withdraw_a_proposal_before_its_own_devices_have_called():

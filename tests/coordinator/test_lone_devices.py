@@ -58,6 +58,7 @@ def test_a_task_with_too_few_examples_to_learn_from_waits_for_more():
 
 def test_a_liar_founds_only_a_few_in_a_night():
     (fleet := Fleet()).night(vans(3))
+    fleet.begin_night([])
     state, dice = fleet.state, np.random.default_rng(0)
     for _ in range(3 * MOST_FOUNDINGS):
         made_up = wire.encode(512 * dice.normal(0, 0.05, wire.WIDTH), 512)

@@ -1,13 +1,16 @@
 """Where a device's examples train, and which cluster's version they measure, when some of them are few."""
 
 import asyncio
+import json
 import math
 from contextlib import asynccontextmanager
+from pathlib import Path
+from random import Random
 
 import pytest
 
-from fleettune.coordinator.clusters import clustering
-from fleettune.device.disk import Disk, forget_examples
+from fleettune.device import placing
+from fleettune.device.disk import Disk
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Limits, Stopped
@@ -15,6 +18,7 @@ from fleettune.device.servers import Servers
 from fleettune.device.training import choosing
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
+from fleettune.wire.refusals import TryAgain
 from tests.support.fleets import ENCODER, SKETCHER
 from tests.support.servers import running_servers, sums
 
@@ -47,25 +51,47 @@ async def night(servers, **gathered) -> dict[str, int]:
     return {name: cluster.trained for name, cluster in state.clusters.items() if cluster.trained}
 
 
-async def test_a_few_examples_wait_until_they_show_their_task_and_a_quiet_day_moves_no_device(tmp_path, monkeypatch):
-    monkeypatch.setattr(clustering, "ODDS", math.inf)  # nine examples' fingerprint sometimes does show their task
+def history(folder: Path) -> list[dict]:
+    return [json.loads(line) for line in (folder / "history.jsonl").read_text().splitlines()]
+
+
+async def test_a_few_examples_train_in_their_tasks_cluster_on_a_first_night(tmp_path):
     async with two_tasks(tmp_path) as servers:
-        devices = servers.ledger.state.devices
+        assert await night(servers, few=sums(3), fewer=chats(1, 300), busy=chats(60)) == {"c1": 3, "c2": 61}
 
-        def standing(name: str) -> tuple:
-            return devices[name].cluster, devices[name].excuse
 
-        assert await night(servers, kept=sums(9), deleted=sums(9, 100), busy=chats(60)) == {"c2": 60}
-        assert standing("kept") == standing("deleted") == (None, "too_few_examples")
-        assert await night(servers, kept=sums(18), deleted=sums(9, 200), busy=chats(60, 100)) == {"c1": 27, "c2": 60}
-        forget_examples(tmp_path / "deleted")
-        assert not (tmp_path / "deleted" / "sketches").exists()
-        assert await night(servers, kept=sums(20), deleted=sums(1, 300), busy=chats(60, 200)) == {"c1": 3, "c2": 60}
-        assert standing("kept") == standing("deleted") == ("c1", None)
+async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_followed_within_the_round(tmp_path):
+    def notes(is_twin: bool, count: int, seed: int) -> list[tuple[str, str]]:
+        dice, desks = Random(seed), ["red", "blue"][:: -1 if is_twin else 1]
+        picks = ((dice.randrange(1000), dice.randrange(2)) for _ in range(count))
+        return [(f"Box {number} arrived {('wet', 'torn')[side]}. Desk?", desks[side]) for number, side in picks]
 
-        assert await night(servers, kept=chats(9), deleted=[], busy=[]) == {}
-        assert standing("kept") == ("c1", "too_few_examples")
-        assert await night(servers, kept=chats(18), deleted=[], busy=[]) == {"c2": 18}
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(discover_tasks=False)
+        await declare(servers, "plain", notes(False, 40, 0))
+        await declare(servers, "twin", notes(True, 40, 0))
+        assert await night(servers, a=notes(False, 600, 1), b=notes(True, 600, 2)) == {"c1": 600, "c2": 600}
+        few = {f"few{row}": notes(row % 2 == 1, 4, 10 + row) for row in range(4)}
+        trained = await night(servers, a=notes(False, 128, 3) + notes(True, 128, 4), b=[], **few)
+        assert trained == {"c1": 136, "c2": 136}
+        assert [servers.ledger.state.devices[name].cluster for name in ("a", *few)] == ["c2", *["c1", "c2"] * 2]
+    for row, name in enumerate(few):
+        (losses,) = (line["losses"] for line in history(tmp_path / name) if line["event"] == "compared")
+        assert min(losses, key=losses.get) == f"c{1 + row % 2}"
+
+
+async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path, monkeypatch):
+    def unreachable(*_, **__):
+        failures.append(TryAgain("no split server answers"))
+        raise failures[-1]
+
+    failures: list[TryAgain] = []
+    async with two_tasks(tmp_path) as servers:
+        await night(servers, van=sums(40), desk=chats(40))
+        monkeypatch.setattr(choosing, "DOUBT", math.inf)
+        monkeypatch.setattr(placing, "TRIES", 2)
+        monkeypatch.setattr(placing, "losses_under", unreachable)
+        assert await night(servers, van=sums(4, 100), desk=chats(5, 100)) == {"c1": 4, "c2": 5} and failures
 
 
 @pytest.mark.parametrize("count", [1, 3, 8])
@@ -136,7 +162,6 @@ async def test_a_task_that_turns_up_after_a_restart_in_mid_round_has_examples_he
 async def test_a_new_tasks_first_caller_waits_for_the_fleet_to_call_before_it_trains_in_another_task(
     tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
     answers, check_in = [], Servers.check_in
 
     def noting(self, request):
@@ -154,31 +179,7 @@ async def test_a_new_tasks_first_caller_waits_for_the_fleet_to_call_before_it_tr
         assert {name: each.trained for name, each in servers.ledger.state.clusters.items()} == {"c1": 0, "c2": 400}
 
 
-async def test_the_example_that_it_holds_back_counts_towards_showing_its_task(tmp_path, monkeypatch):
-    monkeypatch.setattr(clustering, "ODDS", math.inf)
-    async with two_tasks(tmp_path, held_back=8) as servers:
-        assert await night(servers, van=chats(wire.TELLING)) == {"c2": wire.TELLING - 1}
-
-
-async def test_sketches_do_not_outlive_a_new_rule_for_secrets(tmp_path):
-    async with two_tasks(tmp_path) as servers:
-        await night(servers, van=sums(20))
-        assert (sketches := tmp_path / "van" / "sketches").exists()
-        await servers.open_round([])
-        device = servers.device("van", [])
-        device._own_rules = ["phone"]
-        await asyncio.to_thread(device.night)
-        assert not sketches.exists()
-
-
-async def test_nor_one_that_is_called_as_an_old_one_is(tmp_path):
-    async with two_tasks(tmp_path) as servers:
-        rules, kept = [lambda _: [], lambda _: ["Okafor"]], []
-        for count, pairs in (1, sums(20)), (1, []), (2, []):
-            await servers.open_round([] if kept else ["van"])
-            device = servers.device("van", pairs)
-            device._own_rules = rules[:count]
-            await asyncio.to_thread(device.night)
-            await servers.until(lambda: servers.ledger.state.reviewed)
-            kept.append((tmp_path / "van" / "sketches").exists())
-        assert kept == [True, True, False]
+def test_the_sketches_that_an_earlier_release_kept_are_erased(tmp_path):
+    (tmp_path / "sketches").write_bytes(bytes(1000))
+    Disk(tmp_path)
+    assert not (tmp_path / "sketches").exists()

@@ -5,14 +5,13 @@ from collections import Counter
 
 import pytest
 
-from fleettune.coordinator.clusters.clustering import centres_message, may_founders_come
+from fleettune.coordinator.clusters.clustering import FOR_CENSUS, FOR_FOUNDERS, centres_message, may_founders_come
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.device.disk import Disk
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.examples.lines import digest_of
 from fleettune.device.limits import Limits, Stopped
 from fleettune.device.servers import Servers
-from fleettune.device.training import choosing
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.runs import SHORTEST
 from fleettune.ledger import records
@@ -22,7 +21,7 @@ from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fingerprint as wire
 from tests.coordinator.test_clustering import LABELS, favouring
-from tests.device.test_placing import chats, declare
+from tests.device.test_placing import chats, declare, history
 from tests.support.fleets import ENCODER, SKETCHER, Fleet, SimulatedDevice
 from tests.support.servers import running_servers, sums
 
@@ -57,9 +56,11 @@ async def test_it_waits_for_a_device_that_comes_on_later(tmp_path, answers, paus
         if pause:
             await servers.ledger.propose(records.BacklogReport("late", 1, "", 200, None, pause=pause))
         early = start(servers, "early", chats(200))
-        await servers.until(lambda: answers["stray_wait_s"] > choosing.MOST_WAITS + 3 or answers["ticket"])
+        await servers.until(lambda: answers["stray_wait_s"] > 8 or answers["ticket"])
         await asyncio.gather(early, start(servers, "late", chats(200, 500)))
         assert trained(servers) == {"c1": 0, "c2": 400}
+        waits = [line["why"] for line in history(tmp_path / "early") if line["event"] == "waiting"]
+        assert waits[:2] == [FOR_CENSUS, FOR_FOUNDERS]
 
 
 async def test_its_patience_is_not_spent_while_the_store_can_found_nothing(tmp_path, answers, monkeypatch):
@@ -80,7 +81,7 @@ async def test_its_patience_is_not_spent_while_the_store_can_found_nothing(tmp_p
         with monkeypatch.context() as outage:
             outage.setattr(Ledger, "propose", failing)
             nights = start(servers, "one", chats(200)), start(servers, "other", chats(200, 500))
-            await servers.until(lambda: refused[records.Assignment] or refused[records.Regroup] > choosing.MOST_WAITS)
+            await servers.until(lambda: refused[records.Assignment] or refused[records.Regroup] > 3)
         assert not refused[records.Assignment]
         await asyncio.gather(*nights)
         assert trained(servers) == {"c1": 0, "c2": 400}
@@ -92,24 +93,6 @@ def test_a_first_caller_does_not_wait_long_beside_its_own_blurred_centre(count):
         fleet, day = Fleet(), [("sum", each) for each in sums(count)]
         fleet.night({f"van{number}": day})
         assert not SimulatedDevice(day, 0).check_in(centres_message(fleet.state)).is_surely_stray
-
-
-def test_it_waits_afresh_once_a_centre_is_proposed_for_it():
-    fleet, device = Fleet(), SimulatedDevice([("chat", each) for each in chats(200)], 0)
-    fleet.night({f"van{row}": [("sum", each) for each in sums(100, 100 * row)] for row in range(4)})
-    centres = centres_message(fleet.state)
-
-    def waits() -> int:
-        count = 0
-        while device.check_in(centres).is_stray:
-            device.chooser.has_waited(0)
-            count += 1
-        return count
-
-    assert waits() == choosing.MOST_WAITS
-    centres.centres.append(wire.encode_centre(SKETCHER.mean(device.examples.some(0, 200))))
-    centres.clusters.append("")
-    assert waits() == choosing.MOST_WAITS
 
 
 @pytest.mark.parametrize(
@@ -138,7 +121,6 @@ def test_a_task_that_one_device_does_is_not_trained_in_anothers_cluster():
 
 
 async def test_a_lone_device_keeps_its_examples_and_says_why_until_its_task_is_declared(tmp_path, monkeypatch):
-    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
     async with running_servers(tmp_path) as servers:
         state = servers.ledger.state
         await servers.start_all()
@@ -157,13 +139,10 @@ async def test_a_lone_device_keeps_its_examples_and_says_why_until_its_task_is_d
         assert trained(servers)["c2"] == 40
 
 
-@pytest.mark.parametrize("count", [5, 20])
-def test_a_few_examples_of_a_new_task_do_not_move_a_device_to_the_nearest_cluster(count):
-    fleet = Fleet()
-    fleet.night({f"van{row}": [("sum", each) for each in sums(100, 100 * row)] for row in range(4)})
-    for night in range(8):
-        trained = fleet.night({"van0": [("chat", each) for each in chats(count, 100 * night)]}).trained
-        assert not trained or count * (night + 1) < wire.TELLING
+def test_a_few_examples_train_in_the_nearest_cluster_and_more_of_another_task_wait():
+    (fleet := Fleet()).night({f"van{row}": [("sum", each) for each in sums(100, 100 * row)] for row in range(4)})
+    night = fleet.night({f"van{row}": [("chat", each) for each in chats(count)] for row, count in enumerate((5, 20))})
+    assert night.trained == {("chat", "c1"): 5} and night.unplaced.keys() == {"van1"}
 
 
 def test_a_few_odd_examples_keep_no_later_ones_waiting():
@@ -191,7 +170,6 @@ def test_a_waiting_devices_fingerprint_grows_with_its_later_days_of_that_work(tm
 
 
 async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_kept(tmp_path, monkeypatch):
-    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
     async with running_servers(tmp_path) as servers:
         state, pairs = servers.ledger.state, []
         await servers.start_all()
@@ -213,7 +191,6 @@ async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_k
 
 @pytest.mark.parametrize("fit", [60, 110])
 async def test_nor_do_more_of_them_than_fit_in_memory(tmp_path, monkeypatch, fit):
-    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
     monkeypatch.setattr(Limits, "examples_in_memory", lambda _: fit)
     async with running_servers(tmp_path) as servers:
         state, pairs = servers.ledger.state, chats(150) + sums(40, 100)
@@ -249,7 +226,6 @@ async def test_a_device_that_is_told_to_stop_reads_no_further_parts(tmp_path, mo
 
 @pytest.mark.xfail(strict=True, reason="examples that were put off are judged again only while they are in memory")
 async def test_nor_do_they_hide_a_task_that_was_put_off_with_them(tmp_path, monkeypatch):
-    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
     monkeypatch.setattr(Limits, "examples_in_memory", lambda _: 60)
     pairs = chats(150) + sums(40, 100)
     Disk(tmp_path / "desk").keep_strays([digest_of(parse_example(pair)) for pair in pairs])
@@ -270,7 +246,6 @@ def test_a_first_run_of_a_few_lines_says_nothing_of_the_examples_behind_it():
 
 
 async def test_lines_that_were_held_back_from_a_stray_run_wait_with_it(tmp_path, monkeypatch):
-    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
     async with running_servers(tmp_path) as servers:
         await servers.start_all(held_back=8)
         await declare(servers, "sums", sums(20))
@@ -281,7 +256,6 @@ async def test_lines_that_were_held_back_from_a_stray_run_wait_with_it(tmp_path,
 
 @pytest.mark.parametrize("is_founded", ["that night", "a night later"])
 async def test_a_task_that_was_put_off_is_measured_on_its_own_examples_alone(tmp_path, monkeypatch, is_founded):
-    monkeypatch.setattr(choosing, "MOST_WAITS", 12 if is_founded == "that night" else 1)
     async with running_servers(tmp_path) as servers:
         state = servers.ledger.state
         days = {name: sums(80, 100 * row) for row, name in enumerate("ab" if is_founded == "that night" else "a")}
@@ -307,7 +281,6 @@ async def test_a_task_that_was_put_off_is_measured_on_its_own_examples_alone(tmp
 
 
 async def test_put_off_lines_do_not_move_a_device_whose_last_ones_still_fit_no_cluster(tmp_path, monkeypatch):
-    monkeypatch.setattr(choosing, "MOST_WAITS", 1)
     codes = [(f"{n}:", " ".join(f"#{n * k % 97}/{k};" for k in range(1, 9))) for n in range(40)]
     async with running_servers(tmp_path) as servers:
         state, day = servers.ledger.state, chats(40) + codes + sums(40)

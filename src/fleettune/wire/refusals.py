@@ -22,6 +22,7 @@ class Reason(StrEnum):
     LEG_VOID = "leg_void"
     CLUSTER_ENDED = "cluster_ended"
     OLDER_VERSION = "older_version"
+    TOO_FEW_EXAMPLES = "too_few_examples"  # no longer given, but a ledger of 0.1.0 may hold it
     FITS_NO_CLUSTER = "fits_no_cluster"
     NEW_ERA = "new_era"
     ALLOWANCE_SPENT = "allowance_spent"
@@ -31,6 +32,7 @@ class Reason(StrEnum):
 OWN_LIMITS = (
     Reason.TOO_SMALL,
     Reason.BYTE_CAP,
+    Reason.TOO_FEW_EXAMPLES,
     Reason.FITS_NO_CLUSTER,
     Reason.ALLOWANCE_SPENT,
 )

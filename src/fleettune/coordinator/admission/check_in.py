@@ -105,7 +105,9 @@ class CheckInService:
             return pb.CheckInReply(token_limit=limit)
         try:
             if request.is_surely_stray:
-                why = "its work is like no cluster's, and there is too little of it to found one without `fleettune task`"
+                why = (
+                    "its work is like no cluster's, and there is too little of it to found one without `fleettune task`"
+                )
                 raise Refused(Reason.FITS_NO_CLUSTER, why)
             await self._check_allowance(device, cluster, backlog.total - backlog.position)
             waiting = self._waiting(name, device, cluster, request)

@@ -87,7 +87,9 @@ class Regrouper:
                 return proposal
         self.census = None
         trusted = {
-            name: each.sighting for name, each in heard.items() if self._foundings[name] < MOST_FOUNDINGS and each.sighting
+            name: each.sighting
+            for name, each in heard.items()
+            if self._foundings[name] < MOST_FOUNDINGS and each.sighting
         }
         record, founders = founding.judge(state, trusted if self._discovers else {}, quorum)
         self._foundings.update(founders)

@@ -1,4 +1,4 @@
-"""Chooses the cluster for each run of a device's examples: by their sketches, and where those leave a doubt, by loss."""
+"""Chooses the cluster for each run of a device's examples: by their sketches, or by loss if those leave a doubt."""
 
 import logging
 from collections.abc import Callable, Mapping, Sequence
@@ -19,7 +19,7 @@ from fleettune.wire.calls import MOST_CANDIDATES
 log = logging.getLogger(__name__)
 
 PIECE, MOST_PIECES = 128, 8
-"""A run in doubt is placed in pieces of at least so many examples, since no run ends where a task gives way to its twin."""
+"""A run in doubt is placed in pieces of so many examples or more, since no run ends between a task and its twin."""
 PROBES = 8
 """The examples of a piece whose losses place it."""
 DOUBT = 2.0
@@ -214,7 +214,9 @@ class Chooser:
         candidates = [*dict.fromkeys([nearest_cluster(likeness, centres), *others])][:MOST_CANDIDATES]
         if not sighting:
             return Choice(candidates, is_stray=not is_owned_C[nearest])
-        if likeness.form_F[wire.REPEATS] > wire.LABELLED:  # a depot with labels of its own is as far from its task as another task is
+        if (
+            likeness.form_F[wire.REPEATS] > wire.LABELLED
+        ):  # a depot with labels of its own is as far from its task as another task is
             fits_C |= wire.may_be_labelled(centres.centres)
         is_sure = not (fits_C & is_owned_C).any()
         return Choice(candidates, sighting, bool(is_sure or not is_owned_C[nearest] or apart_C[nearest] > FAR), is_sure)
@@ -246,7 +248,9 @@ class Chooser:
                 return [released[index] for index in np.nan_to_num(losses_CPK, nan=np.inf).mean(axis=2).argmin(axis=0)]
         return [nearest_cluster(self._likeness(run, piece), centres, candidates) for piece in pieces]
 
-    def _sighting(self, run: Run, likeness: Likeness, centres: Sequence[bytes], nearest: int, fits_C: np.ndarray) -> pb.Sighting | None:
+    def _sighting(
+        self, run: Run, likeness: Likeness, centres: Sequence[bytes], nearest: int, fits_C: np.ndarray
+    ) -> pb.Sighting | None:
         """What a run says of the centres. None if it is no evidence: it is short, or has only one answer."""
         # The examples beside a change may be of the other task.
         start, stop = run.start + SHORTEST * (run.start > 0), run.stop - SHORTEST * (run.stop < len(self._examples))
@@ -260,7 +264,7 @@ class Chooser:
         repeats_so_C = repeats_C > repeats(rest_E) / max(1, len(rest_E)) - MORE_REPEATS
         fits = np.flatnonzero(fits_C & (repeats_so_C | wire.may_be_labelled(centres))).tolist()
         sighting = pb.Sighting(nearest=nearest, examples=run.stop - run.start, fits=fits)
-        # One whose answers repeat far more than its nearest centre's is not that centre's, and must join it to no other.
+        # One whose answers repeat far more than its nearest centre's is not that centre's, so it shows no overlap.
         if counts_L.max() >= FAVOURED * len(labels_E) and own_repeats < repeats_C[nearest] + wire.LABELLED:
             alike = np.flatnonzero(repeats_so_C & like(self._forms_EF[start + firsts_L[counts_L == 1]], centres))
             sighting.overlaps.extend({*favouring(labels_L, centres_CD), *alike.tolist()})
