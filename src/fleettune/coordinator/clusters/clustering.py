@@ -59,7 +59,8 @@ def why_wait(
         return None
     if not state.centres or is_first_call(request) or (request.is_stray and awaits_census(state, device)):
         return FOR_CENSUS
-    return FOR_FOUNDERS if request.is_surely_stray and may_founders_come else None
+    is_census_due = state.latest_stray > max(state.counted, state.round.opened_in)
+    return FOR_FOUNDERS if request.is_surely_stray and (may_founders_come or is_census_due) else None
 
 
 def may_founders_come(state: State, census: FleetCensus, close_at_share: float) -> bool:

@@ -212,14 +212,16 @@ class Chooser:
         is_candidate_C = is_owned_C & (fits_C | (apart_C <= DOUBT * apart_C[is_owned_C].min()))
         others = [str(names_C[index]) for index in apart_C.argsort() if is_candidate_C[index]]
         candidates = [*dict.fromkeys([nearest_cluster(likeness, centres), *others])][:MOST_CANDIDATES]
-        if not sighting:
+        is_at_an_end = run.start == 0 or run.stop == len(self._examples)  # so more of it may lie beyond
+        if not (sighting or (is_at_an_end and run.stop - run.start >= wire.TELLING)):
             return Choice(candidates, is_stray=not is_owned_C[nearest])
         if (
             likeness.form_F[wire.REPEATS] > wire.LABELLED
         ):  # a depot with labels of its own is as far from its task as another task is
             fits_C |= wire.may_be_labelled(centres.centres)
         is_sure = not (fits_C & is_owned_C).any()
-        return Choice(candidates, sighting, bool(is_sure or not is_owned_C[nearest] or apart_C[nearest] > FAR), is_sure)
+        is_stray = is_sure or not is_owned_C[nearest] or (sighting and apart_C[nearest] > FAR)
+        return Choice(candidates, sighting, bool(is_stray), is_sure)
 
     def _clusters_in(self, run: Run, centres: pb.Centres) -> list[str]:
         """The best cluster for each of its examples."""
