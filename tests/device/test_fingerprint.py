@@ -92,7 +92,7 @@ def test_an_example_enters_one_fingerprint_though_its_disk_is_cloned(tmp_path):
     assert sum(map(counted, fingerprints)) <= len(shared + own)
 
 
-def test_a_device_with_few_examples_says_nothing_without_noise():
+def test_a_device_with_few_examples_says_only_which_cluster_it_chooses():
     centres = pb.Centres(grouping=1, centres=[wire.encode_centre(np.zeros(wire.WIDTH))], clusters=["c1"])
 
     def said(count: int) -> pb.CheckInRequest:
@@ -100,7 +100,7 @@ def test_a_device_with_few_examples_says_nothing_without_noise():
         chooser.describe(request := pb.CheckInRequest(), centres, 0)
         return request
 
-    assert said(wire.TELLING - 1) == pb.CheckInRequest(grouping=1)
+    assert said(wire.TELLING - 1) == pb.CheckInRequest(grouping=1, cluster="c1")
     assert said(wire.TELLING).cluster == "c1" and said(wire.TELLING).HasField("sighting")
 
 
