@@ -127,13 +127,16 @@ async def measure(trial: Trial, server: psutil.Process, seconds: float) -> dict[
             worker = Worker("split", trial.address(1), [LegProgress(leg, counted.get(leg, 0), 0) for leg in legs])
             step = Step(f"c{index}", 1, 0, number, number, weights, False, WINDOW_S, PATIENCE_S)
             (total,) = await tree.gather(step, [worker])
+            if total.unreached:
+                raise click.ClickException("the split server failed a step")
             counted.update({each.leg: counted.get(each.leg, 0) + 1 for each in total.passes})
             steps.append(len(total.passes) * layout_of(trial.examples).tokens)
 
     clusters = asyncio.gather(*map(step_cluster, range(CLUSTERS)))
     async with asyncio.timeout(300):  # until every device has connected, and the server's heap has grown
         while len(counted) < trial.devices or min(counted.values()) < WARM_UP_PASSES:
-            await asyncio.sleep(0.1)
+            if (await asyncio.wait([clusters], timeout=0.1))[0]:
+                clusters.result()
     first, cpu_s = len(steps), sum(server.cpu_times()[:2])
     with suppress(TimeoutError):
         await asyncio.wait_for(clusters, seconds)

@@ -19,7 +19,7 @@ from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.codec import Codec, decode, decode_flat, encoded_size
 from fleettune.model.config import ModelConfig
-from fleettune.model.footprint import server_flops
+from fleettune.model.footprint import graph_bytes, server_flops
 from fleettune.model.gpu.codec import Blocks
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
@@ -51,6 +51,9 @@ class StandIn:
     def take_sum(self) -> Floats | None:
         taken, self._sum = self._sum, None
         return None if taken is None else taken.copy()
+
+    def graph_bytes(self, layouts: Sequence[Layout]) -> int:
+        return graph_bytes(self._config, 1, sum(each.positions for each in layouts))
 
     def forward(self, passes: Sequence[Pass], keep_graph: bool) -> tuple[list[EncodedPrediction], object]:
         codec, whole = passes[0].codec, Layout.joined([each.layout for each in passes])
