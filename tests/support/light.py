@@ -67,7 +67,8 @@ class Line(asyncio.Protocol):
         """`body` is as on the wire. If it is not `whole`, the server is left waiting for the rest."""
         stream, reply = self._http.get_next_available_stream_id(), asyncio.get_running_loop().create_future()
         headers = {":method": "POST", ":scheme": "https", ":path": path, ":authority": "fleettune"}
-        self._http.send_headers(stream, [*headers.items(), ("content-type", "application/grpc"), ("te", "trailers")])
+        headers |= {"content-type": "application/grpc", "te": "trailers", calls.PROTOCOL_HEADER: str(calls.PROTOCOL)}
+        self._http.send_headers(stream, list(headers.items()))
         self._calls[stream], self._unsent[stream] = ({}, bytearray(), reply), (memoryview(body), whole)
         self._flush()
         return reply
