@@ -23,6 +23,7 @@ import numpy as np
 from benchmarks.quality.simulated_fleet import Fleet, Setup, Worker, read_fleet
 from fleettune.aggregator import merge
 from fleettune.coordinator.admission import legs as admission
+from fleettune.coordinator.admission import pacing
 from fleettune.coordinator.admission.planning import SLOW_PASSES
 from fleettune.lab.scoring import pooled
 from fleettune.model import adapter, muon, recipe, replica
@@ -78,7 +79,8 @@ class Night:
         urgency = self.left[waiting] * [self.urgency(self.setup.is_slow(device)) for device in waiting]
         for device in waiting[np.argsort(-urgency, kind="stable")[:room]]:
             left, setup = int(self.left[device]), self.setup
-            batch = recipe.pass_examples(left, int(self.left.sum()), np.count_nonzero(self.left), self.cluster.recipe)
+            load = pacing.Load(int(self.left.sum()), np.count_nonzero(self.left))
+            batch = pacing.pass_examples(left, left, load, self.cluster.recipe.batch)
             batch = setup.pass_examples or (min(SLOW_PASSES * batch, FITTING) if setup.is_slow(device) else batch)
             examples = admission.leg_examples(left, batch, setup.workers)
             leg = Leg(int(device), int(np.argmin([len(each) for each in self.quick])), batch, examples)

@@ -25,6 +25,7 @@ COMMANDS = {
     "lend": "fleettune.ops.operator.commands.servers",
     **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.ops.operator.commands.fleet"),
     **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.ops.operator.commands.adapters"),
+    "epochs": "fleettune.ops.operator.commands.epochs",
     **dict.fromkeys(("name", "release", "ask"), "fleettune.ops.operator.commands.adapters"),
     **dict.fromkeys(("task", "retire"), "fleettune.ops.operator.commands.tasks"),
     **dict.fromkeys(("backup", "restore", "scrub", "trim", "vouch"), "fleettune.ops.operator.commands.store"),

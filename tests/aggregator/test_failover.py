@@ -65,7 +65,7 @@ async def test_devices_go_back_to_the_last_stored_pass_and_none_is_counted_twice
     async with running_servers(tmp_path) as servers:
         servers.recipe = Recipe(cut=2)
         # With the exact codec, no leg is cut short for the light plan when the machine is busy.
-        await asyncio.gather(servers.start_all(codec="exact"), servers.start("aggregator", "standby"))
+        await asyncio.gather(servers.start_all(codec="exact", quorum=3), servers.start("aggregator", "standby"))
         await servers.open_round(list(SIZES))
         state, link = servers.ledger.state, HeldLink(servers.link("held"), 2, 6)
         devices = [servers.device(name, sums(size), link if name == "held" else None) for name, size in SIZES.items()]
@@ -85,7 +85,7 @@ async def test_devices_go_back_to_the_last_stored_pass_and_none_is_counted_twice
     assert [run[2] for run in trained_legs(servers, "held")[0]["applied"]] == [0, 2]
     for name, size in SIZES.items():
         parts = [(update.replica, each) for update in updates for each in update.legs if each.device == name]
-        assert sum(each.examples for _, each in parts) == size
+        assert sum(each.examples for _, each in parts if not each.is_rehearsal) == size
         for leg in trained_legs(servers, name):
             batches = [batch for *_, first, count in leg["applied"] for batch in range(first, first + count)]
             batch_of = dict(zip(map(tuple, leg["replica_steps"]), batches, strict=True))

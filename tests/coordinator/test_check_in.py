@@ -11,6 +11,7 @@ from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.wait_queue import WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.model.codec import Codec
 from fleettune.model.recipe import Recipe
@@ -46,7 +47,7 @@ class Coordinator(Script):
 
     async def planned_batch(self, name: str) -> int | None:
         """None if it is told to call again."""
-        await self._view.next_census()
+        self._view.census = FleetCensus.of(self.state)
         call = asyncio.ensure_future(self.call(name))
         while not (call.done() or self.queue.devices):
             await asyncio.sleep(0)
@@ -62,32 +63,33 @@ async def test_a_small_clusters_first_caller_is_not_planned_for_as_if_it_were_al
     coordinator = Coordinator(silent=["small", "large"], small=300, large=1200)
     assert [await coordinator.planned_batch("small") for _ in range(2)] == [None, None]
     await coordinator.planned_batch("large")
-    assert await coordinator.planned_batch("small") == 8
+    assert await coordinator.planned_batch("small") == 4
 
 
-async def test_but_it_does_not_wait_long_for_a_device_that_is_switched_off():
+async def test_a_first_caller_does_not_wait_long_for_a_device_that_is_switched_off():
     coordinator = Coordinator(silent=["off"], small=300, off=1200)
     assert not await coordinator.planned_batch("small")
     coordinator.now = 2 * Settings.idle_call_s
     assert await coordinator.planned_batch("small")
 
 
-async def test_its_calls_grow_rarer_meanwhile_since_they_count_against_its_byte_cap():
+async def test_calls_grow_rarer_while_the_fleet_is_awaited_since_they_count_against_its_byte_cap():
     coordinator = Coordinator(silent=["off"], small=300, off=1200)
     coordinator.now = 1.5 * Settings.idle_call_s
-    await coordinator._view.next_census()
+    coordinator._view.census = FleetCensus.of(coordinator.state)
     assert (await coordinator.call("small")).call_again_s == pytest.approx(coordinator.now / 10)
 
 
-async def test_nor_does_a_large_cluster_wait_at_all():
-    totals = {f"d{number}": 300 for number in range(20)}
-    assert await Coordinator(silent=[*totals][1:], **totals).planned_batch("d0")
+async def test_a_large_cluster_waits_only_for_half_of_the_fleet():
+    totals = {f"d{number}": 300 for number in range(40)}
+    assert not await Coordinator(silent=[*totals][20:], **totals).planned_batch("d0")
+    assert await Coordinator(silent=[*totals][21:], **totals).planned_batch("d0")
 
 
 async def test_a_device_with_little_gets_its_first_leg_before_a_large_one_gets_its_second():
     coordinator = Coordinator(large=12_000, larger=13_000, late=12_500, small=100)
     for name in "large", "larger":
-        coordinator.hand_in(coordinator.assign(name), at=0)
+        coordinator.hand_in(coordinator.assign(name, allowance=48_000), at=0)
     calls = [asyncio.ensure_future(coordinator.call(name)) for name in coordinator.totals]
     while len(coordinator.queue.devices) < len(calls) and not any(call.done() for call in calls):
         await asyncio.sleep(0)
@@ -99,7 +101,7 @@ async def test_a_device_with_little_gets_its_first_leg_before_a_large_one_gets_i
 
 async def test_a_device_whose_allowance_is_spent_gets_no_leg_and_status_says_why():
     coordinator = Coordinator(box=6000, van1=100, van2=100)
-    coordinator.hand_in(coordinator.assign("box"), at=0, examples=400)
+    coordinator.hand_in(coordinator.assign("box", allowance=400), at=0, examples=400)
     with pytest.raises(Refused) as refusal:
         await coordinator.call("box")
     facts = explain_device(Digest(coordinator.state), 0.0, "box").facts
@@ -108,6 +110,6 @@ async def test_a_device_whose_allowance_is_spent_gets_no_leg_and_status_says_why
 
 async def test_a_device_that_has_spent_one_clusters_allowance_is_not_sent_away_with_work_for_another():
     coordinator = Coordinator(box=6000, van1=100, van2=100)
-    coordinator.hand_in(coordinator.assign("box"), at=0, examples=400)
+    coordinator.hand_in(coordinator.assign("box", allowance=400), at=0, examples=400)
     assert (await coordinator.call("box", for_other_clusters=100, can_put_off=True)).put_off
     assert not coordinator.state.devices["box"].done

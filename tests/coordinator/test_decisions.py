@@ -145,11 +145,11 @@ def test_legs_differ_in_length_leave_no_scraps_and_lengthen_with_the_servers():
 def test_no_claim_and_no_abandoned_leg_takes_a_device_past_its_allowance(claimed):
     pull = 0.0
     for _ in range(1000):
-        share = legs.share_of(claimed, pull, usual=1000)
+        share = legs.share_of(claimed, pull, allowance=4000)
         pull += share.weight * min(legs.leg_examples(claimed, 16, servers=8), share.most_examples)
         assert share.weight >= 0.01
     assert pull <= legs.ALLOWANCE_TIMES * 1000
-    assert legs.leg_weight(3000, 0, usual=1000) == legs.leg_weight(100, 2900, usual=1000) == 1
+    assert legs.leg_weight(3000, 0, allowance=4000) == legs.leg_weight(100, 2900, allowance=4000) == 1
 
 
 def test_devices_come_back_as_legs_start_and_an_urgent_one_sooner_within_a_limit():

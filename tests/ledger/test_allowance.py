@@ -1,15 +1,15 @@
 """No order of calling, second task or lost leg takes a leg's weight near zero, or a device past its allowance."""
 
 import random
-from collections import Counter, defaultdict
-from itertools import combinations
-from statistics import median_high, median_low
+from collections import Counter
+from statistics import median_high
 
 import pytest
 from msgspec.structs import replace
 
 from fleettune.coordinator.admission import legs
 from fleettune.coordinator.rounds import usual
+from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
 from fleettune.ledger.state import Leg
@@ -25,8 +25,9 @@ class Night(Script):
         self.pulls: Counter[tuple[str, str]] = Counter()
 
     def leg(self, device: str, cluster: str = "c1") -> Leg | None:
-        own, median = self.state.devices[device], usual.usual_in(self.state)[cluster].examples
-        share = legs.share_of(own.remaining, own.pulls.get(cluster, 0.0), median)
+        own, fixed = self.state.devices[device], self.state.clusters[cluster].allowance
+        allowance = fixed or legs.ALLOWANCE_TIMES * FleetCensus.of(self.state).usual_examples(cluster)
+        share = legs.share_of(own.remaining, own.pulls.get(cluster, 0.0), allowance)
         examples = min(legs.leg_examples(own.remaining, 16, 1, not own.pull), share.most_examples)
         if (head := self.state.clusters[cluster].head).number < own.highest_version:
             self.write(r.Republish(cluster, head.number))
@@ -45,7 +46,7 @@ class Night(Script):
 
 
 @pytest.mark.parametrize("seed", range(200))
-def test_every_honest_example_counts_and_nobody_passes_four_median_devices(seed):
+def test_every_honest_example_counts_and_nobody_passes_four_of_the_openings_median_devices(seed):
     random.seed(seed)
     names, scale = [f"d{n}" for n in range(random.randint(1, 16))], random.choice([30, 300, 1000])
     work = {}
@@ -55,7 +56,7 @@ def test_every_honest_example_counts_and_nobody_passes_four_median_devices(seed)
     totals = {name: sum(examples for _, examples in tasks) for name, tasks in work.items()}
     thieves = set(names[: len(names) // 8])
     totals |= dict.fromkeys(thieves, 10**7)
-    night, members = Night(*names), defaultdict(set)
+    night, usual_at_opening = Night(*names), {}
     eagerness = {name: 10 ** random.uniform(0, 4) for name in names}
     while waiting := [name for name in names if work[name]]:
         [name] = random.choices(waiting, [eagerness[each] for each in waiting])
@@ -65,7 +66,8 @@ def test_every_honest_example_counts_and_nobody_passes_four_median_devices(seed)
             assert name in thieves
             work[name].pop(0)
             continue
-        members[task[0]].add(name)
+        callers = [each.backlog for each in night.state.devices.values() if each.cluster == task[0] and each.backlog]
+        usual_at_opening.setdefault(task[0], median_high(callers))
         assert leg.assignment.weight >= 0.01
         examples = leg.assignment.examples if name in thieves else min(leg.assignment.examples, task[1])
         if random.random() < 0.1 and device.lost_legs < 3:
@@ -77,15 +79,7 @@ def test_every_honest_example_counts_and_nobody_passes_four_median_devices(seed)
             work[name].pop(0)
     assert all(night.state.devices[name].position == totals[name] for name in set(names) - thieves)
     for (name, cluster), pull in night.pulls.items():
-        assert pull <= 4 * max(100, median_high(totals[each] for each in members[cluster])), name
-
-
-def test_the_least_median_is_that_of_the_worst_choice_of_those_that_may_come():
-    dice = random.Random(0)
-    for _ in range(300):
-        sure, possible = (dice.choices(range(9), k=dice.randint(least, 5)) for least in (1, 0))
-        choices = (some for size in range(len(possible) + 1) for some in combinations(possible, size))
-        assert usual._least_median(sure, possible) == min(median_low([*sure, *some]) for some in choices)
+        assert pull <= 4 * max(100, usual_at_opening[cluster]), name
 
 
 @pytest.mark.parametrize("others", [r.Enroll(["ann", "bob"]), r.Invite("token", "ann", False, 1, 1000)])
@@ -93,7 +87,7 @@ def test_the_first_caller_is_not_its_own_median(others):
     night = Night("eve")
     night.write(others)
     night.write(r.BacklogReport("eve", 1, "scanner", 10**7, "c1", mean_answer=191))
-    assert usual.usual_in(night.state) == {"c1": usual.UNKNOWN}
+    assert FleetCensus.of(night.state).usual["c1"] == usual.UNKNOWN
 
 
 def test_like_devices_train_at_full_weight_once_most_have_called_whatever_the_other_tasks_are():
@@ -162,15 +156,31 @@ def test_legs_that_a_new_lineage_ends_are_not_held_against_a_device():
     assert night.state.devices["ann"].excuse is None
 
 
-@pytest.mark.xfail(strict=True, reason="what a device has taught cannot be taken back when the median then falls")
-def test_a_crowd_that_comes_late_leaves_no_device_over_its_allowance():
+@pytest.mark.parametrize(("first", "late"), [(3000, 100), (100, 3000)])
+def test_a_crowd_that_comes_late_does_not_change_the_allowance(first, late):
     night = Night("box1", "box2", "box3")
     for name in night.state.devices:
-        night.report_backlog(name, 3000)
-    while night.state.devices["box1"].remaining:
-        night.train(night.leg("box1"))
+        night.report_backlog(name, first)
+    night.train(night.leg("box1"))
     night.write(r.Enroll(vans := [f"van{n}" for n in range(10)]))
     for name in vans:
-        night.report_backlog(name, 100)
-        night.train(night.leg(name))
-    assert night.pulls["box1", "c1"] <= 4 * usual.usual_in(night.state)["c1"].examples
+        night.report_backlog(name, late)
+    assert {night.leg(name).assignment.allowance for name in vans} == {4 * first}
+
+
+def test_the_rules_refuse_a_larger_allowance_than_the_rounds_first_leg_had_until_the_next_round():
+    night = Night("ann", "eve")
+    night.assign("ann", allowance=400)
+    record = r.Assignment("eve", 1, "c1", 0, 0, PLAN, "s0", 1, "k", night.state.sequence, allowance=401)
+    assert isinstance(rules.apply(night.state, 99, 0.0, r.Envelope(record, 0, 0.0)), rules.Rejected)
+    night.write(r.CloseRound(1, "done")), night.write(r.OpenRound(2, 1000))
+    assert not night.state.clusters["c1"].allowance
+
+
+def test_a_device_that_has_yet_to_call_counts_as_what_it_last_had():
+    night = Night("ann", "bob")
+    for name in "ann", "bob":
+        night.report_backlog(name, 3000)
+    night.write(r.CloseRound(1, "done")), night.write(r.OpenRound(2, 1000))
+    night.write(r.BacklogReport("ann", 2, "scanner", 10**7, "c1"))
+    assert FleetCensus.of(night.state).usual_examples("c1") == 3000

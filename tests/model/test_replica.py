@@ -1,4 +1,4 @@
-"""A replica's steps and its published mean, on a noisy quadratic loss; and the sizes of devices' passes."""
+"""A replica's steps and its published mean, on a noisy quadratic loss."""
 
 import numpy as np
 import pytest
@@ -8,7 +8,6 @@ from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, p
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import Muon, flatten, unflatten
 from fleettune.model.probe import flat_probe
-from fleettune.model.recipe import Recipe, pass_examples
 from fleettune.model.replica import Checkpoint, Replica
 from tests.support.models import random_adapter
 
@@ -144,14 +143,3 @@ def test_the_optimizer_steps_further_along_columns_whose_gradients_are_small():
     direction_RI = unflatten(optimizer.direction(gradient), UPPER)[1, "q"].a_RI
     assert np.mean(direction_RI**2) == pytest.approx(1, rel=1e-3)
     assert np.std(direction_RI[:, :16]) < 2 * np.std(direction_RI[:, 16:])
-
-
-@pytest.mark.parametrize(
-    ("devices", "each", "least", "most"), [(1000, 900, 12, 16), (13_000, 100, 12, 16), (12, 1000, 4, 12), (1, 1, 1, 1)]
-)
-def test_a_usual_pass(devices, each, least, most):
-    assert least <= pass_examples(each, devices * each, devices, Recipe()) <= most
-
-
-def test_a_device_with_twice_as_much_left_takes_twice_as_much():
-    assert pass_examples(2000, 12_000, 12, Recipe(batch=64)) == 2 * pass_examples(1000, 12_000, 12, Recipe(batch=64))

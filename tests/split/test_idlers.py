@@ -94,7 +94,7 @@ async def test_a_key_that_is_replaced_counts_as_revoked():
     (state := State()).devices["lost"] = Device(keys=("old", "new"))
     view = fleet_view.FleetView(Mock(state=state), Mock(), Mock(), Mock())
     state.sequence += 1
-    await view.next_census()
+    view.company("c1")
     assert view.revocations == 1
 
 

@@ -53,9 +53,9 @@ def test_a_full_server_waits_while_a_wide_models_tensors_cross_a_slow_link(monke
         assert len(pool.slots) == kept
 
 
-def test_a_slow_device_on_the_full_plan_may_take_one_step_and_then_only_close():
+async def test_a_slow_device_on_the_full_plan_may_take_one_step_and_then_only_close():
     _, (slot,) = pool_of(1, 600, lane=1)
-    slot.count_step(slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192).layout)
+    slot.count_step(Exchange(slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192)))
     with pytest.raises(Refused, match="light plan"):
         slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192)
 
@@ -71,7 +71,7 @@ def test_a_server_wants_legs_only_while_it_is_idle_has_room_and_keeps_up():
 async def test_a_pass_that_found_no_room_holds_back_new_legs_unless_its_lane_is_slow(lane):
     _, (slot,) = pool_of(1, 600, lane=lane)
     work = slot.check_forward(pb.ForwardRequest(stamp=slot.stamp, lengths=[9], answers=[2]), 192)
-    slot.count_step(work.layout)
+    slot.count_step(Exchange(work))
     slot.waiting = Exchange(work)
     assert not slot.is_queued(slot.opened_at)
     slot.waiting.was_left_behind = True

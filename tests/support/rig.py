@@ -137,7 +137,7 @@ async def running_rig(folder: Path, counts: dict[str, int] | None = None, **sett
     skip_if_quick()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     counts = {"store": 3, "coordinator": 1, "aggregator": 1, "split": 1} | (counts or {})
-    settings["coordinator"] = {"held_back": 0} | settings.get("coordinator", {})
+    settings["coordinator"] = {"held_back": 0, "quorum": 1} | settings.get("coordinator", {})
     with free_ports() as port:
         deployment = Deployment.of(
             {"machines": [{"hosts": [LOOPBACK], "port": port, **counts}], **settings}, folder, "rig"

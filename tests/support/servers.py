@@ -53,8 +53,10 @@ class Servers:
         return context
 
     async def start_all(self, **coordinator_settings) -> None:
+        """By default no device waits for company, so that a test may run them one after another."""
+        usual = {"idle_call_s": 0.2, "held_back": 0, "quorum": 1}
         await asyncio.gather(
-            self.start("coordinator", "coordinator", **{"idle_call_s": 0.2, "held_back": 0} | coordinator_settings),
+            self.start("coordinator", "coordinator", **usual | coordinator_settings),
             self.start("split", "split"),
             self.start("aggregator", "aggregator"),
         )

@@ -129,7 +129,10 @@ def running_site(folder: Path, *settings: str, command: list[str] = FLEETTUNE) -
     skip_if_quick()
     site = Site(folder, command)
     with free_ports() as port:
-        usual = ["coordinator.idle_call_s=0.3", *(["coordinator.held_back=0"] if command is FLEETTUNE else [])]
+        usual = [
+            "coordinator.idle_call_s=0.3",
+            *(["coordinator.held_back=0", "coordinator.quorum=1"] if command is FLEETTUNE else []),
+        ]
         assignments = [f"--set={each}" for each in (*usual, *settings)]
         site.run("init", "--port", port, *assignments)
         site.edit(f"\nsplit = {read_toml(folder / 'cluster.toml')['machines'][0]['split']}\n", "\nsplit = 1\n")

@@ -1,7 +1,8 @@
 """Steps a cluster's one replica: sends its weights to the split servers, and applies the sum of their gradients.
 
 The ledger says which legs there are and where, so it also says who the workers are. A step counts for the workers whose
-sum arrived. The others learn that from the next step, and have their devices take those passes again.
+sum arrived. The others learn that from the next step, and have their devices take those passes again. A step stays
+open until it has its quorum, and has one pass of each leg at most.
 """
 
 import asyncio
@@ -17,15 +18,16 @@ from functools import partial
 from statistics import median_low
 from typing import NamedTuple, NoReturn
 
-from fleettune.aggregator import lanes
+from fleettune.aggregator import lanes, quorum
 from fleettune.ledger.allowance import overdraws
-from fleettune.ledger.records import Lead, LegSteps, SlowStep
+from fleettune.ledger.records import Assignment, Lead, LegSteps, SlowStep
 from fleettune.ledger.state import Leg, State
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.codec import Codec, encode_flat
 from fleettune.model.heap import return_freed_memory
 from fleettune.model.muon import flatten
 from fleettune.model.probe import flat_probe
+from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.model.replica import Checkpoint, Replica
 from fleettune.store.context import running
 from fleettune.store.presence import Roster
@@ -35,7 +37,6 @@ from fleettune.wire.tree import Tree
 
 IDLE_S = 0.05
 ROLL_CALL_S = 3.0
-MIXED_PASSES = 16
 
 
 class Workers(NamedTuple):
@@ -54,10 +55,11 @@ class SteppingLeg:
     examples: int
     """Those in these passes."""
     is_slow: bool = False
+    called_at: float = 0.0
 
     def tokens_for(self, counted: CountedPass) -> float:
         """A step's length goes by its tokens, so they come from nothing that the device can inflate."""
-        return counted.examples * self.leg.assignment.weight * self.leg.assignment.answer_tokens
+        return (counted.examples + counted.repeats) * self.leg.assignment.weight * self.leg.assignment.answer_tokens
 
 
 class Fork(NamedTuple):
@@ -68,22 +70,39 @@ class Fork(NamedTuple):
 
 
 @dataclass
-class Lane:
-    number: int
-    legs: dict[int, SteppingLeg] = field(default_factory=dict)
-    delivered: object = None
-    """The weights and the workers of its last step, if every one of those took part."""
-    called_at: float = 0.0
-    fork: Fork | None = None
-    """A slow lane's own replica."""
-
-
-@dataclass
 class Gathered:
     """Passes at the same weights, each with its step's number, and the sum of their gradients."""
 
     gradient: Floats | None = None
     passes: list[tuple[SteppingLeg, CountedPass, int]] = field(default_factory=list)
+
+    @property
+    def legs(self) -> set[SteppingLeg]:
+        return {each for each, _, _ in self.passes}
+
+    @property
+    def assignments(self) -> list[Assignment]:
+        return [each.leg.assignment for each, _, _ in self.passes]
+
+    def drop(self) -> None:
+        """As a sum that is lost: its devices take those passes again."""
+        for each, _, _ in self.passes:
+            each.counted -= 1
+        self.gradient, self.passes = None, []
+
+
+@dataclass
+class Lane:
+    number: int
+    legs: dict[int, SteppingLeg] = field(default_factory=dict)
+    gathered: Gathered = field(default_factory=Gathered)
+    """Its open step."""
+    beside: dict[str, Assignment] = field(default_factory=dict)
+    """The devices in the steps that other lanes have taken since its last."""
+    delivered: tuple[int, set[str]] = field(default_factory=lambda: (0, set()))
+    """Its latest weights, and the workers that are known to have them."""
+    fork: Fork | None = None
+    """A slow lane's own replica."""
 
 
 class Snapshot(NamedTuple):
@@ -107,8 +126,12 @@ class Stepper:
         self._lanes = [Lane(number) for number in range(lanes.LAST_LANE + 1)]
         self._latest_leg = state.round.opened_in
         self._numbers = itertools.count(1)
+        self._open = asyncio.Lock()
+        """Held while lane 0 has a step open, and by a slow lane that moves the weights."""
         self._fixed = asyncio.Lock()
-        """Held while lane 0 has a step open, and by whoever moves or reads the weights."""
+        """Held by whoever moves or reads the weights."""
+        self._dismissed: set[SteppingLeg] = set()
+        """Legs that found no company. They end once their earlier passes are stored."""
         self._is_exact, self._weights, self._parameters = False, 0, b""
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
         self._slow_steps: list[SlowStep] = []
@@ -118,7 +141,7 @@ class Stepper:
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
         self._turnarounds_s: dict[str, float] = {}
         self._usual_s, self._overheads_s = lanes.LEAST_TURNAROUND_S, deque([0.0], maxlen=9)
-        self._straggling_s, self._strikes = math.inf, Counter[str]()
+        self._straggling_s, self._strikes, self._judge_at = math.inf, Counter[str](), 0.0
 
     @property
     def has_unstored_steps(self) -> bool:
@@ -131,7 +154,7 @@ class Stepper:
 
     async def end_legs(self, night: int) -> None:
         """Once that round has closed, lets its legs have receipts for all their passes that are stored."""
-        legs = [each for lane in self._lanes for each in lane.legs.values() if each.leg.assignment.round == night]
+        legs = [each for each in self._legs() if each.leg.assignment.round == night]
         with suppress(TimeoutError):
             async with asyncio.timeout(ROLL_CALL_S):
                 await self._call_roll(legs, is_last=True)
@@ -159,24 +182,71 @@ class Stepper:
         )
 
     async def _run_usual_lane(self) -> NoReturn:
-        """Adds up passes at the same weights until it has a mixture, or one for each leg, and then steps."""
-        lane, judge_at = self._lanes[0], 0.0
+        lane = self._lanes[0]
+        while True:
+            async with self._open:
+                started, waited_s = time.monotonic(), await self._fill_step(lane)
+                if has_stepped := bool(lane.gathered.passes):
+                    await self._take_step(lane, self._replica.step)
+                    self._overheads_s.append(time.monotonic() - started - waited_s)
+            if not has_stepped:
+                await asyncio.sleep(IDLE_S)
+
+    async def _fill_step(self, lane: Lane) -> float:
+        """Adds up passes at the same weights until the step is mixed and no more are about to come, or drops it.
+
+        Returns the time that was not overhead.
+        """
+        gathered, waited_s, opened_at = lane.gathered, 0.0, None
         while True:
             self._admit_new_legs()
             self._sort_again(lane)
-            async with self._fixed:
-                gathered, started = Gathered(), time.monotonic()
-                waited_s = await self._gather(lane, gathered)
-                give_up_at = started + 2 * lanes.patience_s(0, self._usual_s)
-                while 0 < len(gathered.passes) < min(MIXED_PASSES, len(lane.legs)) and time.monotonic() < give_up_at:
-                    waited_s += await self._gather(lane, gathered)
-                await self._move(self._replica.step, gathered)
-            if gathered.passes:
-                self._overheads_s.append(time.monotonic() - started - waited_s)
-            if started > judge_at:  # this sorts the cluster's devices, so it gets a hundredth of the time
-                began, self._usual_s = time.monotonic(), lanes.usual_turnaround_s(self._turnarounds_s.values())
-                self._straggling_s = lanes.straggling_s(self._turnarounds_s.values(), self._usual_s)
-                judge_at = began + 100 * (time.monotonic() - began)
+            before, waited_s = len(gathered.passes), waited_s + await self._gather(lane, gathered)
+            self._judge_pace()
+            if not (count := len(gathered.passes)):
+                return waited_s
+            opened_at = opened_at or time.monotonic()
+            open_s, patience_s = time.monotonic() - opened_at, lanes.patience_s(lane.number, self._usual_s)
+            if quorum.is_mixed(gathered.assignments, self._beside(lane)):
+                if lane.number or count == before or count >= min(MIXED_DEVICES, len(lane.legs)) or open_s > patience_s:
+                    return waited_s
+            elif any(each.leg.number not in self._state.legs for each in gathered.legs):
+                gathered.drop()
+            elif open_s > quorum.HOLD_S + self._longest_turn_s(lane):
+                self._dismissed |= {lane.legs.pop(each.leg.number) for each in gathered.legs}
+                gathered.drop()
+                await self._end_dismissed_legs()
+            elif count == before:
+                waited_s += await asyncio.sleep(IDLE_S, IDLE_S)
+            if not gathered.passes:
+                return waited_s
+
+    def _beside(self, lane: Lane) -> list[Assignment]:
+        waiting = (each for other in self._lanes if other is not lane for each in other.gathered.assignments)
+        return [*lane.beside.values(), *waiting]
+
+    def _longest_turn_s(self, lane: Lane) -> float:
+        """Of the lane, or if its step is only rehearsal, of the slowest that this may be for."""
+        is_rehearsal = all(each.is_rehearsal for each in lane.gathered.assignments)
+        slowest = max(each.number for each in self._lanes if each is lane or (is_rehearsal and each.legs))
+        return lanes.patience_s(slowest, self._usual_s)
+
+    def _judge_pace(self) -> None:
+        """This sorts the cluster's devices, so it gets a hundredth of the time."""
+        if (began := time.monotonic()) > self._judge_at:
+            self._usual_s = lanes.usual_turnaround_s(self._turnarounds_s.values())
+            self._straggling_s = lanes.straggling_s(self._turnarounds_s.values(), self._usual_s)
+            self._judge_at = began + 100 * (time.monotonic() - began)
+
+    async def _take_step(self, lane: Lane, step: Callable[[Floats, float], None]) -> None:
+        async with self._fixed:
+            if lane.fork:
+                self._slow_steps.append(SlowStep(lane.gathered.passes[0][2], lane.fork.weights, self._weights))
+            await self._move(step, lane.gathered)
+        for other in self._lanes:
+            if other.legs:
+                other.beside |= {each.device: each for each in lane.gathered.assignments}
+        lane.gathered, lane.beside = Gathered(), {}
 
     async def _run_slow_lane(self, lane: Lane) -> NoReturn:
         while True:
@@ -185,7 +255,7 @@ class Stepper:
                 await self._take_slow_step(lane)
                 continue
             if lane.fork:
-                lane.fork = None
+                lane.fork, lane.beside = None, {}
                 return_freed_memory()
             await asyncio.sleep(IDLE_S)
 
@@ -194,22 +264,34 @@ class Stepper:
         if lane.fork is None or lane.fork.weights != self._weights:
             async with self._fixed:
                 lane.fork = Fork(await asyncio.to_thread(self._replica.fork), self._weights, self._parameters)
-        await self._gather(lane, gathered := Gathered())
-        if gathered.passes:
-            async with self._fixed:
-                await self._merge(lane.fork, gathered)
+        await self._fill_step(lane)
+        if not lane.gathered.passes:
+            return await asyncio.sleep(IDLE_S)
+        async with self._open:
+            if self._weights - lane.fork.weights > lanes.MOST_AGE:
+                return lane.gathered.drop()
+            await self._take_step(lane, partial(self._replica.add_slow_step, slow=lane.fork.replica))
 
     async def _call_rolls(self) -> NoReturn:
-        """Keeps legs alive while their lane's step is long in ending, on any worker or in the optimizer."""
+        """Keeps legs alive while their step is long in ending: on any worker, for its quorum or in the optimizer."""
         while True:
             await asyncio.sleep(ROLL_CALL_S)
             self._admit_new_legs()
-            slow = [lane for lane in self._lanes if time.monotonic() > lane.called_at + ROLL_CALL_S]
-            await self._call_roll(each for lane in slow for each in lane.legs.values())
+            await self._end_dismissed_legs()
+            await self._call_roll(each for each in self._legs() if time.monotonic() > each.called_at + ROLL_CALL_S)
+
+    async def _end_dismissed_legs(self) -> None:
+        self._dismissed = {each for each in self._dismissed if each.leg.number in self._state.legs}
+        stored = {each for each in self._dismissed if each.leg.stored_steps >= each.counted}
+        self._dismissed -= stored
+        await self._call_roll(stored, is_last=True)
+
+    def _legs(self) -> list[SteppingLeg]:
+        return [*self._dismissed, *(each for lane in self._lanes for each in lane.legs.values())]
 
     async def _call_roll(self, legs: Iterable[SteppingLeg], is_last: bool = False) -> None:
-        going_on = {each.leg.number: each for each in legs if each.leg.number in self._state.legs}
-        if workers := self._workers_of(Lane(0, going_on)):
+        going_on = {each.leg.number: each for each in legs if is_last or each.leg.number in self._state.legs}
+        if workers := self._workers_of(0, going_on):
             roll_call = Step(self._cluster, self.id, 0, 0, 0, b"", False, 0, 0, is_roll_call=True, is_last=is_last)
             await self._workers.tree.gather(roll_call, workers)
 
@@ -225,10 +307,12 @@ class Stepper:
                 self._parameters = encode_flat(self._replica.parameters, self._is_exact)
 
     def _sort_again(self, lane: Lane) -> None:
-        """Moves legs to other lanes. It runs between steps, so that a leg's stored passes are always its first."""
-        legs, lane.legs = lane.legs, {}
+        """Moves legs to other lanes. Those in the open step stay, so a leg's stored passes are always its first."""
+        legs, lane.legs, stepping = lane.legs, {}, lane.gathered.legs
         for number, each in legs.items():
-            if number in self._state.legs:
+            if each in stepping:
+                lane.legs[number] = each
+            elif number in self._state.legs:
                 self._place(each)
 
     def _place(self, each: SteppingLeg) -> None:
@@ -243,35 +327,37 @@ class Stepper:
 
     async def _gather(self, lane: Lane, gathered: Gathered) -> float:
         """One call of the lane's workers. Returns the time that was not overhead."""
-        workers, legs, started = self._workers_of(lane), dict(lane.legs), time.monotonic()
-        lane.called_at = started
+        stepping, started = gathered.legs, time.monotonic()
+        legs = {number: each for number, each in lane.legs.items() if each not in stepping}
+        workers = self._workers_of(lane.number, legs)
+        for each in legs.values():
+            each.called_at = started
         _, weights, parameters = lane.fork or (None, self._weights, self._parameters)
-        audience = weights, [worker.name for worker in workers]
+        had = lane.delivered[1] if lane.delivered[0] == weights else set()
+        audience = {worker.name for worker in workers}
         step = Step(
             self._cluster,
             self.id,
             lane.number,
             next(self._numbers),
             weights,
-            b"" if audience == lane.delivered else parameters,
+            b"" if audience <= had else parameters,
             self._is_exact,
             lanes.window_s(lane.number, self._usual_s, median_low(self._overheads_s)),
             lanes.patience_s(lane.number, self._usual_s),
         )
         sums = await self._workers.tree.gather(step, workers)
         total, gathered.gradient = steps.add_up(sums, gathered.gradient, step.exact)
-        lane.delivered = audience if total.workers == len(workers) else None
+        lane.delivered = weights, had | audience if total.workers == len(workers) else set()
         for counted in total.passes:
             legs[counted.leg].counted += 1
             gathered.passes.append((legs[counted.leg], counted, step.number))
             device, turnaround_s = legs[counted.leg].leg.assignment.device, total.turnarounds_s.get(counted.leg, 0.0)
             self._strikes[device] = lanes.strikes_after(self._strikes[device], turnaround_s > self._straggling_s)
         self._turnarounds_s |= {legs[number].leg.assignment.device: s for number, s in total.turnarounds_s.items()}
-        if not total.passes:
-            await asyncio.sleep(IDLE_S)
         return total.seconds if total.passes else time.monotonic() - started
 
-    def _workers_of(self, lane: Lane) -> list[steps.Worker]:
+    def _workers_of(self, lane: int, legs: dict[int, SteppingLeg]) -> list[steps.Worker]:
         """Each cluster's list begins elsewhere, so that the same few servers do not pass on every step.
 
         There are none while no step could be stored. The legs then end, and their devices try elsewhere.
@@ -279,27 +365,18 @@ class Stepper:
         if self.is_refused or not self._workers.is_store_in_reach():
             return []
         by_server = defaultdict(list)
-        for number, each in lane.legs.items():
+        for number, each in legs.items():
             assignment = each.leg.assignment
             by_server[assignment.server, assignment.server_boot].append(
                 LegProgress(number, each.counted, each.leg.stored_steps)
             )
         alive = self._workers.roster.alive() if by_server else []
-        first = zlib.crc32(f"{self._cluster} {lane.number}".encode()) % max(len(alive), 1)
+        first = zlib.crc32(f"{self._cluster} {lane}".encode()) % max(len(alive), 1)
         return [
-            steps.Worker(server.name, server.peer_address, legs, place)
+            steps.Worker(server.name, server.peer_address, own, place)
             for place, server in enumerate(alive[first:] + alive[:first])
-            if (legs := by_server.get((server.name, server.boot)))
+            if (own := by_server.get((server.name, server.boot)))
         ]
-
-    async def _merge(self, fork: Fork, gathered: Gathered) -> None:
-        """A fork that has grown too old is dropped, as a lost sum is: its devices take those passes again."""
-        if self._weights - fork.weights > lanes.MOST_AGE:
-            for each, _, _ in gathered.passes:
-                each.counted -= 1
-        else:
-            self._slow_steps.append(SlowStep(gathered.passes[0][2], fork.weights, self._weights))
-            await self._move(partial(self._replica.add_slow_step, slow=fork.replica), gathered)
 
     async def _move(self, step: Callable[[Floats, float], None], gathered: Gathered) -> None:
         def move(gradient: Floats) -> bytes:
@@ -326,4 +403,14 @@ def _leg_steps(unstored: tuple[SteppingLeg, list[tuple[CountedPass, int]]]) -> L
     numbers = tuple(number for _, number in passes)
     tokens = sum(counted.tokens for counted, _ in passes), sum(counted.answer_tokens for counted, _ in passes)
     pull = assignment.weight * examples
-    return LegSteps(each.leg.number, assignment.device, examples, numbers, pull, each.is_slow, *tokens)
+    return LegSteps(
+        leg=each.leg.number,
+        device=assignment.device,
+        examples=examples,
+        steps=numbers,
+        pull=pull,
+        is_slow=each.is_slow,
+        tokens=tokens[0],
+        answer_tokens=tokens[1],
+        is_rehearsal=assignment.is_rehearsal,
+    )

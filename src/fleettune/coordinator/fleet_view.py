@@ -7,9 +7,13 @@ from collections import deque
 from dataclasses import dataclass, field
 from typing import NoReturn
 
+from fleettune.coordinator.admission.legs import ALLOWANCE_TIMES
+from fleettune.coordinator.admission.pacing import Load
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache
 from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.rounds.usual import UNKNOWN, Usual
+from fleettune.model.recipe import Recipe
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import Member, Roster, Sizes
 
@@ -46,14 +50,29 @@ class FleetView:
             self._count()
             await asyncio.sleep(0.1)
 
-    async def next_census(self) -> None:
-        await asyncio.sleep(self._count_again_at - time.monotonic())
-        self._count()
-
     def usual(self, cluster: str) -> Usual:
         self._count()
         is_tonights = self.census.round == self.ledger.state.round.number
         return self.census.usual.get(cluster, UNKNOWN) if is_tonights else UNKNOWN
+
+    def allowance(self, cluster: str) -> float:
+        """The cluster's for this round, or what a first leg would now fix it at."""
+        return self.ledger.state.clusters[cluster].allowance or ALLOWANCE_TIMES * self.usual(cluster).examples
+
+    def company(self, cluster: str) -> Company | None:
+        """None until a census of this round has counted the cluster."""
+        self._count()
+        return self.census.companies.get(cluster) if self.census.round == self.ledger.state.round.number else None
+
+    def load(self, name: str | None, recipe: Recipe) -> Load:
+        cluster, (examples, devices) = self.ledger.state.clusters.get(name or ""), self.census.expected(name)
+        return Load(
+            examples=examples,
+            devices=devices,
+            largest=self.census.largest.get(name, 0),
+            trained=cluster.trained if cluster else 0,
+            epochs=(cluster.epochs if cluster else 0) or recipe.epochs,
+        )
 
     def _count(self) -> None:
         """Takes a census if there is news, but spends a fiftieth of the time at most, whatever the fleet's size."""

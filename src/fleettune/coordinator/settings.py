@@ -30,6 +30,8 @@ class Settings:
     """How often a device asks for a round between rounds, when there is no schedule. With one, at most hourly."""
     discover_tasks: bool = True
     """Found a cluster for devices whose work is like no cluster's. Without it, they join the nearest."""
+    quorum: int = 3
+    """The fewest devices in a step, or half of the cluster's if that is fewer. With 1, no device waits for company."""
     held_back: int = 8
     """The most of a night's examples that a device keeps back to measure with. With 0, every version is released."""
     download_mb_s: float = 100.0

@@ -9,11 +9,12 @@ from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.recounting import recount
+from fleettune.device.rehearsal import Repertoire, later_epochs
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.leg import Leg
 from fleettune.model.base import BaseModel
-from fleettune.model.batch import Batch
+from fleettune.model.batch import Batch, in_batches
 from fleettune.model.config import ModelConfig
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
@@ -34,6 +35,10 @@ class Legs:
         """The split server at which the latest leg failed, if it did."""
         self.least_bytes = 0
         """What a leg of one step would have cost, on the latest ticket."""
+        self._repertoire = Repertoire()
+
+    def begin_night(self) -> None:
+        self._repertoire = Repertoire()
 
     def run(
         self, night: int, base: BaseModel, reply: pb.CheckInReply, backlog: Backlog, stop_in: StopIn, waited_s: float
@@ -43,7 +48,10 @@ class Legs:
         self._link.hang_up()
         first = position - backlog.first
         stop = min(first + ticket.max_examples, stop_in(first, ticket.cluster))
-        batches = backlog.examples.batches(first, stop, ticket.batch, ticket.max_positions)
+        examples = backlog.examples.some(first, min(stop, len(backlog.examples)))
+        batches: Iterator[Batch] = chain(
+            in_batches(examples, ticket.batch, ticket.max_positions), later_epochs(examples, ticket)
+        )
         batches = self._while_allowed(base.config, next(batches), batches, ticket)
         before_try = partial(self._require_a_try, base.config, ticket)
         if_cut_off = partial(recount, self._link, reply.aggregators, self._limits, closing_bytes(base.config, ticket))
@@ -63,7 +71,41 @@ class Legs:
         pending = PendingUpdate(night, ticket.cluster, position, list(reply.aggregators), request)
         request.bookmark = self._disk.bookmark_for(pending)
         self._disk.put_pending(pending)
+        self._repertoire.add(ticket.cluster, examples[: pending.receipt.examples])
         self.deliver()
+
+    def stand_by(self, request: pb.CheckInRequest, base: BaseModel) -> None:
+        """Once the device has finished, rehearses whenever its clusters' other devices need company.
+
+        It returns when the round closes, when it is not needed, or when half of its byte cap is spent. Unless the
+        request says that it `stays`, it also returns once nobody else is at work, or when it is told to pause.
+        """
+        if self._repertoire.kept:
+            request.rehearses.extend(self._repertoire.kept)
+            request.backlog.CopyFrom(self._repertoire.summary(self._disk.position))
+        while request.rehearses and self._limits.has_half_left() and (request.stays or not self._limits.why_not_now()):
+            request.highest_version, request.avoid = self._disk.notes.highest_version, self.failed_server
+            started, reply = time.monotonic(), self._servers.check_in(request)
+            if reply.HasField("call_again_s"):
+                self._servers.rest(reply.call_again_s)
+            elif reply.HasField("ticket"):
+                self._rehearse(request.round, base, reply, time.monotonic() - started)
+            else:
+                break
+        self._repertoire = Repertoire()
+
+    def _rehearse(self, night: int, base: BaseModel, reply: pb.CheckInReply, waited_s: float) -> None:
+        leg, limits = Leg(self._link, base, reply.ticket), self._limits
+        self._link.hang_up()
+        if self._accept(night, leg.ticket, reply.why, waited_s):
+            batches = self._repertoire.batches(leg.ticket)
+            leg.run(takewhile(lambda _: limits.has_half_left() and not limits.why_not_now(), batches))
+        self._link.hang_up()
+        self._disk.record(night, "rehearsed", **leg.summary(), **limits.traffic.report())
+        self.failed_server = leg.ticket.server if leg.failure and not leg.steps else ""
+        if not leg.steps:
+            self._servers.back_off(self._failed_legs)
+        self._failed_legs = 0 if leg.steps else self._failed_legs + 1
 
     def _while_allowed(
         self, config: ModelConfig, first: Batch, rest: Iterator[Batch], ticket: pb.Ticket

@@ -131,6 +131,11 @@ class Limits:
             self.save_count()
         return True
 
+    def has_half_left(self) -> bool:
+        """Whether at least half of the cap is unspent. Only then does the device do work that is not its own."""
+        round, spent = self.spending
+        return self.bytes_a_night is None or 2 * (spent + self.spent_by_fetch(round)) < self.bytes_a_night
+
     def require(self, size: int) -> None:
         if not self.affords(size):
             raise Refused(Reason.BYTE_CAP, f"it would pass its cap of {(self.bytes_a_night or 0) / 2**20:g} MB a night")

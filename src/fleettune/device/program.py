@@ -114,6 +114,7 @@ class Device:
         with suppress(Refused):  # by the cap
             self._legs.deliver()
         self._night, epoch = after + 1, self._notes.epoch
+        self._legs.begin_night()
         try:
             hello = self._wait_for_round(after)
             self._night, self._token_limit, self._servers.era = hello.round, hello.token_limit, hello.era
@@ -137,6 +138,8 @@ class Device:
             self._link.hang_up()
         self._settle()
         self._disk.record(self._night, "finished", why=why, **self._limits.traffic.report())
+        if why not in set(Reason):
+            self._stand_by()
         if self._adopting.is_awaited and why != Reason.BYTE_CAP:
             try:
                 self._adopting.measure(self._night, self._base, self._token_limit)
@@ -148,6 +151,18 @@ class Device:
             self._notes.epoch = epoch
             self._disk.save_notes()
         return self._night
+
+    def _stand_by(self) -> None:
+        stays, memory = self._adopting.is_awaited, self._memory_bytes
+        request = pb.CheckInRequest(round=self._night, kind=self._kind, memory_bytes=memory, stays=stays)
+        try:
+            self._legs.stand_by(request, self._base)
+        except Refused as refusal:
+            if refusal.reason != Reason.TOO_SMALL:
+                raise
+        finally:
+            self._link.hang_up()
+            self._settle()
 
     def morning(self, in_turn: bool = True) -> bool:
         """Stays for the last round's releases, on a device that will wait for no other. False if a restore undid it."""
@@ -412,9 +427,12 @@ class Device:
                     pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
                 )
 
-        self._servers.on_pause = say_why
+        self._servers.on_pause, said = say_why, ""
         try:
             while (reply := self._servers.check_in(request)).HasField("call_again_s"):
+                if reply.why and reply.why != said:
+                    log.info("Round %d: waiting, since %s.", self._night, said := reply.why)
+                    self._disk.record(self._night, "waiting", why=said)
                 self._servers.rest(reply.call_again_s)
                 self._limits.require(request.ByteSize())
         finally:

@@ -1,11 +1,12 @@
 """The rules that bound one device's pull on a cluster in a round, and keep every leg's weight from nearing zero.
 
-A pull is examples times their leg's weight. A coordinator chooses each leg's terms, and these rules hold it to them.
+A pull is examples times their leg's weight. Rehearsal counts towards it, and later epochs do not. A coordinator chooses
+each leg's terms, and these rules hold it to them. A cluster's first leg in a round fixes its allowance for that round.
 """
 
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.records import Assignment, LegSteps
-from fleettune.ledger.state import Device, State
+from fleettune.ledger.state import Cluster, Device, State
 from fleettune.wire.refusals import Reason
 
 LEAST_WEIGHT = 0.01
@@ -14,9 +15,11 @@ MOST_LOST_LEGS = 8
 """So many legs in a row that move a replica end a device's night, unless the last is handed in."""
 
 
-def why_not_assign(device: Device, record: Assignment) -> str | None:
+def why_not_assign(device: Device, cluster: Cluster, record: Assignment) -> str | None:
     if not LEAST_WEIGHT <= record.weight <= 1:
         return f"a leg's weight is from {LEAST_WEIGHT} to 1"
+    if 0 < cluster.allowance < record.allowance:
+        return "the cluster's first leg of this round has fixed its allowance"
     if overdraws(record, device.pulls.get(record.cluster, 0.0)):
         return "the leg would take the device past its allowance"
     return None
@@ -34,7 +37,9 @@ def count_stored(state: State, cluster: str, steps: LegSteps) -> None:
     if (device := state.devices.get(steps.device)) is None:
         return
     device.pulls[cluster], device.is_slow = device.pulls.get(cluster, 0.0) + steps.pull, steps.is_slow
-    if steps.leg > device.last_stored_leg:
+    if steps.is_rehearsal:
+        device.rehearsed += steps.examples
+    elif steps.leg > device.last_stored_leg:
         device.last_stored_leg, device.lost_legs = steps.leg, device.lost_legs + 1
         if device.lost_legs >= MOST_LOST_LEGS:
             device.excuse = Reason.LEGS_LOST

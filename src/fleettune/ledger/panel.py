@@ -8,7 +8,14 @@ from fleettune.wire.refusals import Reason
 
 PANEL_SIZE = 256
 """About so many of a cluster's trainers are drawn, and as many of its voters. More would tell it nothing new."""
-_CAN_MEASURE = None, Reason.ALLOWANCE_SPENT, Reason.FITS_NO_CLUSTER, Reason.TOO_FEW_EXAMPLES
+_CAN_MEASURE = (
+    None,
+    Reason.NO_COMPANY,
+    Reason.TOO_LATE,
+    Reason.ALLOWANCE_SPENT,
+    Reason.FITS_NO_CLUSTER,
+    Reason.TOO_FEW_EXAMPLES,
+)
 
 
 def is_drawn(secret: int, device: str, among: Collection[str]) -> bool:

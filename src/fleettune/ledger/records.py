@@ -207,6 +207,29 @@ class Assignment(Record, frozen=True):
     """The most that its ticket allows."""
     allowance: float = math.inf
     """The most that the device may pull on this cluster in this round: see `allowance.py`."""
+    quorum: int = 1
+    """The fewest devices in a step that holds one of its passes."""
+    lacks_company: bool = False
+    """Whether that is fewer than its cluster should have, since the device has waited for more in vain."""
+    is_rehearsal: bool = False
+    """Whether its examples are saved already. Such a leg has no update."""
+    epochs: int = 1
+
+
+class Waiting(Record, frozen=True):
+    """A device is present and not training: it waits for company, or has finished and stands by to rehearse."""
+
+    device: str
+    round: int
+    cluster: str | None = None
+    """The one in which it waits for company."""
+
+
+class SetEpochs(Record, frozen=True):
+    """How often the cluster's devices pass over each example, from their next legs on."""
+
+    cluster: str
+    epochs: int
 
 
 class Work(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -241,6 +264,7 @@ class LegSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Whether it steps on a slower lane than the cluster's usual device."""
     tokens: int = 0
     answer_tokens: int = 0
+    is_rehearsal: bool = False
 
 
 class Lead(msgspec.Struct, frozen=True, array_like=True):
@@ -350,6 +374,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
+    | Waiting | SetEpochs
     | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
     | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
 )  # fmt: skip

@@ -9,7 +9,7 @@ from itertools import takewhile
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.ledger import allowance, clusters, enrollment, lineage, recovery, releases, stints
+from fleettune.ledger import allowance, clusters, company, enrollment, lineage, recovery, releases, stints
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.rebasing import rebase
@@ -22,7 +22,7 @@ MAX_STRIKES = 3
 UNUSED_LEG = 5
 COMMAND_LASTS_S = 600
 """For this long the ledger knows a copy of a command. The store's own memory of a resent record goes by wall clocks."""
-_COMMANDS = r.Invite | r.Withdraw | r.Retire | r.NameCluster | r.Rebase | ByTheOperator
+_COMMANDS = r.SetEpochs | r.Invite | r.Withdraw | r.Retire | r.NameCluster | r.Rebase | ByTheOperator
 
 
 class Rejected(Struct, frozen=True):
@@ -77,6 +77,10 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _rejected_if(clusters.retire(state, record))
         case r.Assignment():
             return _assign(state, record)
+        case r.Waiting():
+            return _rejected_if(company.note_waiting(state, record))
+        case r.SetEpochs():
+            return _rejected_if(company.set_epochs(state, record))
         case r.Update() | r.Refusal():
             return _answer(state, record)
         case r.Takeover():
@@ -138,10 +142,11 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     due_at = record.due_at or state.round.due_at
     state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number, due_at=due_at)
     for device in state.devices.values():
+        company.begin_round(device)
         device.backlog_report, device.excuse, device.strikes = None, None, 0
         device.pulls, device.legs, device.lost_legs, device.backlog = {}, 0, 0, 0
     for cluster in state.clusters.values():
-        cluster.trained = 0
+        cluster.trained, cluster.allowance = 0, 0.0
         stints.begin(state, cluster, cluster.head.weights)
         stints.forget_before(cluster, record.number - KEPT_ROUNDS)
     releases.begin_round(state, secret)
@@ -153,7 +158,7 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
     if not now.open or record.number != now.number:
         return Rejected(f"round {record.number} is not open")
     now.open, now.closed_at, now.why_closed = False, state.time, record.why
-    for leg in [leg for leg in state.legs.values() if leg.assignment.round < now.number]:
+    for leg in [leg for leg in state.legs.values() if leg.assignment.round < now.number or leg.assignment.is_rehearsal]:
         state.void_leg(state.devices[leg.assignment.device])
     enrollment.drop_expired(state)
     state.answers.close_round(now.number, {device.saved_leg for device in state.devices.values()})
@@ -171,6 +176,7 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
     if (device := state.devices.get(record.device)) is None or device.revoked:
         return Rejected("the device is not enrolled")
     device.backlog_report, device.backlog = record, max(device.backlog, record.total - device.position)
+    device.heard_at = state.time
     if record.mean_answer >= 1:
         device.mean_answer = record.mean_answer
     if device.excuse in (None, *OWN_LIMITS):
@@ -197,16 +203,20 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
         return Rejected("the device has been given another slot since")
     if cluster.head.number < max(device.highest_version, record.floor, state.highest_release):
         return BEHIND
-    if why := allowance.why_not_assign(device, record):
+    if why := allowance.why_not_assign(device, cluster, record):
         return Rejected(why)
 
+    cluster.allowance = cluster.allowance or record.allowance
+    company.note_assignment(state, device, record)
     device.pulls.setdefault(record.cluster, 0.0)
     device.legs += UNUSED_LEG if device.leg and not state.legs[device.leg].stored_steps else 1
     leg = Leg(state.number, record, cluster.head, state.time, state.time)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
     state.void_leg(device)
     state.legs[leg.number] = leg
-    device.leg, device.cluster, device.highest_version = leg.number, record.cluster, cluster.head.number
+    device.leg, device.highest_version = leg.number, cluster.head.number
+    if not record.is_rehearsal:
+        device.cluster = record.cluster
     return leg
 
 
@@ -230,6 +240,8 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
         return Answer(now.number, reason=record.reason, why=record.why)
     if cluster.ended:
         return Answer(now.number, reason=Reason.CLUSTER_ENDED, why=f"cluster {leg.assignment.cluster} has ended")
+    if leg.assignment.is_rehearsal:
+        return Answer(now.number, reason=Reason.LEG_VOID, why="a rehearsal has no update")
     if leg.stored_steps < record.work.steps or leg.stored_examples < record.work.examples:
         why = f"only {leg.stored_steps} of its {record.work.steps} steps are in a version"
         return Answer(now.number, reason=Reason.LEG_VOID, why=why)
@@ -239,7 +251,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     stints.count(cluster, leg.number, record.work.examples)
     releases.count_work(cluster, leg.assignment.device, record.work.examples)
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
-    device.strikes, device.saved_leg = 0, leg.number
+    device.strikes, device.saved_leg, device.heard_at = 0, leg.number, state.time
     allowance.forgive_lost_legs(device)
     clusters.go_home(state, device)
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)

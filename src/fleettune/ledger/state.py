@@ -102,6 +102,10 @@ class Cluster(Versions):
     pending: dict[int, Saved] = {}
     trained: int = 0
     """Examples acknowledged in this round."""
+    allowance: float = 0.0
+    """The most that one device may pull on it in this round. Its first leg fixes that: see `allowance.py`."""
+    epochs: int = 0
+    """How often its devices pass over each example. Until the operator says, the recipe does."""
     founded_from: Version = Version(0, 0)
     """The parent's version whose weights it began with."""
     lineage_why: str = ""
@@ -137,6 +141,15 @@ class Device(Struct, gc=False):
     """Whether it was slow in its latest leg."""
     backlog: int = 0
     """The most examples that it has had left in this round."""
+    earlier_backlog: int = 0
+    """The same, of the last round in which it called."""
+    heard_at: float = 0.0
+    alone_since: float | None = None
+    """When it began to wait for company, unless it has had some since."""
+    was_left_out: bool = False
+    """Whether it was refused for want of company, in the last round in which it called."""
+    rehearsed: int = 0
+    """The saved examples that it has passed over again in this round."""
     mean_answer: float = 0.0
     """The scored tokens in one of its examples, when it last said."""
     lost_legs: int = 0

@@ -5,7 +5,7 @@ in common with the one before. Those positions' activations are the same in both
 nothing is approximated.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain
@@ -72,6 +72,7 @@ class Batch:
     inputs_T: Indices
     labels_A: Indices
     scored_A: np.ndarray  # booleans
+    is_repeat: bool = False  # of a later epoch
 
     @classmethod
     def of(cls, examples: Sequence[Tokens]) -> "Batch":
@@ -97,6 +98,20 @@ class Batch:
         return replace(
             whole, layout=replace(whole.layout, shared=tuple(shared)), inputs_T=np.concatenate(own, dtype=np.int64)
         )
+
+
+def in_batches(examples: Iterable[Tokens], size: int, max_positions: int) -> Iterator[Batch]:
+    """The examples in their order, in batches of at most so many, and so many positions."""
+    batch: list[Tokens] = []
+    positions = 0
+    for example in examples:
+        if len(batch) == size or positions + len(example[0]) - 1 > max_positions:
+            yield Batch.as_tree(batch)
+            batch, positions = [], 0
+        batch.append(example)
+        positions += len(example[0]) - 1
+    if batch:
+        yield Batch.as_tree(batch)
 
 
 def _common(first: np.ndarray, second: np.ndarray) -> int:

@@ -1,4 +1,4 @@
-"""The settings that shape a night's training, and the size of a device's pass. `docs/learning.md` explains them."""
+"""The settings that shape a night's training. `docs/learning.md` explains them."""
 
 import math
 from dataclasses import dataclass
@@ -11,6 +11,9 @@ from fleettune.model.config import ModelConfig
 
 PASSES_A_STEP = 64
 """About how many devices' passes meet in one step, in a cluster that has that many."""
+MOST_EPOCHS = 10
+MIXED_DEVICES = 16
+"""A step of so many devices is a fair mixture of a cluster's data."""
 
 
 @dataclass(frozen=True)
@@ -20,6 +23,11 @@ class Recipe:
     """How many of the model's first layers the devices run."""
     batch: int = 16
     """The most examples in one device's pass, if it has the memory for them."""
+    # Three took ten devices of 300 banking77 examples from 56 to 75% right. At 1, since each takes as long as the
+    # first, text is past its best after two, and repeats memorise. Raise it for small labelling tasks
+    # (journal/company.md).
+    epochs: int = 1
+    """How often devices pass over each example, in a task for which `fleettune epochs` has set no number."""
     rate: float = 0.0015
     """Scales every step. `Replica` fits it to the model's width, the step's size and the tokens so far."""
 
@@ -27,17 +35,6 @@ class Recipe:
         if self.cut >= config.layers:
             most = config.layers - 1
             raise UserError(f"recipe.cut is {self.cut}, and leaves the servers no layer: make it at most {most}.")
-
-
-def pass_examples(left: int, cluster_left: int, cluster_devices: int, recipe: Recipe) -> int:
-    """The examples in one pass of a device that has `left` of its cluster's `cluster_left`.
-
-    A useful step grows with the root of the data. Each device takes a part in proportion to what it has left, so that
-    all finish together and none has the night's end to itself.
-    """
-    devices = max(cluster_devices, 1)
-    usual = math.sqrt(cluster_left) / min(devices, PASSES_A_STEP)
-    return max(1, min(round(usual * left * devices / max(cluster_left, 1)), recipe.batch, left))
 
 
 def pass_length(gradient_AD: Floats, examples: int, longest_head_row: float) -> float:

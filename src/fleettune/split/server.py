@@ -161,7 +161,7 @@ class SplitServer:
                 raise Refused(Reason.MALFORMED, "the activations are not of the size that the lengths give")
             if slot.steps and self._context.stopping.is_set():
                 raise Refused(Reason.OVER_TICKET, "this server is stopping, so the leg may only close")
-            return self._ending_on_a_lie(slot, slot.predict(work))
+            return self._ending_on_a_lie(slot, slot.predict(work, request.is_repeat))
 
         return await slot.once(request, accept)
 

@@ -18,7 +18,7 @@ from fleettune.model.codec import Codec
 from fleettune.model.server_half import Pass
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
-from fleettune.wire.steps import LegProgress, Step
+from fleettune.wire.steps import CountedPass, LegProgress, Step
 from fleettune.wire.tensors import check_stamp, trains_own_layers
 
 T = TypeVar("T")
@@ -29,7 +29,7 @@ SILENT_S, CROSSING_S = 30.0, 10.0
 """How long a leg may stand still, if its tensors cross a slow link in no more than the second."""
 MOST_TRIES = 16
 """The most times in a row that steps take a leg's pass and get no gradient for it. A real device gives up sooner."""
-_ROUND_IS_OVER = "the round has closed, so the leg may only close"
+_IS_OVER = "the round has closed or the leg has no company, so it may only close"
 
 
 @dataclass(eq=False)
@@ -37,6 +37,7 @@ class Exchange:
     """One batch on its two trips, between the device's calls and the step that takes it."""
 
     work: Pass
+    is_repeat: bool = False
     prediction: asyncio.Future[pb.ForwardReply] = field(default_factory=asyncio.Future)
     gradient: asyncio.Future[Floats | None] = field(default_factory=asyncio.Future)
     """The device's gradient, or None once its step has stopped waiting."""
@@ -123,14 +124,17 @@ class Slot:
         ticket = self.ticket
         check_stamp(request.stamp, self.stamp)
         if self._is_over:
-            raise Refused(Reason.OVER_TICKET, _ROUND_IS_OVER)
+            raise Refused(Reason.OVER_TICKET, _IS_OVER)
         if self._in_flight and not self._was_late:
             raise Refused(Reason.STALE_STAMP, f"step {self.steps} has gone forward with other activations")
         if self.steps and self._is_slow and ticket.codec == Codec.INT8:
             raise Refused(Reason.OVER_TICKET, "this device has proved slow: it may close, and ask for the light plan")
         if self._tries >= MOST_TRIES:
             raise Refused(Reason.OVER_TICKET, "too many steps have had no gradient from this leg: it may only close")
-        if len(request.lengths) > min(ticket.batch, ticket.max_examples - self._receipts[-1].examples):
+        done = self._receipts[-1]
+        repeats_left = (ticket.epochs - 1) * done.examples - done.repeats
+        left = repeats_left if request.is_repeat else ticket.max_examples - done.examples
+        if len(request.lengths) > min(ticket.batch, left):
             raise Refused(Reason.OVER_TICKET, "more examples than the ticket allows")
         if not request.lengths or len(request.lengths) != len(request.answers):
             raise Refused(Reason.MALFORMED, "a batch needs one length and one answer length for each example")
@@ -157,8 +161,8 @@ class Slot:
             self.turnarounds_s.append(time.monotonic() - exchange.predicted_at)
             exchange.predicted_at = None
 
-    async def predict(self, work: Pass) -> pb.ForwardReply:
-        self.waiting = Exchange(work)  # not a local, which a refusal's traceback would keep in a cycle
+    async def predict(self, work: Pass, is_repeat: bool = False) -> pb.ForwardReply:
+        self.waiting = Exchange(work, is_repeat)  # not a local, which a refusal's traceback would keep in a cycle
         self._in_flight, self._was_late = None, False
         self.stirred.set()
         return await self.waiting.prediction
@@ -191,7 +195,7 @@ class Slot:
             self._listed.set()
         if is_last:
             self._is_over = True
-            self._refuse_waiting(Reason.OVER_TICKET, _ROUND_IS_OVER)
+            self._refuse_waiting(Reason.OVER_TICKET, _IS_OVER)
 
     def take_waiting(self) -> Exchange | None:
         """Takes the pass that waits. If the replica lacks earlier ones, sends the device back to the first instead."""
@@ -216,16 +220,24 @@ class Slot:
         self._in_flight, exchange.predicted_at = exchange, time.monotonic()
         exchange.prediction.set_result(reply)
 
-    def count_step(self, layout: Layout) -> None:
+    def count_step(self, exchange: Exchange) -> CountedPass:
+        """A later epoch's pass is a step, and adds no examples or tokens."""
+        layout, leg = exchange.work.layout, self.ticket.leg
+        if exchange.is_repeat:
+            counted = CountedPass(leg, 0, repeats=len(layout.lengths))
+        else:
+            counted = CountedPass(leg, len(layout.lengths), layout.tokens, layout.answer_positions)
         receipt = pb.Receipt()
         receipt.CopyFrom(self._receipts[-1])
         receipt.steps += 1
-        receipt.examples += len(layout.lengths)
-        receipt.tokens += layout.tokens
-        receipt.answer_tokens += layout.answer_positions
+        receipt.examples += counted.examples
+        receipt.tokens += counted.tokens
+        receipt.answer_tokens += counted.answer_tokens
+        receipt.repeats += counted.repeats
         receipt.seconds = time.monotonic() - self.opened_at
         self._receipts.append(receipt)
         self._in_flight, self._tries = None, 0
+        return counted
 
     def is_queued(self, now: float) -> bool:
         """Its first pass is waiting or may soon come, or a later one has found no room in a step.

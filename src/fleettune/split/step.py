@@ -144,9 +144,7 @@ class WorkerStep:
             if isinstance(result, BadTensor):
                 exchange.result.set_result(refusal_of(result))
             elif result is not None:
-                slot.count_step(layout := exchange.work.layout)
-                counts = len(layout.lengths), layout.tokens, layout.answer_positions
-                self.passes.append(CountedPass(slot.ticket.leg, *counts))
+                self.passes.append(slot.count_step(exchange))
                 exchange.result.set_result(result)
 
     def _weight(self, slot: Slot, exchange: Exchange) -> float:

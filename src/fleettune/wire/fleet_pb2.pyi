@@ -1084,6 +1084,8 @@ class CheckInRequest(_message.Message):
     CAN_PUT_OFF_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
     AT_BYTE_CAP_FIELD_NUMBER: _builtins.int
+    REHEARSES_FIELD_NUMBER: _builtins.int
+    STAYS_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     fingerprint: _builtins.bytes
     """of the examples that it is training, with noise"""
@@ -1123,6 +1125,8 @@ class CheckInRequest(_message.Message):
     the application's reason; it will call again when it may
     """
     at_byte_cap: _builtins.bool
+    stays: _builtins.bool
+    """until the round closes; otherwise only while others of those clusters are at work"""
     @_builtins.property
     def backlog(self) -> Global___Backlog: ...
     @_builtins.property
@@ -1130,6 +1134,12 @@ class CheckInRequest(_message.Message):
     @_builtins.property
     def sighting(self) -> Global___Sighting:
         """among those centres"""
+
+    @_builtins.property
+    def rehearses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """A check-in with these comes from a device that has finished, and only offers to rehearse.
+        the clusters of which it still holds examples that it has trained tonight
+        """
 
     def __init__(
         self,
@@ -1157,10 +1167,12 @@ class CheckInRequest(_message.Message):
         can_put_off: _builtins.bool = ...,
         pause: _builtins.str = ...,
         at_byte_cap: _builtins.bool = ...,
+        rehearses: _abc.Iterable[_builtins.str] | None = ...,
+        stays: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "round", b"round", "sighting", b"sighting"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "round", b"round", "sighting", b"sighting", "stays", b"stays"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -1393,7 +1405,7 @@ class CheckInReply(_message.Message):
     stray_wait_s: _builtins.float
     """a cluster may be founded for it: wait so long, and check in again. `why` says for what"""
     why: _builtins.str
-    """with a ticket: why it has that cut, rank and batch"""
+    """with a ticket: why it has that cut, rank and batch. With a long wait: why"""
     bookmark: _builtins.bytes
     """with a position: that of the last acknowledged update"""
     @_builtins.property
@@ -1540,6 +1552,8 @@ class Ticket(_message.Message):
     SKIPS_FIELD_NUMBER: _builtins.int
     WEIGHT_FIELD_NUMBER: _builtins.int
     MAX_EXAMPLES_FIELD_NUMBER: _builtins.int
+    EPOCHS_FIELD_NUMBER: _builtins.int
+    IS_REHEARSAL_FIELD_NUMBER: _builtins.int
     SECONDS_FIELD_NUMBER: _builtins.int
     EXPIRES_AT_FIELD_NUMBER: _builtins.int
     REVOCATIONS_FIELD_NUMBER: _builtins.int
@@ -1565,6 +1579,10 @@ class Ticket(_message.Message):
     weight: _builtins.float
     """of its gradients"""
     max_examples: _builtins.int
+    epochs: _builtins.int
+    """how often it passes over those examples; 0 is once"""
+    is_rehearsal: _builtins.bool
+    """the examples are saved already: it trains none of its own layers, and hands nothing in"""
     seconds: _builtins.float
     """until the round takes no more steps"""
     expires_at: _builtins.float
@@ -1591,13 +1609,15 @@ class Ticket(_message.Message):
         skips: _builtins.int = ...,
         weight: _builtins.float = ...,
         max_examples: _builtins.int = ...,
+        epochs: _builtins.int = ...,
+        is_rehearsal: _builtins.bool = ...,
         seconds: _builtins.float = ...,
         expires_at: _builtins.float = ...,
         revocations: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "expires_at", b"expires_at", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "is_rehearsal", b"is_rehearsal", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1690,9 +1710,12 @@ class ForwardRequest(_message.Message):
     HIDDEN_FIELD_NUMBER: _builtins.int
     SHARED_FIELD_NUMBER: _builtins.int
     COLUMNS_FIELD_NUMBER: _builtins.int
+    IS_REPEAT_FIELD_NUMBER: _builtins.int
     hidden: _builtins.bytes
     columns: _builtins.bytes
     """at four bits: the mean and the spread by which each column of `hidden` was standardized"""
+    is_repeat: _builtins.bool
+    """of a later epoch: this leg has passed over these examples before"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
     @_builtins.property
@@ -1716,10 +1739,11 @@ class ForwardRequest(_message.Message):
         hidden: _builtins.bytes = ...,
         shared: _abc.Iterable[_builtins.int] | None = ...,
         columns: _builtins.bytes = ...,
+        is_repeat: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answers", b"answers", "columns", b"columns", "hidden", b"hidden", "lengths", b"lengths", "shared", b"shared", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answers", b"answers", "columns", b"columns", "hidden", b"hidden", "is_repeat", b"is_repeat", "lengths", b"lengths", "shared", b"shared", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1907,6 +1931,7 @@ class Receipt(_message.Message):
     TOKENS_FIELD_NUMBER: _builtins.int
     ANSWER_TOKENS_FIELD_NUMBER: _builtins.int
     SECONDS_FIELD_NUMBER: _builtins.int
+    REPEATS_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     device: _builtins.str
     steps: _builtins.int
@@ -1914,6 +1939,8 @@ class Receipt(_message.Message):
     tokens: _builtins.int
     answer_tokens: _builtins.int
     seconds: _builtins.float
+    repeats: _builtins.int
+    """examples passed over in later epochs, which no other count has"""
     def __init__(
         self,
         *,
@@ -1924,10 +1951,11 @@ class Receipt(_message.Message):
         tokens: _builtins.int = ...,
         answer_tokens: _builtins.int = ...,
         seconds: _builtins.float = ...,
+        repeats: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer_tokens", b"answer_tokens", "device", b"device", "examples", b"examples", "leg", b"leg", "seconds", b"seconds", "steps", b"steps", "tokens", b"tokens"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer_tokens", b"answer_tokens", "device", b"device", "examples", b"examples", "leg", b"leg", "repeats", b"repeats", "seconds", b"seconds", "steps", b"steps", "tokens", b"tokens"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

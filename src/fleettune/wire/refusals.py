@@ -27,6 +27,8 @@ class Reason(StrEnum):
     NEW_ERA = "new_era"
     ALLOWANCE_SPENT = "allowance_spent"
     LEGS_LOST = "legs_lost"
+    NO_COMPANY = "no_company"
+    TOO_LATE = "too_late"
 
 
 OWN_LIMITS = (
@@ -35,6 +37,8 @@ OWN_LIMITS = (
     Reason.TOO_FEW_EXAMPLES,
     Reason.FITS_NO_CLUSTER,
     Reason.ALLOWANCE_SPENT,
+    Reason.NO_COMPANY,
+    Reason.TOO_LATE,
 )
 """A device may be given more of any of these in mid-round, and then goes on."""
 

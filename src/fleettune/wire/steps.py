@@ -50,7 +50,7 @@ class Step(Struct):
     is_roll_call: bool = False
     """It asks for no work. It only says that these legs go on, while a step is long in ending here or elsewhere."""
     is_last: bool = False
-    """Of a roll call: the round has closed, so no more of these legs' passes will be stored."""
+    """Of a roll call: the round has closed or their step found no quorum, so no more passes will be stored."""
 
 
 class CountedPass(Struct, array_like=True, gc=False):
@@ -58,6 +58,8 @@ class CountedPass(Struct, array_like=True, gc=False):
     examples: int
     tokens: int = 0
     answer_tokens: int = 0
+    repeats: int = 0
+    """The examples of a pass of a later epoch, whose other counts are zero."""
 
 
 class Sum(Struct):

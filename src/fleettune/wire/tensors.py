@@ -34,7 +34,7 @@ def max_positions(batch: int, token_limit: int) -> int:
 
 
 def trains_own_layers(ticket: pb.Ticket, step: int) -> bool:
-    return step % (1 + ticket.skips) == 0
+    return not ticket.is_rehearsal and step % (1 + ticket.skips) == 0
 
 
 def update_codec(step_codec: int) -> Codec:

@@ -4,7 +4,9 @@ import asyncio
 import random
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
+from fleettune.coordinator.admission.companions import Companions
 from fleettune.coordinator.admission.legs import has_had_its_turns, share_of, urgency
+from fleettune.coordinator.admission.pacing import pass_examples
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.validation import validate_check_in
@@ -16,13 +18,13 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.state import Device
-from fleettune.model.recipe import pass_examples
+from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S, PROTOCOL
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
 
 RATE_LIMITED_S = 2 * REPORT_EVERY_S
-FEW_DEVICES = 16
+WAITS_FOR_COMPANY = "too few of its cluster's devices are present to train with"
 CLONE_SILENT_S = 20.0
 """A clone's leg that has stored no step for so long may be replaced."""
 
@@ -47,6 +49,7 @@ class CheckInService:
         self._catch_up = catch_up
         self._replace = replace
         self._reporter = BacklogReporter(view.ledger)
+        self._companions = Companions(view, planner, settings)
 
     async def hello(self, name: str, request: pb.HelloRequest) -> pb.HelloReply:
         device = await self._catch_up.enrolled(name)
@@ -82,6 +85,8 @@ class CheckInService:
         if request.pause or request.at_byte_cap:
             await self._reporter.record_stop(name, request)
             return pb.CheckInReply(finished="the device has stopped")
+        if request.rehearses:
+            return await self._stand_by(name, device, request)
         if backlog.position != device.position:
             return pb.CheckInReply(position=device.position, bookmark=device.bookmark)
         if device.excuse and device.excuse not in OWN_LIMITS:
@@ -109,14 +114,12 @@ class CheckInService:
                     "its work is like no cluster's, and there is too little of it to found one without `fleettune task`"
                 )
                 raise Refused(Reason.FITS_NO_CLUSTER, why)
-            await self._check_allowance(device, cluster, backlog.total - backlog.position)
+            self._check_allowance(device, cluster, backlog.total - backlog.position)
             waiting = self._waiting(name, device, cluster, request)
         except Refused as refusal:
             if refusal.reason == Reason.ALLOWANCE_SPENT and request.can_put_off:
                 return pb.CheckInReply(put_off=True)
-            if device.excuse != refusal.reason and not await self._reporter.record(name, request, None, refusal.reason):
-                return pb.CheckInReply(call_again_s=RATE_LIMITED_S)  # or the round would wait for it all night
-            raise
+            return await self._refuse(name, device, request, refusal)
         has_changed = is_news(device, request, cluster)
         if has_changed and not await self._reporter.record(name, request, cluster):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
@@ -129,7 +132,36 @@ class CheckInService:
         is_wasteful = device.leg is not None or request.highest_version > device.highest_version
         if is_wasteful and not self._reporter.may_cause_record(name):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+        return await self._hold_in_company(device, waiting)
+
+    async def _refuse(self, name: str, device: Device, request: pb.CheckInRequest, refusal: Refused) -> pb.CheckInReply:
+        """Raises the refusal once the ledger has it, or the round would wait for the device all night."""
+        if device.excuse != refusal.reason and not await self._reporter.record(name, request, None, refusal.reason):
+            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+        raise refusal
+
+    async def _hold_in_company(self, device: Device, waiting: WaitingDevice) -> pb.CheckInReply:
+        if waiting.cluster:
+            started = self._ledger.now()
+            try:
+                admission = await self._companions.admit(waiting.name, waiting.cluster)
+            except Refused as refusal:
+                return await self._refuse(waiting.name, device, waiting.request, refusal)
+            if admission is None:
+                return pb.CheckInReply(call_again_s=0.0, why=WAITS_FOR_COMPANY)
+            waiting.admission = admission
+            return await self._hold(waiting, CHECK_IN_HOLD_S - (self._ledger.now() - started))
         return await self._hold(waiting)
+
+    async def _stand_by(self, name: str, device: Device, request: pb.CheckInRequest) -> pb.CheckInReply:
+        if request.backlog.position != device.position or request.backlog.total != device.position:
+            return pb.CheckInReply(finished="it has not finished")
+        started, answer = self._ledger.now(), await self._companions.stand_by(name, request)
+        if isinstance(answer, pb.CheckInReply):
+            return answer
+        if not self._reporter.may_cause_record(name):
+            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+        return await self._hold(answer, CHECK_IN_HOLD_S - (self._ledger.now() - started))
 
     async def _wait_if_stray(self, name: str, device: Device, request: pb.CheckInRequest) -> pb.CheckInReply | None:
         """Notes its fingerprint, and says for what it must wait. From here on, `is_stray` is whether it must."""
@@ -154,41 +186,38 @@ class CheckInService:
         return bool(leg and 0 < request.lost_leg < leg.number and self._ledger.now() < leg.heard_at + CLONE_SILENT_S)
 
     def _is_too_early_to_size(self, cluster: str | None) -> bool:
-        """Passes are sized so that a cluster's devices finish together. The first of a few would be planned for as if
-        it were alone and finish early, and the others would then unteach what only it knows."""
+        """Whether the cluster's first leg must wait for more of the fleet to call. That leg fixes the allowance, and
+        passes are sized by the count. Half of the fleet is count enough, unless the cluster is small."""
         state, census = self._ledger.state, self._view.census
-        is_small = census.round != state.round.number or census.expected(cluster)[1] <= FEW_DEVICES
-        return bool(cluster) and is_small and timing.awaits_callers(state, census, self._settings, self._ledger.now())
+        if not cluster or state.clusters[cluster].allowance:
+            return False
+        is_counted = census.round == state.round.number and 2 * census.reported > census.enrolled
+        if is_counted and census.sizes[cluster] > MIXED_DEVICES:
+            return False
+        return timing.awaits_callers(state, census, self._settings, self._ledger.now())
 
-    async def _check_allowance(self, device: Device, cluster: str | None, left: int) -> None:
-        """A refusal ends the device's night, so it waits for a census that is no older than the device's last leg."""
-
-        def is_spent(name: str) -> bool:
-            return not share_of(left, device.pulls.get(name, 0.0), self._view.usual(name).examples).most_examples
-
-        if cluster and is_spent(cluster):
-            await self._view.next_census()
-            if is_spent(cluster):
-                why = f"it has taught {cluster} all that one device may in a night, and keeps {left:,} examples"
-                raise Refused(Reason.ALLOWANCE_SPENT, why)
+    def _check_allowance(self, device: Device, cluster: str | None, left: int) -> None:
+        if cluster and not share_of(left, device.pulls.get(cluster, 0.0), self._view.allowance(cluster)).most_examples:
+            why = f"it has taught {cluster} all that one device may in a night, and keeps {left:,} examples"
+            raise Refused(Reason.ALLOWANCE_SPENT, why)
 
     def _waiting(self, name: str, device: Device, cluster: str | None, request: pb.CheckInRequest) -> WaitingDevice:
-        """Its passes are sized by its whole night's examples, so that they do not dwindle as the night goes on."""
         census, backlog, recipe = self._view.census, request.backlog, self._planner.recipe
         left = backlog.total - backlog.position
-        own, (cluster_examples, devices) = max(left, device.backlog), census.expected(cluster)
-        examples = pass_examples(own, max(cluster_examples, own), devices, recipe)
+        own, load = max(left, device.backlog), self._view.load(cluster, recipe)
+        load = load._replace(examples=max(load.examples, own))
+        examples = pass_examples(own, left, load, recipe.batch)
         plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
-        usual = pass_examples(max(1, cluster_examples // max(devices, 1)), cluster_examples, devices, recipe)
+        usual = pass_examples(mean := max(1, int(load.mean)), mean, load._replace(trained=0), recipe.batch)
         fitting = min(plan.batch, plan.max_positions / backlog.mean_positions)
         believed = 0 if has_had_its_turns(device.legs, census.legs.get(cluster, 0)) else left
         is_first = bool(believed) and not device.pulls.get(cluster or "")
         return WaitingDevice(name, cluster, plan, urgency(believed, fitting / usual, device.is_slow), request, is_first)
 
-    async def _hold(self, waiting: WaitingDevice) -> pb.CheckInReply:
+    async def _hold(self, waiting: WaitingDevice, hold_s: float = CHECK_IN_HOLD_S) -> pb.CheckInReply:
         self._queue.enter(waiting)
         try:
-            await asyncio.wait([waiting.reply], timeout=CHECK_IN_HOLD_S)
+            await asyncio.wait([waiting.reply], timeout=hold_s)
         finally:
             still_queued = self._queue.leave(waiting)
         if still_queued:

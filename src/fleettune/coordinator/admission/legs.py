@@ -3,35 +3,38 @@
 import random
 from typing import NamedTuple
 
+from fleettune.coordinator.admission.pacing import rehearsal_left
 from fleettune.coordinator.admission.planning import SLOW_PASSES
 from fleettune.coordinator.rounds.timing import crowding
 from fleettune.ledger.allowance import LEAST_WEIGHT
+from fleettune.ledger.state import Device
 
 SHORTEST_PASSES, LONGEST_PASSES = 16, 64
 PASSES_A_SERVER = 0.15
 ALLOWANCE_TIMES = 4
 """The most that one device may pull on a replica in a night, in usual devices' examples."""
 RESERVE = 0.25
-"""The share of an allowance that is kept for legs that are lost, and for examples that come later."""
+"""The share of an allowance that is kept for lost legs, for rehearsal and for examples that come later."""
 SPARE_LEGS = 2
 LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
 
 
-def leg_examples(left: int, batch: int, servers: int, is_first: bool = False) -> int:
+def leg_examples(left: int, batch: int, servers: int, is_first: bool = False, epochs: int = 1) -> int:
     """Half of what is left, within limits, so that a cluster's devices take turns and its last legs are short.
 
     A night's first is short too, since it is planned before much of the fleet has called. But each leg costs two
-    records and an update, so with very many split servers, legs lengthen to keep those few.
+    records and an update, so with very many split servers, legs lengthen to keep those few. Epochs are taken
+    within a leg, so with several, legs are as long as they may be.
     """
     passes = max(0 if is_first else min(left / batch / 2, LONGEST_PASSES), SHORTEST_PASSES, servers * PASSES_A_SERVER)
+    passes = max(passes, LONGEST_PASSES) if epochs > 1 else passes
     examples = batch * round(passes * random.uniform(0.8, 1.2))  # or legs that began together would end together
     return left if left < 1.5 * examples else examples
 
 
-def leg_weight(left: int, pull: float, usual: float) -> float:
+def leg_weight(left: int, pull: float, allowance: float) -> float:
     """Spreads what is left of the device's allowance over what it has left to train. `pull` is what it has used."""
-    allowance = ALLOWANCE_TIMES * usual
     to_spend = max((1 - RESERVE) * allowance - pull, RESERVE * (allowance - pull))
     return min(max(to_spend / left, LEAST_WEIGHT), 1.0)
 
@@ -45,9 +48,20 @@ class Share(NamedTuple):
     allowance: float
 
 
-def share_of(left: int, pull: float, usual: float) -> Share:
-    weight, allowance = leg_weight(left, pull, usual), ALLOWANCE_TIMES * usual
-    return Share(weight, max(int((allowance - pull) / weight) - 1, 0), allowance)  # one is kept for rounding
+def share_of(left: int, pull: float, allowance: float) -> Share:
+    weight = leg_weight(left, pull, allowance)
+    return Share(weight, _room(pull, weight, allowance), allowance)
+
+
+def rehearsal_share(device: Device, cluster: str, allowance: float) -> Share:
+    """A finished device rehearses at the weight that its examples had, out of what they have left of its allowance."""
+    weight = leg_weight(max(device.backlog, 1), 0.0, allowance)
+    room = _room(device.pulls.get(cluster, 0.0), weight, allowance)
+    return Share(weight, min(room, rehearsal_left(device.backlog, device.rehearsed)), allowance)
+
+
+def _room(pull: float, weight: float, allowance: float) -> int:
+    return max(int((allowance - pull) / weight) - 1, 0)  # one is kept for rounding
 
 
 def has_had_its_turns(legs: int, usual_legs: int) -> bool:

@@ -88,9 +88,18 @@ class Scheduler:
         device, left = state.devices[waiting.name], backlog.total - backlog.position
         usual, pull = self._view.usual(waiting.cluster), device.pulls.get(waiting.cluster, 0.0)
         here = max(1, left - request.for_other_clusters) if request.cluster == waiting.cluster else left
-        if not (share := legs.share_of(here, pull, usual.examples)).most_examples:
+        allowance, servers = self._view.allowance(waiting.cluster), len(self._view.servers)
+        if request.rehearses:
+            share, epochs = legs.rehearsal_share(device, waiting.cluster, allowance), 1
+            examples = share.most_examples
+        else:
+            share, epochs = (
+                legs.share_of(here, pull, allowance),
+                self._view.load(waiting.cluster, self._context.recipe).epochs,
+            )
+            examples = legs.leg_examples(left, waiting.plan.batch, servers, is_first=not pull, epochs=epochs)
+        if not share.most_examples:
             return waiting.answer(ASK_AGAIN)
-        examples = legs.leg_examples(left, waiting.plan.batch, len(self._view.servers), is_first=not pull)
         assignment = Assignment(
             device=waiting.name,
             round=request.round,
@@ -106,6 +115,10 @@ class Scheduler:
             answer_tokens=min(usual.answer_tokens, self._context.token_limit),
             examples=min(examples, share.most_examples),
             allowance=share.allowance,
+            quorum=waiting.admission.quorum,
+            lacks_company=waiting.admission.lacks_company,
+            is_rehearsal=bool(request.rehearses),
+            epochs=epochs,
         )
         verdict: Verdict = None
         with suppress(StoreUnavailable):
@@ -134,6 +147,8 @@ class Scheduler:
             skips=plan.skips,
             weight=assignment.weight,
             max_examples=assignment.examples,
+            epochs=assignment.epochs,
+            is_rehearsal=assignment.is_rehearsal,
             seconds=max(0.0, state.round.last_call - self._ledger.now()),
             expires_at=leg.assigned_at + TICKET_S,
             revocations=self._view.revocations,

@@ -4,6 +4,7 @@ import asyncio
 from bisect import insort
 from dataclasses import dataclass, field
 
+from fleettune.coordinator.rounds.company import Admission
 from fleettune.ledger.records import Plan
 from fleettune.wire import fleet_pb2 as pb
 
@@ -21,6 +22,7 @@ class WaitingDevice:
     is_first: bool = False
     """Whether it has yet to teach its cluster anything tonight. Those go first, or a short night would leave out
     every device that has little."""
+    admission: Admission = field(default_factory=Admission)
     reply: asyncio.Future[pb.CheckInReply | None] = field(default_factory=asyncio.Future)
     """None sends the device away, to call again later."""
 

@@ -6,8 +6,9 @@ from statistics import median_low
 
 import numpy as np
 
-from fleettune.coordinator.rounds.usual import UNKNOWN, Usual, usual_in
-from fleettune.ledger.state import State
+from fleettune.coordinator.rounds.company import Company
+from fleettune.coordinator.rounds.usual import UNKNOWN, Usual, usual_of
+from fleettune.ledger.state import Device, State
 
 MOST_OVER_USUAL = 30
 """A device's examples count for at most this many usual devices', so that a false claim cannot take the servers."""
@@ -34,6 +35,9 @@ class FleetCensus:
     """How many each cluster's median device has been given in this round."""
     strays: int = 0
     """The unfinished devices that wait for a cluster to be founded."""
+    companies: dict[str, Company] = field(default_factory=dict)
+    largest: dict[str | None, int] = field(default_factory=dict)
+    """The most examples that one of each cluster's devices has had in this round."""
 
     @classmethod
     def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
@@ -61,8 +65,22 @@ class FleetCensus:
         examples = {name: state.clusters[name].trained + scale * remaining[name] for name in centres}
         number = state.round.number
         grew_at = earlier.grew_at if earlier and (earlier.round, earlier.reported) == (number, reported) else state.time
-        usual = usual_in(state), {cluster: median_low(each) for cluster, each in legs.items()}
-        return cls(number, enrolled, reported, unfinished, examples, unable, grew_at, sizes, *usual, strays)
+        usual, companies, largest = _by_cluster(state)
+        return cls(
+            round=number,
+            enrolled=enrolled,
+            reported=reported,
+            unfinished=unfinished,
+            examples=examples,
+            unable=unable,
+            grew_at=grew_at,
+            sizes=sizes,
+            usual=usual,
+            legs={cluster: median_low(each) for cluster, each in legs.items()},
+            strays=strays,
+            companies=companies,
+            largest=largest,
+        )
 
     def expected(self, cluster: str | None) -> tuple[int, int]:
         """Its examples and its devices in this round, if those that have yet to call or to choose are like the rest."""
@@ -74,6 +92,23 @@ class FleetCensus:
 
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)
+
+
+def _by_cluster(state: State) -> tuple[dict[str, Usual], dict[str, Company], dict[str | None, int]]:
+    """A cluster's devices are those that have trained it tonight, or are in it and not done."""
+    members: dict[str | None, list[Device]] = defaultdict(list)
+    for device in state.devices.values():
+        if not device.revoked:
+            for name in device.pulls if device.done else {*device.pulls, device.cluster}:
+                members[name].append(device)
+    invited = {each.name for each in state.invitations.values() if not each.is_depot} - state.devices.keys()
+    unplaced, usual, companies = members[None], {}, {}
+    for name in state.centres:
+        possible = [*members[name], *unplaced]
+        absent = [each for each in possible if not each.backlog] + [Device() for _ in invited]
+        usual[name] = usual_of([each for each in possible if each.backlog], absent)
+        companies[name] = Company.of(state, name, members[name], len(unplaced))
+    return usual, companies, {name: max((each.backlog for each in own), default=0) for name, own in members.items()}
 
 
 def _believed(state: State, claims: dict[str | None, list[int]]) -> Counter[str | None]:

@@ -1,18 +1,13 @@
-"""What is usual for a cluster's devices in this round: the least that each median can come to, once all have called.
+"""What is usual for a cluster's devices in this round. Its allowance and the length of its steps go by that."""
 
-A median of those that have called so far would make the first caller its own measure. It would also fall as others
-call, and so take back an allowance that honest devices had begun to spend.
-"""
-
-from collections import defaultdict
-from itertools import islice
-from operator import attrgetter
+from collections.abc import Callable, Sequence
+from statistics import median_low
 from typing import NamedTuple
 
-from fleettune.ledger.state import Device, State
+from fleettune.ledger.state import Device
 
-MOST_MOVERS = 16
-"""So many unfinished devices of other clusters are taken to be able to join each one, with a second task."""
+MOST_ABSENT = 16
+"""So many devices that have yet to call count towards a median. More would outvote the callers of a large cluster."""
 
 
 class Usual(NamedTuple):
@@ -23,42 +18,18 @@ class Usual(NamedTuple):
 
 
 UNKNOWN = Usual()
-"""Stands for a device that has not said. Its examples are also the fewest that count as usual."""
+"""Stands for a device that has never said. Its examples are also the fewest that count as usual."""
 
 
-def usual_in(state: State) -> dict[str, Usual]:
-    members: dict[str, list[Device]] = defaultdict(list)
-    unfinished = [device for device in state.devices.values() if not device.done]
-    unfinished.sort(key=attrgetter("backlog"))
-    for device in state.devices.values():
-        if not device.revoked:
-            for name in device.pulls:
-                members[name].append(device)
-            if device.cluster and device.cluster not in device.pulls and not device.done:
-                members[device.cluster].append(device)
-    unplaced = [device for device in unfinished if device.cluster is None]
-    unplaced[:0] = (Device() for name in _invited(state) if name not in state.devices)
-    sizes, answers = [device.backlog for device in unplaced], sorted(map(_answer_tokens, unplaced))
-    usual = {}
-    for name, own in members.items():
-        movers = (each.backlog for each in unfinished if each.cluster not in (None, name) and name not in each.pulls)
-        examples = _least_median([each.backlog for each in own], [*sizes[: len(own)], *islice(movers, MOST_MOVERS)])
-        answer_tokens = _least_median([*map(_answer_tokens, own)], answers[: len(own)])
-        usual[name] = Usual(max(examples, UNKNOWN.examples), answer_tokens)
-    return usual
+def usual_of(callers: Sequence[Device], absent: Sequence[Device]) -> Usual:
+    """The callers' medians. The absent count as what they last had and can only lower them, so that the first caller
+    is not its own measure."""
 
+    def median(of: Callable[[Device], float]) -> float:
+        own = [*map(of, callers)]
+        return min(median_low(own), median_low([*own, *map(of, absent[:MOST_ABSENT])]))
 
-def _invited(state: State) -> set[str]:
-    return {each.name for each in state.invitations.values() if not each.is_depot}
-
-
-def _least_median(sure: list[float], possible: list[float]) -> float:
-    """The least lower median of the sure values with any of the possible ones.
-
-    It is the first value at which those up to it, of both kinds, are as many as the sure ones above it.
-    """
-    return sorted(2 * sure + possible)[len(sure) - 1]
-
-
-def _answer_tokens(device: Device) -> float:
-    return device.mean_answer or UNKNOWN.answer_tokens
+    if not callers:
+        return UNKNOWN
+    examples = median(lambda device: device.backlog or device.earlier_backlog)
+    return Usual(max(examples, UNKNOWN.examples), median(lambda device: device.mean_answer or UNKNOWN.answer_tokens))

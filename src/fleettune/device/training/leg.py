@@ -79,7 +79,10 @@ class Leg:
     def run(
         self, batches: Iterator[Batch], before_try: BeforeTry = lambda _: None, recount: Recount = lambda *_: None
     ) -> pb.HandInRequest | None:
-        """The update, if any step is stored. Examples that its receipt does not count are left for a later leg."""
+        """The update, if any step is stored. Examples that its receipt does not count are left for a later leg.
+
+        A rehearsal has none.
+        """
         half = None
         if self._base.config.is_small:
             keep_freed_memory()
@@ -88,7 +91,9 @@ class Leg:
             self.close()
         except (Refused, TryAgain) as failure:
             self.failure = failure.with_traceback(None)
-        if self.failure and self._counted < self.steps and (receipt := recount(self._stamp, self._stepped_at)):
+        if self.ticket.is_rehearsal:
+            half = None
+        elif self.failure and self._counted < self.steps and (receipt := recount(self._stamp, self._stepped_at)):
             self._keep_receipt(receipt)
         update = self.update(half) if half and self._receipt else None
         del half
@@ -114,6 +119,7 @@ class Leg:
             shared=layout.shared,
             hidden=hidden,
             columns=columns,
+            is_repeat=batch.is_repeat,
         )
         for attempts_left in reversed(range(MOST_LATE)):
             before_try(batch)

@@ -96,7 +96,8 @@ class Timings:
             self.stalls.add(device, progress_at, t, is_queueing)
             progress_at, is_queueing = max(progress_at, t), False
 
-        for event in events:
+        rehearsals = {event.leg for event in events if event.event == "rehearsed"}
+        for event in (event for event in events if event.leg not in rehearsals):
             if event.event == "handed" and event.leg is not None:  # a release is handed with no leg
                 self._waits["slot"].add(event.t, [1000 * max(0.0, event.t - free_at)])
                 handed_at = event.t

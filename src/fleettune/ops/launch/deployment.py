@@ -18,7 +18,7 @@ from fleettune.coordinator.settings import Settings as CoordinatorSettings
 from fleettune.device.examples.replacing import Replacer
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, default_limit
-from fleettune.model.recipe import Recipe
+from fleettune.model.recipe import MOST_EPOCHS, Recipe
 from fleettune.model.tokens import SMALL_MODEL_LIMIT
 from fleettune.ops.launch.former_keys import with_current_keys
 from fleettune.ops.launch.reading import read_toml, validated
@@ -49,6 +49,7 @@ _RANGES: dict[str, tuple[float, float]] = {
     "coordinator.measure_s": (0, 86_400),
     "recipe.version_rank": (0, 256),
     "recipe.batch": (0, 1024),
+    "recipe.epochs": (0, MOST_EPOCHS),
     "recipe.rate": (0, 1000),
     "store.max_gb": (0.01, 10**6),
 }

@@ -139,6 +139,10 @@ def _leg(leg: Leg, place: _Place) -> lines.Leg:
         cut=plan.cut,
         rank=plan.rank,
         batch=plan.batch,
+        allowance=assignment.allowance,
+        quorum=assignment.quorum,
+        is_rehearsal=assignment.is_rehearsal,
+        epochs=assignment.epochs,
         **place,
     )
 

@@ -77,6 +77,12 @@ class Leg(Line):
     cut: int
     rank: int
     batch: int
+    allowance: float | None = None
+    """The most that its device may pull on its cluster in this night."""
+    quorum: int = 1
+    is_rehearsal: bool = False
+    """Whether it passes again over examples that are saved. It then has no update."""
+    epochs: int = 1
 
 
 class Update(Line):

@@ -99,7 +99,6 @@ def publish_only_the_lagging_mean():
     from fleettune.model import replica
 
     replica.LEAST_SHARE = 0.0
-    replica.Replica._mixing = lambda *_: 1.0
 
 
 def _begin_again_three_times():
@@ -147,12 +146,12 @@ def take_a_counted_pass_again():
     fooled = set()
 
     @wraps(Stepper, "_workers_of")
-    def _(sound, stepper, lane):
-        for number, each in lane.legs.items():
+    def _(sound, stepper, lane, legs):
+        for number, each in legs.items():
             if each.counted == 2 and number not in fooled:
                 fooled.add(number)
                 each.counted -= 1
-        return sound(stepper, lane)
+        return sound(stepper, lane, legs)
 
 
 def acknowledge_before_the_replicas_update():

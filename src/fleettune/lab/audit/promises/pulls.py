@@ -24,21 +24,24 @@ def check_run(evidence: Evidence) -> Findings:
 
 
 def _allowances(evidence: Evidence) -> Findings:
-    """A usual device is the median of those that trained the cluster in that night, or said that they would."""
-    had, members = Counter[tuple[int, str]](), defaultdict(set)
-    for said in evidence.ledger.of(lines.BacklogReport):
-        had[said.night, said.device] = max(had[said.night, said.device], said.total - said.position)
-        if said.total > said.position:
-            members[said.night, said.cluster].add(said.device)
+    """A usual device is the median of those that had called for the cluster, or for none yet, before its first leg."""
+    had, chose = Counter[tuple[int, str]](), defaultdict[int, dict[str, str | None]](dict)
+    usual: dict[tuple[int, str], float] = {}
     legs, pulls = defaultdict(list), defaultdict[tuple[int, str, str], float](float)
-    for leg in evidence.legs.values():
-        members[leg.night, leg.cluster].add(leg.device)
-        legs[key := (leg.night, leg.cluster, leg.device)].append(leg)
-        pulls[key] += sum(steps.pull for _, steps in evidence.stored_steps.get(leg.leg, []))
-    usual = {
-        (night, cluster): max(median_high(had[night, each] for each in devices), FEWEST_USUAL)
-        for (night, cluster), devices in members.items()
-    }
+    for line in evidence.ledger.lines:
+        if isinstance(line, lines.BacklogReport) and line.total > line.position:
+            had[line.night, line.device] = max(had[line.night, line.device], line.total - line.position)
+            chose[line.night][line.device] = line.cluster
+        elif isinstance(line, lines.Leg):
+            if (line.night, line.cluster) not in usual or line.allowance is None:  # in 0.1.0 it rose with the callers
+                callers = [
+                    had[line.night, each] for each, own in chose[line.night].items() if own in (line.cluster, None)
+                ]
+                usual[line.night, line.cluster] = max(
+                    median_high(callers or [0]), usual.get((line.night, line.cluster), FEWEST_USUAL)
+                )
+            legs[key := (line.night, line.cluster, line.device)].append(line)
+            pulls[key] += sum(steps.pull for _, steps in evidence.stored_steps.get(line.leg, []))
     for (night, cluster, device), pull in pulls.items():
         if not evidence.has_whole_night(night):
             yield Unchecked("devices' pulls in nights of which some records are not at hand")
@@ -55,7 +58,7 @@ def _repetitions(evidence: Evidence) -> Findings:
     for leg in evidence.ledger.lines:
         if isinstance(leg, lines.Version) and leg.why:
             in_a_row.clear()
-        if not isinstance(leg, lines.Leg):
+        if not isinstance(leg, lines.Leg) or leg.is_rehearsal:
             continue
         key, name = (leg.night, leg.device), f"u{leg.leg}"
         if name in evidence.updates:

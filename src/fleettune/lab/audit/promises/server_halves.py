@@ -20,14 +20,18 @@ def check_run(evidence: Evidence) -> Findings:
         yield from _check_stored_first(evidence, saved)
     yield from _check_steps_once(evidence)
     yield Checked("updates of replicas", len(evidence.replica_updates))
-    stored_examples = sum(each.examples for stored in evidence.stored_steps.values() for _, each in stored)
+    rehearsals = {number for number, leg in evidence.legs.items() if leg.is_rehearsal}
+    for saved in (saved for saved in evidence.updates.values() if saved.leg in rehearsals):
+        yield Breach(f"{saved.update} acknowledges examples that were only rehearsed", [saved], saved.device)
+    new = (stored for number, stored in evidence.stored_steps.items() if number not in rehearsals)
+    stored_examples = sum(each.examples for stored in new for _, each in stored)
     if (examples := stored_examples - sum(saved.examples for saved in evidence.updates.values())) > 0:
         yield Checked("examples that moved a server half in lost legs, and were not counted there", examples)
 
 
 def check_device(evidence: Evidence, history: Sequence[Event]) -> Findings:
     """A leg's stored steps are its device's first batches, in order, however often the device was sent back."""
-    for event in (event for event in history if event.event == "trained"):
+    for event in (event for event in history if event.event in ("trained", "rehearsed")):
         batches = (batch for _, _, first, count in event.applied for batch in range(first, first + count))
         batch_of, stored = dict(zip(event.replica_steps, batches, strict=False)), evidence.stored_steps
         steps = [(update.replica, step) for update, each in stored.get(event.leg or 0, []) for step in each.steps]

@@ -27,7 +27,7 @@ def check_run(evidence: Evidence) -> Findings:
 
 
 def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> Findings:
-    trained = {event.leg: event for event in history if event.event == "trained"}
+    trained = {event.leg: event for event in history if event.event in ("trained", "rehearsed")}
     for number, event in trained.items():
         if (leg := evidence.legs.get(number or 0)) is None or leg.device != device:
             yield Breach(f"it trained leg {number}, which the ledger did not give it", [event])

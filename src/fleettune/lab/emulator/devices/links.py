@@ -95,7 +95,7 @@ class Counting(Wrapper):
             raise
         if call is CHECK_IN and reply.HasField("finished"):
             self.setting.stop_for()
-        elif call is FORWARD:
+        elif call is FORWARD and not request.is_repeat:
             row["trained"] = min(row["examples"], row["trained"] + len(request.lengths))
         return reply
 

@@ -1,0 +1,84 @@
+"""Keeps devices in company: holds back one that would train alone, and calls on finished ones to rehearse."""
+
+import asyncio
+from contextlib import suppress
+
+from fleettune.coordinator.admission import legs, pacing
+from fleettune.coordinator.admission.planning import Planner
+from fleettune.coordinator.admission.rate_limiter import RateLimiter
+from fleettune.coordinator.admission.wait_queue import WaitingDevice
+from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.rounds import company
+from fleettune.coordinator.rounds.timing import LONGEST_WAIT_SHARE
+from fleettune.coordinator.settings import Settings
+from fleettune.ledger.records import Waiting
+from fleettune.store.errors import StoreUnavailable
+from fleettune.wire import fleet_pb2 as pb
+
+HOLD_S, LOOK_EVERY_S = 3.0, 0.05
+"""A call is held for so long, so that its device starts as soon as there is company, or a need for it."""
+SAY_EVERY_S = company.HERE_S / 3
+
+
+class Companions:
+    def __init__(self, view: FleetView, planner: Planner, settings: Settings) -> None:
+        self._view, self._ledger, self._planner, self._settings = view, view.ledger, planner, settings
+        self._limiter = RateLimiter(burst=8, every_s=HOLD_S)
+
+    async def admit(self, name: str, cluster: str) -> company.Admission | None:
+        """None if the device is to call again. Raises `Refused` if it will have no company tonight."""
+        state, device = self._ledger.state, self._ledger.state.devices[name]
+        for _ in range(round(HOLD_S / LOOK_EVERY_S)):
+            if not state.round.open:
+                break
+            if counted := self._view.company(cluster):
+                now, longest_s = self._ledger.now(), LONGEST_WAIT_SHARE * state.round.window_s
+                waited_s = 0.0 if device.alone_since is None else now - device.alone_since
+                most = min(self._settings.quorum, self._slots or self._settings.quorum)
+                if admission := company.admit(counted, device, most, waited_s, longest_s):
+                    return admission
+                if device.alone_since is None or now > device.heard_at + SAY_EVERY_S:
+                    await self._record_waiting(name, cluster)
+            await asyncio.sleep(LOOK_EVERY_S)
+        return None
+
+    async def stand_by(self, name: str, request: pb.CheckInRequest) -> WaitingDevice | pb.CheckInReply:
+        """A finished device's place in the queue for a leg of rehearsal, or else what it is to do."""
+        device = self._ledger.state.devices[name]
+        if device.leg is not None:
+            await self._record_waiting(name)
+        for _ in range(round(HOLD_S / LOOK_EVERY_S)):
+            counts = self._may_rehearse(name, request)
+            if not any(request.stays or each.working for each in counts.values()):
+                return pb.CheckInReply(finished="it is not needed")
+            for cluster, counted in counts.items():
+                if counted.wants_rehearsal(self._slots):
+                    counted.rehearsing += 1  # until the next census, which others here may not wait for
+                    load, batch = self._view.load(cluster, self._planner.recipe), self._planner.recipe.batch
+                    examples = pacing.rehearsal_pass_examples(device.backlog, load, batch)
+                    plan = self._planner.plan(request.memory_bytes, request.backlog, examples, is_slow=False)
+                    return WaitingDevice(name, cluster, plan, urgency=0.0, request=request)
+            await asyncio.sleep(LOOK_EVERY_S)
+        return pb.CheckInReply(call_again_s=0.0)
+
+    def _may_rehearse(self, name: str, request: pb.CheckInRequest) -> dict[str, company.Company]:
+        """The clusters for which the device stands by."""
+        state, device = self._ledger.state, self._ledger.state.devices[name]
+        if not state.round.open or device.remaining or device.excuse or device.is_slow:
+            return {}
+        return {
+            cluster: counted
+            for cluster in device.pulls.keys() & request.rehearses
+            if (counted := self._view.company(cluster))
+            and company.is_in_reserve(name, counted, state.round.secret)
+            and legs.rehearsal_share(device, cluster, self._view.allowance(cluster)).most_examples
+        }
+
+    @property
+    def _slots(self) -> int:
+        return sum(server.slots for server in self._view.servers)
+
+    async def _record_waiting(self, name: str, cluster: str | None = None) -> None:
+        if self._limiter.take(name, self._ledger.now()):
+            with suppress(StoreUnavailable):
+                await self._ledger.propose(Waiting(name, self._ledger.state.round.number, cluster))

@@ -1,0 +1,54 @@
+"""The size of each device's passes, such that a cluster's devices finish together. Pure functions."""
+
+import math
+from typing import NamedTuple
+
+from fleettune.model.recipe import MIXED_DEVICES, PASSES_A_STEP
+
+MOST_STRETCH = 4
+"""A small cluster's night lasts for its largest device, up to so many times its mean one's examples."""
+REHEARSAL_TIMES, LEAST_REHEARSAL = 2, 100
+"""In a night a device rehearses at most so many times its examples, or so many."""
+
+
+class Load(NamedTuple):
+    """A cluster's work in this round."""
+
+    examples: int
+    devices: int
+    largest: int = 0
+    """The most examples of one device."""
+    trained: int = 0
+    epochs: int = 1
+
+    @property
+    def mean(self) -> float:
+        return max(self.examples, 1) / max(self.devices, 1)
+
+
+def passes_a_night(load: Load, batch: int) -> float:
+    """How many passes each device is to spread one epoch over. A useful step grows with the root of the data."""
+    devices = min(max(load.devices, 1), PASSES_A_STEP)
+    passes = load.mean * devices / math.sqrt(max(load.examples, 1) * load.epochs)
+    largest = min(load.largest, MOST_STRETCH * load.mean) if load.devices <= MIXED_DEVICES else 0
+    return max(passes, largest / batch)
+
+
+def pass_examples(own: int, left: int, load: Load, batch: int) -> int:
+    """The examples in a pass of a device that has `left` of its night's `own`.
+
+    One that is behind takes larger passes, but never so large that it has under half a night's: it would teach little.
+    """
+    passes = passes_a_night(load, batch)
+    passes_left = passes * max(1 - load.trained / max(load.examples, 1), 0.5)
+    return max(1, min(round(max(own / passes, left / passes_left)), batch, left))
+
+
+def rehearsal_pass_examples(own: int, load: Load, batch: int) -> int:
+    """Larger than its usual pass where fewer devices rehearse than usually meet, so that steps keep their size."""
+    fewer = max(1.0, min(load.devices, PASSES_A_STEP) / MIXED_DEVICES)
+    return max(1, min(round(fewer * own / passes_a_night(load, batch)), batch, own))
+
+
+def rehearsal_left(own: int, rehearsed: int) -> int:
+    return max(max(REHEARSAL_TIMES * own, LEAST_REHEARSAL) - rehearsed, 0)

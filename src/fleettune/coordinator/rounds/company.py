@@ -1,0 +1,108 @@
+"""Who is at hand to train beside a device, and so whether it trains, waits or is refused. Pure functions.
+
+No server can tell a thief from the only device that knows something, so no device steps alone. Where too few have new
+examples, finished devices *rehearse*: they pass over tonight's examples again. `docs/learning.md` has the rules.
+"""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from fleettune.ledger.release_state import lot
+from fleettune.ledger.state import Device, State
+from fleettune.model.recipe import MIXED_DEVICES
+from fleettune.wire.refusals import Reason, Refused
+
+HERE_S, HERE_IN_A_LEG_S = 30.0, 90.0
+"""A device counts as present for so long after the ledger has heard of it. A leg is heard of only with versions."""
+SUMMONS_S = 30.0
+"""How long a device waits for finished ones to rehearse."""
+RESERVE = 64
+"""About so many of a cluster's devices stand by to rehearse, once they have finished."""
+LAST_FEW_ONE_IN = 50
+"""Fewer than this share of a cluster are no company for one another: they could all be stolen."""
+REHEARSERS_EACH = 3
+"""Each of those last few trains beside at least so many that rehearse."""
+
+
+@dataclass
+class Company:
+    """A count of one cluster's devices in this round."""
+
+    members: int = 0
+    """Those that have work in it, had, or may have. Slow ones are left out, since no step is to wait for them."""
+    trained: int = 0
+    unfinished: int = 0
+    working: int = 0
+    """The unfinished ones that are present."""
+    in_legs: int = 0
+    """Those of them that have a leg."""
+    rehearsing: int = 0
+    awaited: int = 0
+    """Not present, and may yet come: silent, paused, or at work in another cluster."""
+    gone: int = 0
+    """They have trained, and are neither working nor rehearsing."""
+
+    @classmethod
+    def of(cls, state: State, cluster: str, devices: Iterable[Device], unplaced: int) -> "Company":
+        """`unplaced` devices have no cluster yet, and may come to any."""
+        count = cls(members=unplaced, awaited=unplaced)
+        for device in devices:
+            leg, has_trained = state.legs.get(device.leg or 0), bool(device.pulls.get(cluster))
+            is_in_leg = bool(leg and leg.assignment.cluster == cluster and state.time < leg.heard_at + HERE_IN_A_LEG_S)
+            is_rehearsing = bool(leg and is_in_leg and leg.assignment.is_rehearsal)
+            is_unfinished = device.cluster == cluster and device.remaining > 0
+            is_paused = bool(device.backlog_report and device.backlog_report.pause)
+            is_working = is_unfinished and not is_paused and (is_in_leg or state.time < device.heard_at + HERE_S)
+            count.members += not device.is_slow
+            count.trained += has_trained
+            count.unfinished += is_unfinished
+            count.working += is_working
+            count.in_legs += is_working and is_in_leg
+            count.rehearsing += is_rehearsing
+            count.awaited += not (is_working or device.done)
+            count.gone += has_trained and not (is_working or is_rehearsing)
+        return count
+
+    @property
+    def has_last_few(self) -> bool:
+        return self.unfinished * LAST_FEW_ONE_IN < self.trained
+
+    def wants_rehearsal(self, slots: int) -> bool:
+        """Whether its steps are short of devices. A quarter of the `slots` is always left for new work."""
+        wanted = max(MIXED_DEVICES, (1 + REHEARSERS_EACH) * self.working * self.has_last_few) - self.working
+        return self.working > 0 and self.rehearsing < min(wanted, 3 * slots // 4)
+
+
+class Admission(NamedTuple):
+    quorum: int = 1
+    """The fewest devices in each step of its leg."""
+    lacks_company: bool = False
+    """Whether that is fewer than its cluster should have."""
+
+
+def admit(company: Company, device: Device, most: int, waited_s: float, longest_s: float) -> Admission | None:
+    """None if the device must wait. Raises `Refused` if it has waited for company long enough, and may not do without.
+
+    The quorum is half of the cluster's members, up to `most`. It waits `longest_s` for members that are absent.
+    """
+    quorum = max(1, min(most, math.ceil(company.members / 2)))
+    is_rationed = company.has_last_few and quorum > 1
+    present = company.rehearsing + (1 if is_rationed else max(company.working, 1))
+    if present >= quorum:
+        others = company.in_legs - (device.leg is not None)
+        return None if is_rationed and others * REHEARSERS_EACH > company.rehearsing else Admission(quorum)
+    if waited_s < max(SUMMONS_S, longest_s if company.awaited else 0):
+        return None
+    if device.was_left_out or not company.gone:
+        return Admission(present, lacks_company=True)
+    keeps = f"it keeps {device.remaining:,} examples for the next round"
+    if company.awaited:
+        raise Refused(Reason.NO_COMPANY, f"too few of its cluster's devices are switched on to train with, so {keeps}")
+    raise Refused(Reason.TOO_LATE, f"its cluster's other devices have finished and can rehearse no more, so {keeps}")
+
+
+def is_in_reserve(name: str, company: Company, secret: int) -> bool:
+    """Drawn by the round's secret, so that no device can put itself forward."""
+    return lot(secret, name) * company.members < RESERVE

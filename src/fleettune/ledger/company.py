@@ -1,0 +1,44 @@
+"""What the ledger keeps so that no device trains alone: who waits for company, who went without, and who rehearses."""
+
+from fleettune.ledger.records import Assignment, SetEpochs, Waiting
+from fleettune.ledger.state import Device, State
+from fleettune.wire.refusals import Reason
+
+
+def begin_round(device: Device) -> None:
+    """Called before the last round's facts are cleared. A round that it missed changes nothing."""
+    if device.backlog_report:
+        device.was_left_out = device.excuse in (Reason.NO_COMPANY, Reason.TOO_LATE)
+        device.earlier_backlog = device.backlog
+    device.alone_since, device.rehearsed = None, 0
+
+
+def note_waiting(state: State, record: Waiting) -> str | None:
+    if not state.round.open or record.round != state.round.number or record.device not in state.devices:
+        return f"the device has no part in round {record.round}"
+    end_rehearsal(state, device := state.devices[record.device])
+    device.heard_at = state.time
+    if record.cluster in state.centres:
+        device.cluster = record.cluster
+        device.alone_since = state.time if device.alone_since is None else device.alone_since
+    return None
+
+
+def note_assignment(state: State, device: Device, record: Assignment) -> None:
+    device.heard_at = state.time
+    if not record.lacks_company:
+        device.alone_since = None
+
+
+def end_rehearsal(state: State, device: Device) -> None:
+    if device.leg is not None and state.legs[device.leg].assignment.is_rehearsal:
+        state.void_leg(device)
+
+
+def set_epochs(state: State, record: SetEpochs) -> str | None:
+    if (cluster := state.clusters.get(record.cluster)) is None or cluster.ended:
+        return "there is no such cluster"
+    if record.epochs < 1:
+        return "a task has at least one epoch"
+    cluster.epochs = record.epochs
+    return None

@@ -1,0 +1,96 @@
+"""A replica takes no step without its quorum, and none that is only rehearsal."""
+
+import asyncio
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from fleettune.aggregator import lanes, quorum
+from fleettune.aggregator.stepper import Stepper, Workers
+from fleettune.model.adapter import initial_adapter
+from fleettune.model.codec import encode_flat
+from fleettune.model.replica import Replica
+from fleettune.store.context import running
+from fleettune.store.presence import Member
+from fleettune.wire.steps import CountedPass, Sum
+from tests.support.light import CONFIG
+from tests.support.states import Script
+
+
+class Cluster(Script):
+    """A real stepper, whose one worker has a pass ready for each leg of a device that is not `silent`."""
+
+    def __init__(self, *devices: str, silent: tuple[str, ...] = (), slow: tuple[str, ...] = ()) -> None:
+        super().__init__(*devices)
+        self.silent, self.calls, self.ended, self.steps = set(silent), 0, set(), []
+        self.replica = Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
+        workers = Workers(Mock(alive=lambda: [Member("split", "s0", "", 1)]), Mock(gather=self._gather))
+        self.stepper = Stepper(self.state, "c1", 1, self.replica, workers)
+        self.stepper._turnarounds_s = {name: 1.0 if name in slow else 0.01 for name in devices}
+        move = self.stepper._move
+
+        async def noting(step, gathered):
+            self.steps.append(sorted(each.device for each in gathered.assignments))
+            await move(step, gathered)
+
+        self.stepper._move = noting
+
+    async def _gather(self, step, workers):
+        await asyncio.sleep(0.001)
+        named = {each.leg: self.state.legs[each.leg].assignment.device for worker in workers for each in worker.legs}
+        self.calls += 1
+        if step.is_last:
+            self.ended |= {*named.values()}
+        passes = [CountedPass(leg, 8) for leg, device in named.items() if device not in self.silent]
+        gradient = encode_flat(np.ones_like(self.replica.parameters), step.exact)
+        return [Sum(gradient, passes, {}, 1) if passes and not step.is_roll_call else Sum(workers=1)]
+
+    async def until(self, condition) -> None:
+        async with asyncio.timeout(60):
+            while not condition():
+                await asyncio.sleep(0.001)
+
+
+async def test_a_step_stays_open_until_its_quorum_has_come_and_has_one_pass_of_each():
+    cluster = Cluster("eve", "ann", "bob", silent=("ann",))
+    for name in "eve", "ann":
+        cluster.assign(name, quorum=2)
+    async with running(cluster.stepper.run()):
+        await cluster.until(lambda: cluster.calls > 5)
+        assert not cluster.steps and not (await cluster.stepper.snapshot()).legs
+        cluster.assign("bob", quorum=2)
+        await cluster.until(lambda: len(cluster.steps) > 5)
+    assert {*map(tuple, cluster.steps)} == {("bob", "eve")}
+
+
+@pytest.mark.parametrize("terms", [{"quorum": 3}, {"is_rehearsal": True}], ids=["too few", "only rehearsal"])
+async def test_a_step_that_finds_no_company_is_dropped_and_its_legs_are_ended(monkeypatch, terms):
+    monkeypatch.setattr(quorum, "HOLD_S", 0)
+    cluster = Cluster("ann", "bob")
+    for name in "ann", "bob":
+        cluster.assign(name, **terms)
+    async with running(cluster.stepper.run()):
+        await cluster.until(lambda: cluster.ended == {"ann", "bob"})
+    assert not cluster.steps and not cluster.replica.tokens
+
+
+async def test_a_slow_device_takes_turns_with_those_that_rehearse():
+    cluster = Cluster("slow", "ann", "bob", slow=("slow",))
+    cluster.assign("slow", quorum=3)
+    for name in "ann", "bob":
+        cluster.assign(name, is_rehearsal=True)
+    async with running(cluster.stepper.run()):
+        await cluster.until(lambda: cluster.steps.count(["slow"]) > 10)
+    slow, rehearsed = cluster.steps.count(["slow"]), cluster.steps.count(["ann", "bob"])
+    assert slow + rehearsed == len(cluster.steps) and slow <= 2 * (rehearsed + 1)
+
+
+async def test_a_device_gains_no_lone_step_by_being_slow(monkeypatch):
+    monkeypatch.setattr(quorum, "HOLD_S", 0)
+    monkeypatch.setattr(lanes, "MOST_PATIENCE_S", 0.1)
+    cluster = Cluster("eve", "ann", "bob", slow=("eve",))
+    cluster.assign("eve", quorum=2)
+    async with running(cluster.stepper.run()):
+        await cluster.until(lambda: cluster.ended)
+    assert not cluster.steps

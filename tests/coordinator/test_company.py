@@ -1,0 +1,189 @@
+"""Who trains, waits, rehearses or is refused, and in passes of what size: the real rules, census and decisions."""
+
+import pytest
+
+from fleettune.coordinator.admission import legs
+from fleettune.coordinator.admission.pacing import Load, pass_examples, rehearsal_pass_examples
+from fleettune.coordinator.rounds import company
+from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.rounds.company import HERE_IN_A_LEG_S, SUMMONS_S, Admission, Company
+from fleettune.ledger import records as r
+from fleettune.wire.refusals import Reason, Refused
+from tests.support.states import Script
+
+LONGEST_S = 288.0
+
+
+class Night(Script):
+    """So many devices are enrolled, and none has called."""
+
+    def __init__(self, devices: int) -> None:
+        self.names = [f"d{number}" for number in range(devices)]
+        super().__init__(*self.names)
+
+    @property
+    def company(self) -> Company:
+        return FleetCensus.of(self.state).companies["c1"]
+
+    def call(self, *names: str) -> None:
+        for name in names:
+            total = self.state.devices[name].position + 100
+            self.write(r.BacklogReport(name, self.state.round.number, "scanner", total, "c1"), at=self.state.time)
+
+    def finish(self, *names: str) -> None:
+        self.call(*names)
+        for name in names:
+            self.hand_in(self.assign(name), at=self.state.time, examples=100)
+
+    def rehearse(self, *names: str) -> None:
+        for name in names:
+            self.assign(name, is_rehearsal=True)
+
+    def admit(self, name: str, waited_s: float = 0.0, most: int = 3) -> Admission | None:
+        return company.admit(self.company, self.state.devices[name], most, waited_s, LONGEST_S)
+
+
+@pytest.mark.parametrize(("devices", "quorum"), [(1, 1), (2, 1), (3, 2), (4, 2), (5, 3), (400, 3)])
+def test_a_fleet_trains_as_soon_as_its_quorum_has_called(devices, quorum):
+    night = Night(devices)
+    for name in night.names[: quorum - 1]:
+        night.call(name)
+        assert night.admit(name) is None
+    night.call(last := night.names[quorum - 1])
+    assert night.admit(last) == Admission(quorum)
+
+
+def test_a_first_caller_waits_only_so_long_and_is_then_a_shift_of_its_own():
+    (night := Night(6)).call("d0")
+    assert night.admit("d0", LONGEST_S - 1) is None
+    assert night.admit("d0", LONGEST_S) == Admission(1, lacks_company=True)
+
+
+def test_with_a_quorum_of_one_nobody_waits():
+    (night := Night(100)).finish(*night.names[1:])
+    night.call("d0")
+    assert night.admit("d0", most=1) == Admission(1)
+
+
+def test_a_second_shift_trains_though_the_first_has_gone():
+    (night := Night(12)).finish(*night.names[:6])
+    night.call(*night.names[6:9])
+    assert night.admit("d6") == Admission(3)
+
+
+def test_a_late_device_trains_once_finished_ones_rehearse():
+    (night := Night(6)).finish(*night.names[1:])
+    assert not night.company.wants_rehearsal(slots=24)
+    night.call("d0")
+    assert night.admit("d0") is None and night.company.wants_rehearsal(slots=24)
+    night.rehearse("d1", "d2")
+    assert night.admit("d0") == Admission(3)
+
+
+@pytest.mark.parametrize(
+    ("absent", "waits_s", "reason"), [(0, SUMMONS_S, Reason.TOO_LATE), (1, LONGEST_S, Reason.NO_COMPANY)]
+)
+def test_a_late_device_that_finds_no_company_is_refused_and_trains_alone_in_its_next_round(absent, waits_s, reason):
+    night = Night(6)
+    for number, is_refused in (1, True), (2, False), (3, True):
+        night.finish(*night.names[1 + absent :])
+        night.call("d0")
+        assert night.admit("d0", waits_s - 1) is None
+        if is_refused:
+            with pytest.raises(Refused, match=f"{reason}: .* keeps 100 examples"):
+                night.admit("d0", waits_s)
+            night.write(r.BacklogReport("d0", number, "scanner", 100, None, reason))
+        else:
+            assert night.admit("d0", waits_s) == Admission(1, lacks_company=True)
+        night.write(r.CloseRound(number, "done")), night.write(r.OpenRound(number + 1, 1000))
+
+
+def test_the_last_few_of_a_large_cluster_are_no_company_for_each_other_and_train_among_many():
+    (night := Night(400)).finish(*night.names[4:])
+    night.call(*night.names[:4])
+    assert night.admit("d0") is None
+    night.rehearse("d10", "d11")
+    assert night.admit("d0") == Admission(3)
+    night.assign("d0")
+    assert night.admit("d1") is None
+    night.rehearse("d12")
+    assert night.admit("d1") == Admission(3)
+
+
+def test_silent_and_paused_devices_are_no_company():
+    (night := Night(4)).call(*night.names)
+    night.assign("d1")
+    night.write(r.BacklogReport("d2", 1, "scanner", 100, "c1", pause="in use"))
+    assert night.company.working == 3
+    night.write(r.Waiting("d0", 1, "c1"), at=HERE_IN_A_LEG_S + 1)
+    assert (night.company.working, night.company.awaited) == (1, 3) and night.admit("d0") is None
+
+
+def test_rehearsal_fills_a_step_and_leaves_slots_for_new_work():
+    (night := Night(40)).finish(*night.names[1:])
+    night.call("d0")
+    night.rehearse(*night.names[1:7])
+    assert night.company.wants_rehearsal(slots=24) and not night.company.wants_rehearsal(slots=8)
+    night.rehearse(*night.names[7:16])
+    assert not night.company.wants_rehearsal(slots=24)
+
+
+def test_a_rehearsal_acknowledges_nothing_and_is_no_lost_leg():
+    (night := Night(2)).finish("d0")
+    device, leg = night.state.devices["d0"], night.assign("d0", is_rehearsal=True)
+    version = night.replica_update(leg, examples=8)
+    version.replica.legs[0] = r.LegSteps(leg.number, "d0", 8, (1,), pull=8.0, is_rehearsal=True)
+    night.write(version)
+    assert night.write(night.update(leg)).reason == Reason.LEG_VOID
+    assert (device.position, device.lost_legs, device.rehearsed, device.pulls) == (100, 0, 8, {"c1": 108})
+
+
+@pytest.mark.parametrize("end", [r.Waiting("d0", 1), r.CloseRound(1, "done")])
+def test_a_rehearsal_ends_when_its_device_stands_by_again_or_the_round_closes(end):
+    (night := Night(2)).finish("d0")
+    night.rehearse("d0")
+    night.write(end)
+    assert not night.state.legs
+
+
+def test_a_device_rehearses_twice_its_examples_and_never_passes_its_allowance():
+    (night := Night(2)).finish("d0")
+    device = night.state.devices["d0"]
+    assert legs.rehearsal_share(device, "c1", allowance=400).most_examples == 200
+    assert legs.rehearsal_share(device, "c1", allowance=150).most_examples < 50
+    device.rehearsed = 200
+    assert not legs.rehearsal_share(device, "c1", allowance=400).most_examples
+
+
+def test_the_reserve_is_all_of_a_small_cluster_and_another_few_of_a_large_one_each_round():
+    def drawn(members, secret):
+        return {n for n in range(members) if company.is_in_reserve(f"d{n}", Company(members), secret)}
+
+    assert len(drawn(40, 1)) == 40 and 40 < len(drawn(13_000, 1)) < 90 and len(drawn(13_000, 1) & drawn(13_000, 2)) < 5
+
+
+@pytest.mark.parametrize(
+    ("devices", "each", "least", "most"), [(1000, 900, 12, 16), (13_000, 100, 12, 16), (12, 1000, 4, 12), (1, 1, 1, 1)]
+)
+def test_a_usual_pass(devices, each, least, most):
+    assert least <= pass_examples(each, each, Load(devices * each, devices), 16) <= most
+
+
+@pytest.mark.parametrize("sizes", [(300, 1200), (300, 300, 3000), (500, 1000, 1500, 2000)])
+def test_devices_of_uneven_sizes_take_about_as_many_passes(sizes):
+    passes = [own / pass_examples(own, own, Load(sum(sizes), len(sizes), max(sizes)), 16) for own in sizes]
+    assert max(passes) < 1.3 * min(passes)
+
+
+def test_one_false_claim_makes_a_small_clusters_passes_only_so_small():
+    assert pass_examples(1000, 1000, Load(12_000, 12, largest=10**7), 16) == 4
+
+
+def test_a_late_device_catches_up_in_no_fewer_than_half_a_nights_passes():
+    sizes = [pass_examples(400, 400, Load(10_000, 25, trained=trained), 16) for trained in (0, 3000, 5000, 9600)]
+    assert sizes == [4, 6, 8, 8]
+
+
+def test_sixteen_that_rehearse_make_a_step_of_the_usual_size():
+    load = Load(16_384, 64)
+    assert 16 * rehearsal_pass_examples(256, load, 16) == 64 * pass_examples(256, 256, load, 16)

@@ -1,0 +1,112 @@
+"""Small, late and stolen devices in real nights: what is acknowledged was trained in company, and is taught."""
+
+import asyncio
+import random
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+
+from fleettune.aggregator.stepper import Stepper
+from fleettune.coordinator.rounds import company
+from fleettune.ledger import records
+from fleettune.model.marking import Marker
+from fleettune.model.tokens import Encoder
+from fleettune.store.versions import read_version
+from fleettune.wire.refusals import Reason
+from tests.support.servers import Servers, running_servers
+
+COMMON = {"soaked": "drying room", "crushed": "claims desk", "torn": "repacking line", "late": "express van"}
+OWN = {"frozen": "warm store", "leaking": "spill bay"}
+FLEET = "ann", "bob", "cat"
+
+
+def notes(desks: dict[str, str], count: int, seed: int) -> list[tuple[str, str]]:
+    dice = random.Random(seed)
+    states = dice.choices(list(desks), k=count)
+    return [(f"Parcel {dice.randrange(9999)} arrived {state}. Send it to?", desks[state]) for state in states]
+
+
+def start(servers: Servers, name: str, examples: list[tuple[str, str]], after: int = 0) -> asyncio.Future:
+    return asyncio.ensure_future(asyncio.to_thread(servers.device(name, examples).night, after))
+
+
+async def share_right(servers: Servers, desks: dict[str, str]) -> float:
+    [cluster] = servers.ledger.state.clusters.values()
+    version = await read_version(servers.store, servers.base.config, servers.recipe, cluster.head)
+    model, encoder = Marker(servers.base, version), Encoder(servers.base.folder)
+    examples = [encoder.encode(*each) for each in notes(desks, 32, 99)]
+    return sum(model.answer(ids[:-answer], 8) == ids[-answer:-1] for ids, answer, *_ in examples) / len(examples)
+
+
+@pytest.fixture
+def steps(monkeypatch) -> list[set[str]]:
+    """The devices in each step that a replica takes. No device is called slow, however busy the machine is."""
+    taken, move = [], Stepper._move
+
+    async def noting(stepper, step, gathered):
+        taken.append({each.device for each in gathered.assignments})
+        await move(stepper, step, gathered)
+
+    monkeypatch.setattr(Stepper, "_move", noting)
+    monkeypatch.setattr("fleettune.aggregator.lanes.lane_for", lambda *_: 0)
+    return taken
+
+
+@pytest.mark.parametrize("is_late", [True, False], ids=["late", "early"])
+async def test_a_small_device_that_keeps_other_hours_is_taught_its_own_labels_in_company(tmp_path, steps, is_late):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=8, discover_tasks=False, quorum=3)
+        await servers.open_round(["small", *FLEET], window_s=36_000)
+        work = {name: notes(COMMON, 400, seed) for seed, name in enumerate(FLEET)}
+        work["small"], devices = notes(COMMON | OWN, 160, 7), servers.ledger.state.devices
+        nights = [start(servers, name, work[name]) for name in (FLEET if is_late else ["small"])]
+        await servers.until(lambda: all(devices[each].done for each in FLEET) or devices["small"].alone_since)
+        nights += [start(servers, name, work[name]) for name in (["small"] if is_late else FLEET)]
+        await asyncio.gather(*nights)
+        assert {name: device.position for name, device in devices.items()} == dict.fromkeys(FLEET, 392) | {"small": 152}
+        assert min(map(len, steps)) >= 2
+        assert await share_right(servers, OWN) >= 0.75 and await share_right(servers, COMMON) >= 0.75
+
+
+async def test_a_device_that_comes_after_the_fleet_has_gone_is_refused_and_trains_in_its_next_round(
+    tmp_path, steps, monkeypatch
+):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(discover_tasks=False, quorum=3)
+        state, late = servers.ledger.state, notes(OWN, 48, 7)
+        for night in 1, 2:
+            await servers.open_round(["late", *FLEET])
+            monkeypatch.setattr(company, "SUMMONS_S", 30)
+            await asyncio.gather(*(start(servers, name, notes(COMMON, 60 * night, 0), night - 1) for name in FLEET))
+            monkeypatch.setattr(company, "SUMMONS_S", 0)
+            await start(servers, "late", late, night - 1)
+            await servers.until(lambda: state.reviewed)
+            if night == 1:
+                assert (state.devices["late"].excuse, state.devices["late"].unsaved) == (Reason.TOO_LATE, 48)
+                assert not any("late" in each for each in steps)
+        assert state.devices["late"].position == 48
+
+
+async def test_each_epoch_is_trained_and_an_example_is_acknowledged_and_counted_once(tmp_path, monkeypatch):
+    passed, move = Counter(), Stepper._move
+
+    async def counting(stepper, step, gathered):
+        for _, counted, _ in gathered.passes:
+            passed.update(examples=counted.examples, repeats=counted.repeats, tokens=counted.tokens)
+        await move(stepper, step, gathered)
+
+    monkeypatch.setattr(Stepper, "_move", counting)
+    async with running_servers(tmp_path) as servers:
+        servers.recipe = replace(servers.recipe, epochs=2)
+        await servers.start_all(discover_tasks=False, codec="exact")
+        state, encoder, work = servers.ledger.state, Encoder(servers.base.folder), notes(COMMON, 240, 0)
+        for night, epochs in (1, 2), (2, 3):
+            await servers.open_round(["ann"])
+            await start(servers, "ann", work[: 120 * night], night - 1)
+            await servers.until(lambda: state.reviewed)
+            tokens = sum(len(encoder.encode(*each).ids) for each in work[120 * (night - 1) : 120 * night])
+            assert passed == {"examples": 120, "repeats": 120 * (epochs - 1), "tokens": tokens}
+            assert state.devices["ann"].position == 120 * night
+            assert await servers.ledger.propose(records.SetEpochs(*state.clusters, 3)) is None
+            passed.clear()
