@@ -113,6 +113,8 @@ OF_THE_RIG: Checks = {
     "R11": [examples.retired_work_is_merged],
     "R12": [commands.end_with_one_line],
     "R16": [releases.sound_nights_are_not_held],
+    "R17": [commands.upgrades_keep_releases],
+    "R18": [commands.old_devices_are_told],
     "S1": [gradients.forgeries_are_refused],
     "S2": [commands.spent_tokens_are_refused],
     "S4": [commands.fresh_tokens_work],

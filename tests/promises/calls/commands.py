@@ -79,6 +79,25 @@ def fresh_tokens_work(run: Run) -> Cases:
             yield unless("got" in call, f"{call['device']}'s new token got {call.get('why')} at {call['t']:.0f}")
 
 
+def upgrades_keep_releases(run: Run) -> Cases:
+    """R17. The other rows show that nothing is lost or doubled across it."""
+    for each in run.commands["upgrade"]:
+        yield unless(each["code"] == 0, f"{each['command']} ended with {each['code']}: {each['err'][-300:]}")
+    for each in run.noted("upgraded"):
+        before, after = each["upgraded"]["before"], each["upgraded"]["after"]
+        yield from (unless(after.get(name) == sha, f"{name} exports other bytes") for name, sha in before.items())
+
+
+def old_devices_are_told(run: Run) -> Cases:
+    """R18."""
+    for each in run.noted("upgraded"):
+        for device, code in each["codes"].items():
+            words = each["last_words"][device]
+            yield unless(code == 1 and "upgrade" in words.lower(), f"{device} ended with {code}, after: {words}")
+        counted = each["status"].get("stages", {}).get("outdated")
+        yield unless(counted == len(each["codes"]), f"status counts {counted} of {len(each['codes'])} old devices")
+
+
 def audit_agrees(run: Run, broken: Collection[str]) -> Cases:
     """R8, given the rows that the other checks found broken. A restore does lose updates."""
     for each in run.commands["audit"] if not run.gaps else ():

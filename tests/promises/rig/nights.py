@@ -11,6 +11,7 @@ from tests.promises.rig.network import HOSTS, HUBS, address_set
 from tests.promises.rig.night import OF_A_STORM, Night
 from tests.promises.rig.options import Options
 from tests.promises.rig.shell import wait
+from tests.promises.rig.upgrade import upgrade_in_mid_round
 
 
 def live_through(options: Options) -> None:
@@ -172,6 +173,13 @@ def restore(night: Night) -> None:
     night.operator.note(fault="restore", on=HOSTS, t0=began, backup=manifest)
 
 
+def upgrade(night: Night) -> None:
+    """In mid-round the release of --old-python is upgraded to this one. The first try is killed."""
+    calm(night)
+    night.sleep(5, 20)
+    upgrade_in_mid_round(night)
+
+
 def last(night: Night) -> None:
     """No new data and no fault, for whatever was carried or left. Every run ends with one."""
     night.open()
@@ -194,6 +202,6 @@ KINDS = {
     kind.__name__: kind
     for kind in (
         *(calm, early, single, storm, closed, window, retire, operator, wrong, damage, devices),
-        *(marooned, blackout, rolling, machines, clock, restore, last),
+        *(marooned, blackout, rolling, machines, clock, restore, upgrade, last),
     )
 }
