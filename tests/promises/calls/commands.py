@@ -93,7 +93,7 @@ def old_devices_are_told(run: Run) -> Cases:
     for each in run.noted("upgraded"):
         for device, code in each["codes"].items():
             words = each["last_words"][device]
-            yield unless(code == 1 and "upgrade" in words.lower(), f"{device} ended with {code}, after: {words}")
+            yield unless(code == 1 and "another release" in words, f"{device} ended with {code}, after: {words}")
         counted = each["status"].get("stages", {}).get("outdated")
         yield unless(counted == len(each["codes"]), f"status counts {counted} of {len(each['codes'])} old devices")
 

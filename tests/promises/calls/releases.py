@@ -28,18 +28,33 @@ def copies_are_equal(run: Run) -> Cases:
 
 
 def devices_fetch_their_releases(run: Run) -> Cases:
-    """R3."""
+    """R3. Weights count, whatever their number. A device may keep what it has only if it has measured that better."""
+    weights = {
+        (line["cluster"], line["version"]): line["blob"] for line in run.whole_ledger if line["kind"] == "released"
+    }
     for morning in run.noted("morning"):
         night, t = morning["night"], morning["t"]
-        released = {each["name"]: each["released"] for each in morning["morning"].get("clusters", [])}
-        releases = [line for line in run.lines("released") if line["night"] == night and line["t"] < t]
-        fresh = {line["cluster"] for line in releases if releases[-1]["t"] < t - FETCH_S}
+        releases = [line for line in run.lines("released") if line["t"] < t and line.get("share", 1) == 1]
+        current = {line["cluster"]: line["blob"] for line in releases}
+        older = {line["cluster"]: line["blob"] for line in releases if line["t"] < t - FETCH_S}
         trained = {(e["device"], e["cluster"]) for e in run.updates() if e["night"] == night and not e["carried"]}
         for device, cluster in sorted(trained):
-            if cluster in fresh and device in morning["adapters"]:
+            if (due := current.get(cluster)) and due == older.get(cluster) and device in morning["adapters"]:
                 version = morning["adapters"][device].get(cluster, {}).get("version")
-                what = f"after night {night} {device} has {version} of {cluster}, not {released.get(cluster)}"
-                yield unless(version == released.get(cluster), what)
+                reports = [each for call, each in _reports(run) if call["device"] == device and call["t0"] < t]
+                is_worse = any(_found_worse(each) and due.endswith(each["offered_sha256"]) for each in reports)
+                what = f"after night {night} {device} has {version} of {cluster}, which is not its release"
+                yield unless(weights.get((cluster, version)) == due or is_worse, what)
+
+
+def devices_keep_the_better(run: Run) -> Cases:
+    """R19."""
+    orders = [(e["command"][1], e["t0"]) for e in (*run.commands["release"], *run.commands["rollback"])]
+    for call, each in _reports(run):
+        is_ordered = any(cluster == each["cluster"] and t < call["t"] for cluster, t in orders)
+        if each.get("examples") and not is_ordered:
+            has_taken = each.get("sha256") == each.get("offered_sha256")
+            yield unless(not (has_taken and _found_worse(each)), f"{call['device']} took a worse release: {each}")
 
 
 def holds_go_back_to_a_release(run: Run) -> Cases:
@@ -64,3 +79,12 @@ def sound_nights_are_not_held(run: Run) -> Cases:
         if (cluster := review["cluster"], night := review["night"]) not in spoilt:
             what = f"night {night} of {cluster} ({tasks.get(cluster)}) was held: {review['why']}"
             yield unless(review["outcome"] != "held", what)
+
+
+def _reports(run: Run) -> Iterator[tuple[Line, Line]]:
+    """What devices have said of their adapters, each with its call."""
+    return ((call, each) for call in run.every("Holdings") for each in call["sent"].get("holdings", ()))
+
+
+def _found_worse(report: Line) -> bool:
+    return report.get("is_worse", False) and report.get("loss", 0) > report.get("former_loss", 0)

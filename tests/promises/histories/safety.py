@@ -127,7 +127,7 @@ def versions_forward(record: Record) -> Breaches:
 
 
 def holds_hold(record: Record) -> Breaches:
-    """R2."""
+    """R2. Under manual approval, a version that has passed stands for a release."""
     blobs, held, released = {}, set(), {}
     for line in record.ledger:
         cluster = line.get("cluster")
@@ -137,6 +137,8 @@ def holds_hold(record: Record) -> Breaches:
                 yield f"after a hold, {cluster} does not go on from its released weights with every update kept"
         elif line["kind"] == "review":
             (held.add if line["outcome"] == "held" else held.discard)((cluster, blobs[cluster, line["version"]]))
+            if line["outcome"] == "passed":
+                released[cluster] = blobs[cluster, line["version"]]
         elif line["kind"] == "released":
             released[cluster] = line["blob"]
             if (cluster, line["blob"]) in held:

@@ -175,8 +175,7 @@ def restore(night: Night) -> None:
 
 def upgrade(night: Night) -> None:
     """In mid-round the release of --old-python is upgraded to this one. The first try is killed."""
-    calm(night)
-    night.sleep(5, 20)
+    night.write_data(times=3)
     upgrade_in_mid_round(night)
 
 

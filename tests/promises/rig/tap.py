@@ -61,13 +61,13 @@ def plain(message) -> dict:
     fields = {}
     for field, value in message.ListFields():
         if isinstance(value, pb.Sealed):
-            is_for_measuring = isinstance(message, pb.MeasureReply | pb.EvaluateRequest)
+            is_for_measuring = message.DESCRIPTOR.name not in ("CheckInReply", "OpenRequest")
             kind = pb.Receipt if field.name == "receipt" else pb.EvaluationTicket if is_for_measuring else pb.Ticket
             value = plain(kind.FromString(value.body))
         elif isinstance(value, pb.Stamp):
             value = [value.leg, value.version, value.step, value.replica, value.replica_step]
         elif isinstance(value, bytes):
-            value = value.hex() if field.name == "sha256" else digest(value)
+            value = value.hex() if field.name.endswith("sha256") else digest(value)
         elif hasattr(value, "ListFields"):
             value = plain(value)
         elif hasattr(value, "items"):

@@ -1,7 +1,6 @@
 """The steps of docs/upgrading.md, on a deployment that an earlier release is running in mid-round."""
 
 import hashlib
-import json
 import shutil
 import subprocess
 import sys
@@ -22,7 +21,10 @@ TOLD_S = 90
 def upgrade_in_mid_round(night: Night) -> None:
     """The servers lose power. The first try is killed at a random moment. Old devices run on until they are told."""
     fleet, operator = night.fleet, night.operator
-    before = _exports(fleet, "before")
+    releases = {cluster: version for cluster, version in operator.releases().items() if version}
+    before = _exports(fleet, releases, "before")
+    night.open()
+    night.sleep(5, 20)
     with fleet.processes.reserve(*HOSTS, *fleet.names):
         began = time.time()
         for host in HOSTS:
@@ -43,7 +45,7 @@ def upgrade_in_mid_round(night: Night) -> None:
         wait(lambda: all(fleet.processes[name].poll() is not None for name in fleet.enrolled), TOLD_S)
         codes = {name: fleet.processes[name].poll() for name in fleet.enrolled}
         last_words = {name: Path("logs", f"{name}.log").read_text().splitlines()[-1] for name in codes}
-        exports = {"before": before, "after": _exports(fleet, "after")}
+        exports = {"before": before, "after": _exports(fleet, releases, "after")}
         operator.note(upgraded=exports, codes=codes, last_words=last_words, status=operator.status())
         for name in fleet.enrolled:
             fleet.processes.kill(name)
@@ -51,13 +53,13 @@ def upgrade_in_mid_round(night: Night) -> None:
         operator.note(fault="upgrade", on=[*HOSTS, *fleet.enrolled], t0=began)
 
 
-def _exports(fleet: Fleet, when: str) -> dict[str, str]:
-    """The hash of each cluster's release."""
+def _exports(fleet: Fleet, releases: dict[str, int], when: str) -> dict[str, str]:
+    """The hash of each of those versions' weights."""
     hashes = {}
-    for cluster, version in wait(fleet.operator.releases, 60, every_s=1).items():
-        if version and (said := fleet.operator.run("export", cluster, f"adapters/{when}-{cluster}", "--json", tries=5)):
-            weights = Path(json.loads(said)["folder"], "adapter_model.safetensors")
-            hashes[cluster] = hashlib.sha256(weights.read_bytes()).hexdigest()
+    for cluster, version in releases.items():
+        folder = Path("adapters", f"{when}-{cluster}")
+        if fleet.operator.run("export", cluster, folder, "--version", version, "--json", tries=5):
+            hashes[cluster] = hashlib.sha256((folder / "adapter_model.safetensors").read_bytes()).hexdigest()
     return hashes
 
 
