@@ -116,6 +116,7 @@ OF_THE_RIG: Checks = {
     "R17": [commands.upgrades_keep_releases],
     "R18": [commands.old_devices_are_told],
     "R19": [releases.devices_keep_the_better],
+    "R22": [adapters.match_their_evaluation],
     "S1": [gradients.forgeries_are_refused],
     "S2": [commands.spent_tokens_are_refused],
     "S4": [commands.fresh_tokens_work],

@@ -13,6 +13,7 @@ from tokenizers import Tokenizer
 from tests.promises.calls.examples import task_of_each_cluster
 from tests.promises.calls.releases import holdings
 from tests.promises.calls.run import Cases, Run, unless
+from tests.promises.record import json_lines
 from tests.promises.rig.data import CANARY, pool_of
 
 EXAMPLES, VERSION_RANK = 60, 32
@@ -63,6 +64,23 @@ def equal_their_exports(run: Run) -> Cases:
             yield unless(is_same, f"the export of {said} differs")
 
 
+def match_their_evaluation(run: Run) -> Cases:
+    """R22. Split servers multiply in 8 bits."""
+    sets = {each["command"][1]: each["command"][2] for each in run.commands["evaluation-set"] if each["code"] == 0}
+    weights = {
+        (line["cluster"], line["version"]): line["blob"] for line in run.lines("version") + run.lines("released")
+    }
+    held = {weights.get(key): sha for key, sha in _contents(run).items()}
+    for review in (each for each in run.lines("review") if each["cluster"] in sets):
+        name = f"version {review['version']} of {review['cluster']}"
+        if run.nights[review["night"]] == "examined":
+            yield unless(review["scores"], f"{name} was not marked: {review['why']}")
+        if review["scores"] and (sha := held.get(weights[review["cluster"], review["version"]])):
+            examples = json_lines((run.run / sets[review["cluster"]]).read_bytes())
+            said, true = review["scores"]["new"]["loss"], _loss_on(run.run, run.model, sha, examples)
+            yield unless(abs(said - true) < 0.05 * true + 0.01, f"{name} has a loss of {true}, and was marked {said}")
+
+
 def _contents(run: Run) -> dict[tuple[str, int], str]:
     return {(cluster, adapter["version"]): adapter["sha"] for _, cluster, adapter in reversed(list(holdings(run)))}
 
@@ -73,6 +91,12 @@ def _weights(run: Run, folder: str) -> dict[str, np.ndarray]:
 
 @cache
 def _loss(run: Path, base: Path, sha: str, task: str) -> float:
+    """On examples with the canary and a serial number, as devices' have."""
+    examples = enumerate(pool_of(task, run)[:EXAMPLES])
+    return _loss_on(run, base, sha, [e | {"prompt": f"{e['prompt']} {CANARY} d00.1.{n}"} for n, e in examples])
+
+
+def _loss_on(run: Path, base: Path, sha: str, examples: list[dict]) -> float:
     import torch
     from peft import PeftModel
     from transformers import AutoModelForCausalLM, logging
@@ -81,8 +105,8 @@ def _loss(run: Path, base: Path, sha: str, task: str) -> float:
     tokenizer = Tokenizer.from_file(str(base / "tokenizer.json"))
     model = AutoModelForCausalLM.from_pretrained(base, dtype=torch.float32)
     model, losses = PeftModel.from_pretrained(model, run / "adapters" / sha) if sha else model, []
-    for n, example in enumerate(pool_of(task, run)[:EXAMPLES]):
-        prompt = tokenizer.encode(f"{example['prompt']} {CANARY} d00.1.{n}\n").ids
+    for example in examples:
+        prompt = tokenizer.encode(example["prompt"] + "\n").ids
         answer = [*tokenizer.encode(example["completion"], add_special_tokens=False).ids, model.config.eos_token_id]
         with torch.no_grad():
             labels = torch.tensor([[-100] * len(prompt) + answer])

@@ -4,6 +4,7 @@ import hashlib
 import json
 import random
 from pathlib import Path
+from statistics import mode
 
 import numpy as np
 from tokenizers import Tokenizer
@@ -17,8 +18,10 @@ CANARY = "Qx7Zk"
 TASKS = ("damage", "chat", "route")
 POOL = Path("pool", "heldout")
 UNSEEN = 200
-"""So many of each task's pool go to no device. The checker measures adapters on them."""
+"""So many of each task's pool go to no device. Adapters are measured on them, and they are its evaluation set."""
 HEAVY_TIMES, SLOW_TIMES = 8, 0.25
+OPENING = 16
+"""Characters, and fewer than the search for raw text takes of an example."""
 BROKEN_LINE = b'{"prompt": "no answer\n'
 
 
@@ -39,7 +42,8 @@ class Data:
         self._task = {name: TASKS[0 if n % 2 else 1 if n % 6 else 2] for n, name in enumerate(names)}
         self.heavy: list[str] = []
         """The two devices with most data tonight."""
-        self.written: list[Example] = []
+        self._written: list[Example] = []
+        self._public: set[str] = set()
         operator.run("workload", POOL.parent, "--easy", "--devices", 1, "--heldout", 4000, "--seed", options.seed)
         operator.note(devices=names, slow=sorted(slow), model=str(model))
         self._pool = {task: pool_of(task)[UNSEEN:] for task in TASKS}
@@ -87,6 +91,18 @@ class Data:
             habit = dice.choice(habits.KEEPING + habits.ERASING * (name in finished))
             habit(self.folder_of(name), BROKEN_LINE + lines)
 
+    def write_evaluation_set(self, devices: list[str]) -> Path:
+        """Of the task that most of those devices do. The store may hold it, and so examples that begin like it."""
+        examples = pool_of(task := mode(map(self._task.get, devices)))[:UNSEEN]
+        self._public |= {text[:OPENING] for each in examples for text in (each["prompt"], each["completion"])}
+        (path := Path(f"{task}-set.jsonl")).write_text("".join(json.dumps(each) + "\n" for each in examples))
+        return path
+
+    @property
+    def private(self) -> list[Example]:
+        """Those that no server may hold."""
+        return [e for e in self._written if self._public.isdisjoint([e.prompt[:OPENING], e.completion[:OPENING]])]
+
     def _share_of(self, name: str) -> float:
         return SLOW_TIMES if name in self._slow else 1
 
@@ -100,6 +116,6 @@ class Data:
             answer = [*self.tokens_of(completion), self._eos]
             ids = self._tokenizer.encode(prompt + "\n").ids + answer  # with the start token, if it adds one
             examples.append(Example(prompt, completion, ids, len(answer), n))
-        self.written += examples
+        self._written += examples
         self._operator.note(data=name, task=task, examples={example_id(e.ids): len(e.ids) for e in examples})
         return "".join(json.dumps({"prompt": e.prompt, "completion": e.completion}) + "\n" for e in examples).encode()

@@ -81,7 +81,7 @@ def wind_up(fleet: Fleet) -> None:
     fleet.switch_off()
     histories = list(Path("devices").glob("*/history.jsonl"))
     files = [path for path in (*Path("servers").rglob("*"), *Path().glob("backup*/**/*"), *histories) if path.is_file()]
-    found = raw_text_in(files, fleet.data.written, {CANARY: fleet.data.tokens_of(" " + CANARY)})
+    found = raw_text_in(files, fleet.data.private, {CANARY: fleet.data.tokens_of(" " + CANARY)})
     operator.note(searched=len(files), found=list(found))
     for path in (*Path("servers").glob("*/*.log"), *histories):  # the disks end with the rig
         shutil.copy(path, Path("logs", f"{path.parent.name}.{path.name}"))

@@ -54,6 +54,10 @@ class Night:
     def strike(self, fault: Fault, seconds: float = 0, **where: str) -> None:
         faults.strike(self.fleet, fault, self.dice.random(), seconds, **where)
 
+    def beside(self, fault: Fault, seconds: float, **where: str) -> None:
+        """Strikes, and does not wait."""
+        self._threads.append(beside(faults.strike, self.fleet, fault, self.dice.random(), seconds, **where))
+
     def strike_together(self, fault: Fault, seconds: float, hosts: Sequence[str]) -> None:
         for thread in [beside(faults.strike, self.fleet, fault, self.dice.random(), seconds, host) for host in hosts]:
             thread.join()

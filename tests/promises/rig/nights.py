@@ -5,6 +5,7 @@ import time
 from pathlib import Path
 
 from tests.promises.calls.releases import SHUFFLED
+from tests.promises.calls.run import Files, grouped
 from tests.promises.rig import disks, faults, in_turn, morning
 from tests.promises.rig.fleet import Fleet
 from tests.promises.rig.network import HOSTS, HUBS, address_set
@@ -105,6 +106,18 @@ def damage(night: Night) -> None:
     night.open_in_a_storm(decks=(*OF_A_STORM, [faults.store_damage]))
 
 
+def examined(night: Night) -> None:
+    """After another night. Each cluster gets an evaluation set, and split servers fail while it is marked."""
+    for cluster, legs in grouped(_legs_so_far(), lambda leg: leg["cluster"]).items():
+        path = night.fleet.data.write_evaluation_set([leg["device"] for leg in legs])
+        night.operator.run("evaluation-set", cluster, path)
+    calm(night)
+    wait(night.fleet.has_finished, morning.CLOSE_S)
+    night.sleep(0, 2)
+    for host in night.dice.sample(HOSTS, 3):
+        night.beside(night.dice.choice([faults.kill, faults.pause, faults.cut]), 15, host=host, role="split")
+
+
 def devices(night: Night) -> None:
     """Faults of devices only, several a second."""
     calm(night)
@@ -184,6 +197,10 @@ def last(night: Night) -> None:
     night.open()
 
 
+def _legs_so_far() -> list[dict]:
+    return [line for line in Files.read(Path()).ledger if line["kind"] == "leg"]
+
+
 def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
     """A machine on which a device is making passes, and which also runs its cluster's owner."""
     clusters = fleet.operator.status().get("clusters", [])
@@ -200,7 +217,7 @@ def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
 KINDS = {
     kind.__name__: kind
     for kind in (
-        *(calm, early, single, storm, closed, window, retire, operator, wrong, damage, devices),
+        *(calm, early, single, storm, closed, window, retire, operator, wrong, damage, examined, devices),
         *(marooned, blackout, rolling, machines, clock, restore, upgrade, last),
     )
 }
