@@ -45,6 +45,15 @@ def early(night: Night) -> None:
         switch.unlink()
 
 
+def census(night: Night) -> None:
+    """As a first night: the leading coordinator and a device are killed just after the opening."""
+    night.write_data()
+    night.operator.run("open", tries=5)
+    night.sleep(0, 20)
+    night.beside(faults.kill, 0, host=HUBS[0], role="coordinator")
+    night.strike(faults.device_kill)
+
+
 def single(night: Night) -> None:
     """One server fault at a time, each of 40 s."""
     night.write_data(times=3)
@@ -217,7 +226,7 @@ def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
 KINDS = {
     kind.__name__: kind
     for kind in (
-        *(calm, early, single, storm, closed, window, retire, operator, wrong, damage, examined, devices),
+        *(calm, early, census, single, storm, closed, window, retire, operator, wrong, damage, examined, devices),
         *(marooned, blackout, rolling, machines, clock, restore, upgrade, last),
     )
 }

@@ -58,24 +58,26 @@ def held_back_in(state: Path) -> list[str]:
 
 def plain(message) -> dict:
     """Every field that is set. Signed bodies are opened, and other bytes are hashed."""
-    fields = {}
-    for field, value in message.ListFields():
-        if isinstance(value, pb.Sealed):
-            is_for_measuring = message.DESCRIPTOR.name not in ("CheckInReply", "OpenRequest")
-            kind = pb.Receipt if field.name == "receipt" else pb.EvaluationTicket if is_for_measuring else pb.Ticket
-            value = plain(kind.FromString(value.body))
-        elif isinstance(value, pb.Stamp):
-            value = [value.leg, value.version, value.step, value.replica, value.replica_step]
-        elif isinstance(value, bytes):
-            value = value.hex() if field.name.endswith("sha256") else digest(value)
-        elif hasattr(value, "ListFields"):
-            value = plain(value)
-        elif hasattr(value, "items"):
-            value = {key: each.hex() if type(each) is bytes else each for key, each in value.items()}
-        elif not isinstance(value, str | int | float):
-            value = [plain(each) if hasattr(each, "ListFields") else each for each in value if type(each) is not bytes]
-        fields[field.name] = value
-    return fields
+    return {
+        field.name: plain_value(value, field.name, message.DESCRIPTOR.name) for field, value in message.ListFields()
+    }
+
+
+def plain_value(value, field: str, message: str):
+    if isinstance(value, pb.Sealed):
+        ticket = pb.Ticket if message in ("CheckInReply", "OpenRequest") else pb.EvaluationTicket
+        return plain((pb.Receipt if field == "receipt" else ticket).FromString(value.body))
+    if isinstance(value, pb.Stamp):
+        return [value.leg, value.version, value.step, value.replica, value.replica_step]
+    if isinstance(value, bytes):
+        return value.hex() if field.endswith("sha256") else digest(value)
+    if isinstance(value, str | int | float):
+        return value
+    if hasattr(value, "ListFields"):
+        return plain(value)
+    if hasattr(value, "items"):
+        return {key: plain_value(each, field, message) for key, each in value.items()}
+    return [plain_value(each, field, message) for each in value]
 
 
 def copy_of(request):
