@@ -80,6 +80,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Outages and clocks](outages-and-clocks.md): two ways in which a round closed with hours left.
 - [The morning](the-morning.md): held-back examples, which nights are held, and an honest forecast.
 - [The release gate](release-gate.md): one vote for each device, a changed answer told from shuffled labels, and fetching.
+- [Two decisions](two-decisions.md): a cluster's verdict and a device's choice, in place of guests, heirs, witnesses and stand-ins.
 - [Padding](padding.md): how much weight a device can gain by made-up work.
 - [Leakage](leakage.md): what a curious split server can rebuild.
 - [Planted secrets](planted-secrets.md): phone numbers that an adapter gives back, and replacing them on the device.

@@ -1,6 +1,6 @@
 # 108. The same wrong labels on two nights pass as a change
 
-**Open.**
+**Mended** in 0.2.0, by [two decisions](../two-decisions.md). Both nights are held, and every later one, until the operator says that the answers have changed. The test is `test_the_same_wrong_labels_are_held_on_every_night_and_status_says_what_a_true_change_takes`. What follows is the record of 0.1.0.
 
 **Showed.** If most of a task's devices give the same wrong labels on two nights running, and it has no evaluation set, the second
 night is released.

@@ -1,6 +1,6 @@
 # 256. A rollback's download waited behind another task's release that had no room
 
-**Open** in part: a disk that has no room for the rollback either.
+**Mended** in 0.2.0, by [two decisions](../two-decisions.md). No release waits behind another, since one is renumbered when a device needs it. With no room, withdrawn weights are deleted and an adapter that does nothing stands in. The test is `test_a_withdrawn_adapter_is_taken_out_of_use_even_if_the_disk_has_no_room_for_another`. What follows is the record of 0.1.0.
 
 **Showed.** One task's release was waiting for room on a device's disk. Its other task was rolled back to weights that the device no longer had. They would have fitted in place of that task's spare copy,
 but were not tried, and the device went on serving the withdrawn ones.

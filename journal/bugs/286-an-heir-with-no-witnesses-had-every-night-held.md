@@ -1,6 +1,6 @@
 # 286. A retired cluster's heir with no witnesses had every night held
 
-**Open.**
+**Mended** in 0.2.0, by [two decisions](../two-decisions.md). A night is compared only with its own cluster's release, and is not released without examples of that cluster's released nights. The test is `test_the_cluster_that_takes_a_retired_ones_devices_is_not_held_for_being_behind_it`, with the one after it. What follows is the record of 0.1.0.
 
 **Showed.** The heir's only device was kept from its release, and another task was retired into it. Six sound nights of six were held, and 1,368 examples set aside.
 

@@ -1,5 +1,7 @@
 # 287. A retired cluster's successor was held, and another task's adapter stood in
 
+**Mended** in 0.2.0, by [two decisions](../two-decisions.md). Nothing stands in for a cluster with no release, and no night is compared with another cluster's adapter. The test is `test_a_new_cluster_has_no_release_until_its_own_night_passes`. What follows is the record of 0.1.0.
+
 **Showed.** Of its two founders, one used the retired adapter and the other that of another task. Its sound night was held for being behind the first, which set 964 examples aside. The second then stood in, with a loss of 7.78 against the base model's 4.37. Seen once.
 
 **Found by.** The promise check, seed 107001.

@@ -112,7 +112,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 105 | [Lines that were held back before a restore or a rebase could stay out of training](105-lines-held-back-before-a-rebase-stayed-out.md) | mended |
 | 106 | [Status hid why a night stood still, and believed any device's count](106-status-hid-why-a-night-stood-still.md) | mended |
 | 107 | [Tasks that look alike were wrongly joined](107-tasks-were-wrongly-joined.md) | open in part |
-| 108 | [The same wrong labels on two nights pass as a change](108-the-same-wrong-labels-on-two-nights.md) | open |
+| 108 | [The same wrong labels on two nights pass as a change](108-the-same-wrong-labels-on-two-nights.md) | mended |
 | 109 | [The start gate waits when it cannot tell](109-the-start-gate-waits-when-it-cannot-tell.md) | open in part |
 | 110 | [Undoing a rebase left examples untrained, and called them saved](110-undoing-a-rebase-skipped-examples.md) | mended |
 | 111 | [An outage of the whole store moves clusters](111-an-outage-of-the-store-moves-clusters.md) | mended |
@@ -260,7 +260,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 253 | [A reload, or one signal that came twice, cut a drain short](253-a-drain-was-cut-short.md) | mended |
 | 254 | [A number that `rollback` had just printed was "not kept"](254-a-printed-number-was-not-kept.md) | mended |
 | 255 | [A replay's server lost its port, and the gate waited five minutes for it](255-a-replay-lost-its-port.md) | mended |
-| 256 | [A rollback's download waited behind another task's release that had no room](256-a-rollbacks-download-waited-behind-another-release.md) | open in part |
+| 256 | [A rollback's download waited behind another task's release that had no room](256-a-rollbacks-download-waited-behind-another-release.md) | mended |
 | 257 | [A server that missed a rebase went on with the old model](257-a-server-missed-a-rebase.md) | mended |
 | 258 | [A tail was put down to the night before it](258-a-tail-was-put-down-to-the-night-before.md) | mended |
 | 259 | [A power cut in mid-fetch can get a sound disk called damaged](259-a-torn-fetch-is-taken-for-damage.md) | open |
@@ -290,5 +290,5 @@ The rest were found while those were mended, or were known limits. What is open 
 | 283 | [`rekey` left the stolen keys of a server that was not in the file](283-rekey-left-stolen-keys.md) | mended |
 | 284 | [Examples that fit no cluster, and filled a device's memory, hid its other work](284-strays-that-filled-the-memory-hid-other-work.md) | open in part |
 | 285 | [The wait to be counted spent a device's byte cap](285-the-wait-to-be-counted-spent-a-byte-cap.md) | mended |
-| 286 | [A retired cluster's heir with no witnesses had every night held](286-an-heir-with-no-witnesses-had-every-night-held.md) | open |
-| 287 | [A retired cluster's successor was held, and another task's adapter stood in](287-a-successor-was-held-and-another-tasks-adapter-stood-in.md) | open in part |
+| 286 | [A retired cluster's heir with no witnesses had every night held](286-an-heir-with-no-witnesses-had-every-night-held.md) | mended |
+| 287 | [A retired cluster's successor was held, and another task's adapter stood in](287-a-successor-was-held-and-another-tasks-adapter-stood-in.md) | mended |

@@ -71,6 +71,8 @@ class Machine:
             cluster, (had, number) = self.state.clusters[name], before[name]
             offer, finding = cluster.offered_to(device.name), device.folder.memo().findings.get(name)
             assert device.folder.version_of(name) >= number
+            if hello.open and 0 < number < offer.number < device.disk.notes.highest_version:
+                continue  # it waits for the morning
             if device.has(name) != offer.sha256:
                 assert finding.offered_sha256 == offer.sha256 and (finding.is_worse or not finding.examples)
                 assert not 0 < number < cluster.ordered_in

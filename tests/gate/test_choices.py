@@ -5,9 +5,10 @@ import shutil
 
 import pytest
 
+from fleettune.coordinator.releases.measurements import KEPT_ROUNDS
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
-from tests.support.gate import OTHER, RIGHT, UNTRAINED, WRONG
+from tests.support.gate import BASE, OTHER, RIGHT, UNTRAINED, WRONG
 
 EVERYONE = ["d0", "d1", "d2", "d3", "d4"]
 RARE = "rare:right"
@@ -166,3 +167,35 @@ def test_the_link_leaves_a_task_with_an_evaluation_set_only_on_the_operators_wor
     assert fleet.who_knows(RIGHT) == EVERYONE and "`fleettune release c2` moves it" in fleet.warnings("c2")
     fleet.propose(r.NameCluster("c2", "twin")), fleet.night(WRONG, cluster="c2")
     assert fleet.who_knows(WRONG) == EVERYONE
+
+
+def test_a_device_measures_before_its_turn_to_download_so_the_split_servers_may_go(fleet):
+    had = fleet["d4"].has()
+    fleet.night(RIGHT, {"d4": None})
+    (hello := fleet["d4"].hello()).fetch_in_s = 3600
+    fleet["d4"].adopting.fetch_if_due(hello, BASE)
+    assert fleet["d4"].has() == had and not fleet.warnings()
+    fleet.set_split_servers(False), fleet.morning()
+    assert fleet["d4"].has() == fleet.c1.released.sha256
+
+
+def test_a_device_that_has_an_adapter_asks_for_no_new_number_in_mid_round(fleet):
+    fleet.night(RIGHT, {"d4": None}), fleet.open(), fleet.train_on("d0", RIGHT), fleet.train_on("d4", RIGHT)
+    released = fleet.c1.released
+    fleet.morning()
+    assert fleet.c1.released == released and fleet["d4"].has() != released.sha256
+    fleet.close(), fleet.review(), fleet.morning()
+    assert fleet["d4"].has() == released.sha256 and not fleet.breaches()
+
+
+def test_an_application_gets_the_latest_release_of_the_cluster_that_its_link_points_at(fleet):
+    fleet.work(RIGHT, {"d0": f"{WRONG}@c2"}), fleet.judge(off=["d0"])
+    assert fleet["d0"].fetch().cluster == "c1" and fleet["d0"].has() == fleet.c1.released.sha256
+    fleet.propose(r.Retire("c2", "by hand")), fleet.morning()
+    assert fleet["d0"].fetch().cluster == "c1"
+
+
+def test_a_device_keeps_no_examples_of_a_task_that_it_has_long_left(fleet):
+    for _ in range(KEPT_ROUNDS):
+        fleet.night(OTHER, dict.fromkeys(EVERYONE[1:]), cluster="c2")
+    assert {each.cluster for each in fleet["d0"].disk.held_back.nights} == {"c2"}

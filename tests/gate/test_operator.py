@@ -129,7 +129,8 @@ def test_a_held_version_on_trial_changes_nothing_for_the_others_until_it_is_rele
     assert fleet.night(WRONG) == "held" and len(fleet.who_knows(WRONG)) == 1
     fleet.release() if goes_on else fleet.propose(r.Rollback("c1", good.number))
     fleet.morning()
-    assert fleet.who_knows(WRONG if goes_on else RIGHT) == EVERYONE and not fleet.breaches()
+    assert fleet.who_knows(work := WRONG if goes_on else RIGHT) == EVERYONE and not fleet.breaches()
+    assert fleet.night(work) == "released"
 
 
 @pytest.mark.parametrize("has_trained", [True, False])

@@ -49,7 +49,7 @@ class Coordinator:
         self._script.write(record)
 
     def hello(self, round: int = 1) -> pb.HelloReply:
-        return self.service.announce(pb.HelloReply(round=round, era=self.state.era), "a", CONFIG, 1.0)
+        return self.service.announce(pb.HelloReply(round=round, era=self.state.era), "a", CONFIG, 1e9)
 
     def adapter(self, request):
         reply = asyncio.run(self.service.fetch("a", request))

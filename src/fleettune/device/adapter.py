@@ -111,6 +111,9 @@ class Adapters:
         with suppress(Unmeasured):
             self.update(task, on_offer, floor, is_own=not task, is_needed=True)
         offer = self._offer(task)
+        if not task and (linked := self._folder.preferred()) not in ("", offer.cluster):
+            with suppress(Unmeasured):
+                self.update(linked, on_offer, max(floor, self._folder.version_of(offer.cluster)))
         link = self._folder.link_of(offer.cluster) if task else self._folder.in_use
         if not Facts.read(link) and (offer.is_released or offer.is_base):
             self._install_base(offer, version=0)
@@ -140,6 +143,15 @@ class Adapters:
                 break
         if is_own and self._should_link(offer):
             self._folder.prefer(offer.cluster)
+
+    def measure(self, task: str, is_own: bool) -> None:
+        """Makes the passes that `update` will need, and changes no adapter."""
+        offer = self._offer(task)
+        have, own = Facts.read(self._folder.link_of(offer.cluster)), Facts.read(self._folder.in_use)
+        if (have.sha256 if have else "") != offer.sha256.hex():
+            self._comparer.may_replace(offer, have.sha256 if have else "")
+        if is_own and own and self._folder.preferred() != offer.cluster:
+            self._comparer.may_move(offer.counted, offer.sha256.hex(), own.sha256)
 
     def _wants(self, offer: pb.AdapterReply, have: Facts | None, is_needed: bool) -> bool:
         if have and 0 < have.version < offer.ordered_in:

@@ -46,7 +46,7 @@ class Adopting:
                 memo.tasks = sorted(names)
 
     def fetch_if_due(self, hello: pb.HelloReply, base: BaseModel | None) -> None:
-        if self._fetches and not hello.fetch_in_s and base:
+        if self._fetches and base:
             self._fetch(hello, base)
 
     def describe(self, request: pb.CheckInRequest) -> None:
@@ -69,10 +69,10 @@ class Adopting:
         False if a backup is restored meanwhile, since the round may then be waiting for this device.
         """
         while (hello := say_hello()).epoch <= self._disk.notes.epoch and self.subscription.followed(hello):
-            if (hello.reviewed or hello.round != night) and not (in_turn and hello.fetch_in_s):
+            hello.fetch_in_s *= in_turn
+            if is_over := hello.reviewed or hello.round != night:
                 self._fetch(hello, base)
-                break
-            if not hello.held_back:
+            if (is_over and not hello.fetch_in_s) or not hello.held_back:
                 break
             self._servers.rest(hello.fetch_in_s or min(hello.call_again_s, LONGEST_REST_S))
         return hello.epoch <= self._disk.notes.epoch

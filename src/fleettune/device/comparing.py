@@ -10,11 +10,12 @@ from fleettune.device.servers import Servers
 from fleettune.device.training.measuring import Example, Measurer
 from fleettune.model.votes import LEAST_TOLERANCE, Rise, badness, rise
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
-TRIES = 6
+TRIES, TRIES_IN_A_CROWD = 6, 30
+"""About ten seconds, and three minutes."""
 LINK_NIGHTS = 3
 FAR_WORSE = 0.25
 """Than the loss that its cluster measured, on the scale of `badness`. It only decides a warning."""
@@ -80,7 +81,7 @@ class Comparer:
         """The base model stands for weights that the servers no longer have."""
         if (losses_E := self._measurer.recall(sha256, examples)) is not None:
             return losses_E
-        for failures in range(TRIES):
+        for failures in range(TRIES_IN_A_CROWD):
             reply = self._servers.compare(pb.CompareRequest(sha256=bytes.fromhex(sha256)))
             if reply.is_gone and sha256:
                 return self._losses("", examples)
@@ -92,6 +93,8 @@ class Comparer:
                 if isinstance(failure, Refused) and failure.reason == Reason.BYTE_CAP:
                     raise
                 log.debug("could not measure: %s", failure)
+                if failures >= TRIES and not isinstance(failure, Crowded):
+                    break
                 self._servers.back_off(failures)
         raise Unmeasured
 

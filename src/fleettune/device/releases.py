@@ -27,6 +27,7 @@ class Subscription:
         self._period: tuple[int, int, bool] | None = None
         self._settled: set[tuple[str, int]] = set()
         """The releases that it need not look at again until a round opens or has its verdicts."""
+        self._measured: set[tuple[str, int]] = set()
         self._unmeasured: set[tuple[str, int]] = set()
         self._has_reported = False
 
@@ -50,9 +51,13 @@ class Subscription:
         return set(filter(CLUSTER_NAME.fullmatch, [*self._disk.notes.clusters, *own, *named]))
 
     def fetch(self, hello: pb.HelloReply, adapters: Adapters) -> None:
-        """What the cap or the disk has no room for waits a round, and what it cannot measure waits for a later call."""
+        """What the cap or the disk has no room for waits a round, and what it cannot measure waits for a later call.
+
+        Before its turn to download it only measures, since the split servers may be gone by then.
+        """
         if self._period != (period := (hello.era, hello.round, hello.reviewed)):
-            self._period, self._settled, self._unmeasured, self._has_reported = period, set(), set(), False
+            self._period, self._has_reported = period, False
+            self._settled, self._measured, self._unmeasured = set(), set(), set()
             with suppress(OSError):  # which must not stop its training
                 self._folder.drop_damaged()
         followed, has = self.followed(hello), self._folder.version_of
@@ -60,9 +65,15 @@ class Subscription:
         # In rising order no release needs a new number. Under a cap, the one that has waited longest goes first.
         order = hello.released.__getitem__ if self._limits.bytes_a_night is None else has
         for cluster in sorted(sorted(offered), key=order):
-            is_new, is_own = hello.released[cluster] > has(cluster), cluster == hello.cluster
-            is_due = is_new or (is_own and cluster != self._folder.preferred())
-            if is_due and (cluster, hello.released[cluster]) not in self._settled:
+            number, is_own = hello.released[cluster], cluster == hello.cluster
+            is_due = number > has(cluster) or (is_own and cluster != self._folder.preferred())
+            # A new number in mid-round has every head renumbered, so only a device with nothing asks for one.
+            can_wait = hello.open and 0 < has(cluster) < number < self._disk.notes.highest_version
+            if (
+                is_due
+                and not can_wait
+                and (cluster, number) not in (self._measured if hello.fetch_in_s else self._settled)
+            ):
                 self._update(hello, cluster, adapters)
             with suppress(OSError):  # a full disk: the next call tries again
                 self._folder.rename(cluster, hello.labels[cluster] or cluster)
@@ -73,14 +84,18 @@ class Subscription:
 
     def _update(self, hello: pb.HelloReply, cluster: str, adapters: Adapters) -> None:
         notes, release = self._disk.notes, (cluster, hello.released[cluster])
+        done = self._measured if hello.fetch_in_s else self._settled
 
         def note(offer: pb.AdapterReply) -> None:
             self._disk.record_fetch(hello.round, offer)
             notes.highest_version = max(notes.highest_version, offer.version)
 
         try:
-            adapters.update(cluster, note, floor=notes.highest_version, is_own=cluster == hello.cluster)
-            self._settled.add(release)
+            if hello.fetch_in_s:
+                adapters.measure(cluster, is_own=cluster == hello.cluster)
+            else:
+                adapters.update(cluster, note, floor=notes.highest_version, is_own=cluster == hello.cluster)
+            done.add(release)
         except Unmeasured:
             if release not in self._unmeasured:
                 log.warning(
@@ -91,7 +106,7 @@ class Subscription:
             if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                 raise
             log.warning("Version %d of %s is not fetched yet: %s", release[1], cluster, error)
-            self._settled.add(release)
+            done.add(release)
         finally:
             self._has_reported = False
             self._limits.settle()

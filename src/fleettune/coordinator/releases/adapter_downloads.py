@@ -2,10 +2,11 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from random import Random
+from random import Random, uniform
 
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.coordinator.releases.measurements import of_fresh_nights, of_passed_nights
+from fleettune.coordinator.rounds.timing import crowding
 from fleettune.ledger.release_records import Reissue
 from fleettune.ledger.review import UNIT
 from fleettune.ledger.state import Device
@@ -47,7 +48,9 @@ class AdapterDownloads:
                 hello.released[name], hello.labels[name] = number, cluster.label
         if not hello.reviewed:  # split servers, which a device needs to choose its adapter, may go with the window
             until_close_s = max(0.0, state.round.closes_at - now) * state.round.open
-            hello.call_again_s = min(hello.call_again_s, until_close_s + VERDICT_S * (1 + Random().random()))
+            hello.call_again_s = min(
+                hello.call_again_s, until_close_s + uniform(1, 2) * VERDICT_S * crowding(len(state.devices))
+            )
         if hello.released and state.terms:
             size = packed_size(config, range(config.layers), state.terms.version_rank, VERSION_CODEC)
             turn_s = Random(f"{device} {state.released_at}").random() * len(state.devices) * size / (mb_s * 2**20)
@@ -56,7 +59,8 @@ class AdapterDownloads:
 
     async def fetch(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
         asker, state = await self._enrolled(device), self._state
-        wanted = request.cluster or asker.cluster
+        in_use = next((name for name, each in asker.adapters.items() if each.is_in_use), None)
+        wanted = request.cluster or asker.cluster or in_use
         name = next((name for name, each in state.clusters.items() if wanted in (name, each.label or name)), "")
         if name and request.HasField("floor"):
             await self._reissue_above(max(request.floor, asker.highest_version), name, device)

@@ -19,6 +19,8 @@ HIGHEST_LOSS = 100_000.0
 LONGEST_WAIT_S = 20.0
 KEPT_PASSED, KEPT_WAITING = 3, 2
 """Of each cluster, a device keeps the examples of so many nights that have passed, and so many that may yet."""
+KEPT_ROUNDS = 30
+"""It keeps none for longer, though its task is no longer done."""
 
 
 class MeasurementService:
@@ -108,9 +110,13 @@ def worthless(state: State, held: Sequence[pb.HeldBack]) -> list[pb.HeldBack]:
     for name in state.clusters.keys() & {each.cluster for each in held}:
         cluster = state.clusters[name]
         nights = sorted({each.night for each in held if each.cluster == name}, reverse=True)
+        nights = [each for each in nights if each > state.round.number - KEPT_ROUNDS]
         passed = {review.round for review in cluster.reviews if review.has_passed}
         waiting = cluster.fresh_nights(state.round.number) | {each.round for each in cluster.reviews[-1:]}
-        for among, most in ((passed, KEPT_PASSED), (waiting - passed, KEPT_WAITING)):
+        on_trial = {
+            each.round for each in cluster.reviews if cluster.trial and each.weights == cluster.trial.version.weights
+        }
+        for among, most in ((passed, KEPT_PASSED), (waiting - passed, KEPT_WAITING), (on_trial, 1)):
             kept.update((name, night) for night in [each for each in nights if each in among][:most])
     return [each for each in held if (each.cluster, each.night) not in kept]
 
