@@ -22,7 +22,7 @@ class Machine:
         fleet.found(), fleet.found()
 
     def step(self) -> None:
-        actions = {self.go_on: 9, self.train: 6, self.wake: 6, self.fetch: 3, self.wipe: 0.7, self.enroll: 0.3}
+        actions = {self.go_on: 9, self.train: 6, self.wake: 6, self.fetch: 3, self.wipe: 2, self.enroll: 0.3}
         actions |= {self.release: 1.5, self.roll_back: 0.6, self.retire: 0.2, self.found: 0.2, self.outage: 1}
         self.dice.choices([*actions], [*actions.values()])[0]()
         for name, cluster in self.state.clusters.items():
@@ -85,7 +85,10 @@ class Machine:
     def fetch(self) -> None:
         device, name = self.fleet[self.some_device()], self.some_cluster()
         if self.state.clusters[name].offered_to(device.name).number:
+            had_none = not device.folder.version_of(name)
             assert (device.fetch(name).folder / "adapter_model.safetensors").exists()
+            if had_none and device.has(name) != self.state.clusters[name].offered_to(device.name).sha256:
+                assert device.folder.memo().findings[name].is_worse, "a release is always in reach"
 
     def wipe(self) -> None:
         self.fleet.wipe(self.some_device())
@@ -115,7 +118,7 @@ class Machine:
         self.fleet.found(self.dice.choice([None, *self.state.centres]))
 
 
-@pytest.mark.parametrize("seed", range(16))
+@pytest.mark.parametrize("seed", range(40))
 def test_whatever_happens_devices_hold_only_releases_that_are_no_worse_and_numbers_only_rise(new_fleet, seed):
     machine = Machine(new_fleet(devices=4, approval=seed % 4 == 0), seed)
     for _ in range(200):

@@ -80,7 +80,9 @@ class Device:
 
     def _record(self, night: int, event: str, **fields) -> None:
         if event == "handed":
-            assert fields["version"] >= self.fleet.state.devices[self.name].highest_version, "promise 2"
+            fleet, name, number = self.fleet, self.name, fields["version"]
+            assert number >= max(fleet.trained_on[name], fleet.had_on_lost_disks[name]), "promise 2"
+            fleet.had[name] = max(fleet.had[name], number)
             self.fleet.note(self.name, event, **fields)
 
     def hello(self) -> pb.HelloReply:
@@ -138,6 +140,8 @@ class Fleet(Script):
         self.knowledge: dict[str, dict[str, str]] = defaultdict(dict)
         self.extra_loss: dict[str, float] = defaultdict(float)
         self.works: list[str] = []
+        self.had, self.trained_on, self.had_on_lost_disks = (Counter[str]() for _ in range(3))
+        """Each name's highest numbers, kept outside its disk and the ledger."""
         self.devices: dict[str, Device] = {}
         super().__init__({})
         ledger = SimpleNamespace(state=self.state, now=lambda: self.now, propose=self._propose)
@@ -183,6 +187,7 @@ class Fleet(Script):
         return self.wipe(name)
 
     def wipe(self, name: str) -> Device:
+        self.had_on_lost_disks[name] = self.had[name]
         self.propose(r.Invite(token := f"token {self.state.number}", name, False, 1, 1e9))
         self.propose(r.Join(token, name, token))
         self.devices[name] = Device(self, name, Path(mkdtemp(dir=self.folder)))
@@ -206,8 +211,8 @@ class Fleet(Script):
             self.found("c1" if self.state.clusters else None)
         self.report_backlog(name, 8 + left, cluster, measures=bool(held or device.disk.held_back.nights))
         leg = self.leg(name, cluster, 8)
-        assert leg.version.number >= device.disk.notes.highest_version, "promise 2"
-        device.disk.notes.highest_version = leg.version.number
+        assert leg.version.number >= self.had[name], "promise 2"
+        self.had[name] = self.trained_on[name] = device.disk.notes.highest_version = leg.version.number
         device.adopting.subscription.follow(cluster, night)
         examples = [(np.array([len(self.works) + each, 0]), 1) for each in range(held)]
         self.works += [work] * held
