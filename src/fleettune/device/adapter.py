@@ -108,6 +108,7 @@ class Adapters:
 
     def fetch(self, task: str, on_offer: OnOffer, floor: int = 0) -> Released:
         """For an application, which needs something to load: a release that is not measured, rather than none."""
+        self._folder.drop_damaged()
         with suppress(Unmeasured):
             self.update(task, on_offer, floor, is_own=not task, is_needed=True)
         offer = self._offer(task)
@@ -131,7 +132,6 @@ class Adapters:
         `floor` is the highest number that the device has had. Only to its own cluster does `adapter` move. Raises
         `Unmeasured`, or `Refused` if the cap does not allow it.
         """
-        self._folder.drop_damaged()
         while (offer := self._offer(task)).is_released:
             have = Facts.read(self._folder.link_of(offer.cluster))
             floor = max(floor, have.version if have else 0, 1)
@@ -179,27 +179,19 @@ class Adapters:
 
     def _replace(self, offer: pb.AdapterReply, have: Facts | None, floor: int, on_offer: OnOffer) -> bool:
         """False if it must look at the offer again."""
+        wanted, is_ordered_out = offer.sha256, have and 0 < have.version < offer.ordered_in
+        self._folder.drop_damaged()  # it may have a spare copy of these weights
         try:
             if not (offer.is_base or Facts.read(folder := self._folder.place_for(offer))):
                 with self._folder.alone():
                     self._folder.make_way_for(offer)
                 self._limits.require(self._bytes_to_come(offer, _draft_of(folder)))
             if offer.version < floor:  # promise 2
-                wanted, offer = (
-                    offer.sha256,
-                    self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, floor=floor)),
-                )
-                if offer.sha256 != wanted or offer.version < floor:
-                    return offer.sha256 == wanted
-            return self._install(offer, on_offer)
+                offer = self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, floor=floor))
+            return offer.sha256 == wanted and (offer.version < floor or self._install(offer, on_offer))
         except OSError as error:
             is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
-            if not (
-                is_full
-                and have
-                and 0 < have.version < offer.ordered_in
-                and is_withdrawn(self._servers, offer.cluster, have)
-            ):
+            if not (is_full and is_ordered_out and have and is_withdrawn(self._servers, offer.cluster, have)):
                 raise
         log.warning("Its adapter of %s is withdrawn, so the base model stands in until there is room.", offer.cluster)
         is_in_use = self._folder.preferred() == offer.cluster

@@ -97,19 +97,17 @@ class Subscription:
                 adapters.update(cluster, note, floor=notes.highest_version, is_own=cluster == hello.cluster)
             done.add(release)
         except Unmeasured:
-            if release not in self._unmeasured:
-                log.warning(
-                    "It keeps what it has until a split server lets it measure version %d of %s.", *release[::-1]
-                )
+            if release in self._unmeasured:
+                return  # as at each call, all day, while no split server is rented
             self._unmeasured.add(release)
+            log.warning("It keeps what it has until a split server lets it measure the release of %s.", cluster)
         except (Refused, UserError, OSError) as error:
             if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                 raise
             log.warning("Version %d of %s is not fetched yet: %s", release[1], cluster, error)
             done.add(release)
-        finally:
-            self._has_reported = False
-            self._limits.settle()
-            notes.spending = self._limits.booked
-            self._disk.save_notes()
-            self._disk.record(hello.round, "rested", **self._limits.traffic.report())
+        self._has_reported = False
+        self._limits.settle()
+        notes.spending = self._limits.booked
+        self._disk.save_notes()
+        self._disk.record(hello.round, "rested", **self._limits.traffic.report())
