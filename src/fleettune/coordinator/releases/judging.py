@@ -100,7 +100,7 @@ def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, losses: dict[str
     def on(group: str, examples: str) -> str:
         loss, before = losses[group], "the base model" if is_first else "its predecessor"
         figures = f"{loss.loss:.3f} {UNIT}, and that of {before} {loss.released_loss:.3f}"
-        return f"on {loss.examples} {examples} its loss is {figures}"
+        return f"its loss on {loss.examples} {examples} is {figures}"
 
     if tonight.prefers_the_base():
         return Verdict("held", "its loss on tonight's examples is higher than that of the base model")
