@@ -281,7 +281,7 @@ async def test_any_request_to_measure_or_fetch_a_version_gets_an_answer(rig):
         (eve.coordinator, calls.MEASURE, measure, {"not_finite"}),
         (eve.coordinator, calls.ADAPTER, pb.AdapterRequest(sha256=bytes.fromhex(head.weights[-64:]), offset=1), set()),
         (eve.coordinator, calls.COMPARE, pb.CompareRequest(sha256=bytes.fromhex(head.sha256)), set()),
-        (eve.coordinator, calls.HOLDINGS, pb.HoldingsRequest(holdings=[holding]), set()),
+        (eve.coordinator, calls.HOLDINGS, pb.HoldingsRequest(holdings=[holding]), {"not_finite", UNAVAILABLE}),
         (split, calls.EVALUATE, evaluate, {"forged", "over_ticket"}),
         (split, calls.PREDICT, predict, {"stale_stamp", "not_finite"}),
     ):

@@ -100,10 +100,8 @@ class AdapterDownloads:
 
     async def _reissue_above(self, floor: int, name: str, device: str) -> None:
         number = self._state.clusters[name].offered_to(device).number
-        if not 0 < number < floor:
+        if not (0 < number < floor and self._limiter.take(device, self._ledger.now())):
             return
-        if not self._limiter.take(device, self._ledger.now()):
-            raise TryAgain("this device has asked for a new number too often")
         if (name, number) not in self._reissues:
             self._reissues[name, number] = asyncio.create_task(self._reissue(name, number))
         await asyncio.shield(self._reissues[name, number])
