@@ -8,8 +8,10 @@ from fleettune.coordinator.rounds import company
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.company import HERE_IN_A_LEG_S, SUMMONS_S, Admission, Company
 from fleettune.ledger import records as r
+from fleettune.ledger import rules
+from fleettune.ops.status.stages import awaited
 from fleettune.wire.refusals import Reason, Refused
-from tests.support.states import Script
+from tests.support.states import PLAN, Script
 
 LONGEST_S = 288.0
 
@@ -146,11 +148,29 @@ def test_a_rehearsal_ends_when_its_device_stands_by_again_or_the_round_closes(en
     assert not night.state.legs
 
 
+def test_work_that_a_rollback_has_set_aside_is_not_rehearsed():
+    (night := Night(2)).finish("d1")
+    night.write(r.CloseRound(1, "done")), night.write(r.OpenRound(2, 1000))
+    night.finish("d0")
+    night.write(r.Rollback("c1", night.state.clusters["c1"].kept[1].number))
+    record = r.Assignment("d0", 2, "c1", 100, 0, PLAN, "s0", 1, "k", night.state.sequence, is_rehearsal=True)
+    assert "set aside" in rules.apply(night.state, 99, 0.0, r.Envelope(record, 0, 0.0)).why
+
+
+def test_status_says_who_waits_for_company():
+    (night := Night(6)).call("d0")
+    night.write(r.Waiting("d0", 1, "c1"))
+    assert "1 device waiting for more of its cluster's devices to train with (d0)" in awaited(night.state, 1.0)
+    night.assign("d0", lacks_company=True)
+    assert "1 device training (d0)" in awaited(night.state, 1.0)
+
+
 def test_a_device_rehearses_twice_its_examples_and_never_passes_its_allowance():
     (night := Night(2)).finish("d0")
     device = night.state.devices["d0"]
     assert legs.rehearsal_share(device, "c1", allowance=400).most_examples == 200
-    assert legs.rehearsal_share(device, "c1", allowance=150).most_examples < 50
+    weight, examples, _ = legs.rehearsal_share(device, "c1", allowance=150)
+    assert examples == 200 and 45 < weight * examples < 50
     device.rehearsed = 200
     assert not legs.rehearsal_share(device, "c1", allowance=400).most_examples
 

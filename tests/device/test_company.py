@@ -69,6 +69,16 @@ async def test_a_small_device_that_keeps_other_hours_is_taught_its_own_labels_in
         assert await share_right(servers, OWN) >= 0.75 and await share_right(servers, COMMON) >= 0.75
 
 
+async def test_the_smaller_of_a_pair_keeps_its_labels_though_the_larger_begins_after_it_has_finished(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=8, discover_tasks=False, quorum=3)
+        await servers.open_round(["small", "large"])
+        small = start(servers, "small", notes(OWN, 300, 7))
+        await servers.until(lambda: servers.ledger.state.devices["small"].done)
+        await asyncio.gather(small, start(servers, "large", notes(COMMON, 1200, 1)))
+        assert await share_right(servers, OWN) >= 0.75 and await share_right(servers, COMMON) >= 0.75
+
+
 async def test_a_device_that_comes_after_the_fleet_has_gone_is_refused_and_trains_in_its_next_round(
     tmp_path, steps, monkeypatch
 ):

@@ -1,7 +1,7 @@
 """What the ledger keeps so that no device trains alone: who waits for company, who went without, and who rehearses."""
 
 from fleettune.ledger.records import Assignment, SetEpochs, Waiting
-from fleettune.ledger.state import Device, State
+from fleettune.ledger.state import Cluster, Device, State
 from fleettune.wire.refusals import Reason
 
 
@@ -10,7 +10,7 @@ def begin_round(device: Device) -> None:
     if device.backlog_report:
         device.was_left_out = device.excuse in (Reason.NO_COMPANY, Reason.TOO_LATE)
         device.earlier_backlog = device.backlog
-    device.alone_since, device.rehearsed = None, 0
+    device.alone_since, device.is_waiting, device.rehearsed = None, False, 0
 
 
 def note_waiting(state: State, record: Waiting) -> str | None:
@@ -19,15 +19,20 @@ def note_waiting(state: State, record: Waiting) -> str | None:
     end_rehearsal(state, device := state.devices[record.device])
     device.heard_at = state.time
     if record.cluster in state.centres:
-        device.cluster = record.cluster
+        device.cluster, device.is_waiting = record.cluster, True
         device.alone_since = state.time if device.alone_since is None else device.alone_since
     return None
 
 
 def note_assignment(state: State, device: Device, record: Assignment) -> None:
-    device.heard_at = state.time
+    device.heard_at, device.is_waiting = state.time, False
     if not record.lacks_company:
         device.alone_since = None
+
+
+def may_rehearse(state: State, cluster: Cluster) -> bool:
+    """False once a rollback has set any of this round's work aside, since rehearsal would bring it back."""
+    return not any(each.why_set_aside and each.round == state.round.number for each in cluster.stints)
 
 
 def end_rehearsal(state: State, device: Device) -> None:

@@ -203,6 +203,8 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
         return Rejected("the device has been given another slot since")
     if cluster.head.number < max(device.highest_version, record.floor, state.highest_release):
         return BEHIND
+    if record.is_rehearsal and not company.may_rehearse(state, cluster):
+        return Rejected("the round's work has been set aside")
     if why := allowance.why_not_assign(device, cluster, record):
         return Rejected(why)
 

@@ -146,6 +146,8 @@ class Device(Struct, gc=False):
     heard_at: float = 0.0
     alone_since: float | None = None
     """When it began to wait for company, unless it has had some since."""
+    is_waiting: bool = False
+    """Whether it waits for company now."""
     was_left_out: bool = False
     """Whether it was refused for want of company, in the last round in which it called."""
     rehearsed: int = 0

@@ -54,9 +54,9 @@ def version_bytes(config: ModelConfig, rank: int) -> int:
     return packed_size(config, range(config.layers), rank, VERSION_CODEC)
 
 
-def stored_bytes(config: ModelConfig, cut: int, rank: int) -> tuple[int, int]:
+def stored_bytes(config: ModelConfig, rank: int) -> int:
     """What the store is given with each version: the weights, their lower layers again, and the upper ones' lead."""
-    return 2 * version_bytes(config, rank), 0
+    return 2 * version_bytes(config, rank)
 
 
 def device_flops(config: ModelConfig, cut: int, rank: int, skips: float = 0) -> float:

@@ -11,6 +11,7 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import company
 from fleettune.coordinator.rounds.timing import LONGEST_WAIT_SHARE
 from fleettune.coordinator.settings import Settings
+from fleettune.ledger.company import may_rehearse
 from fleettune.ledger.records import Waiting
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
@@ -37,7 +38,7 @@ class Companions:
                 most = min(self._settings.quorum, self._slots or self._settings.quorum)
                 if admission := company.admit(counted, device, most, waited_s, longest_s):
                     return admission
-                if device.alone_since is None or now > device.heard_at + SAY_EVERY_S:
+                if not device.is_waiting or now > device.heard_at + SAY_EVERY_S:
                     await self._record_waiting(name, cluster)
             await asyncio.sleep(LOOK_EVERY_S)
         return None
@@ -70,6 +71,7 @@ class Companions:
             cluster: counted
             for cluster in device.pulls.keys() & request.rehearses
             if (counted := self._view.company(cluster))
+            and may_rehearse(state, state.clusters[cluster])
             and company.is_in_reserve(name, counted, state.round.secret)
             and legs.rehearsal_share(device, cluster, self._view.allowance(cluster)).most_examples
         }

@@ -54,10 +54,10 @@ def share_of(left: int, pull: float, allowance: float) -> Share:
 
 
 def rehearsal_share(device: Device, cluster: str, allowance: float) -> Share:
-    """A finished device rehearses at the weight that its examples had, out of what they have left of its allowance."""
-    weight = leg_weight(max(device.backlog, 1), 0.0, allowance)
-    room = _room(device.pulls.get(cluster, 0.0), weight, allowance)
-    return Share(weight, min(room, rehearsal_left(device.backlog, device.rehearsed)), allowance)
+    """Spreads what a finished device has left of its allowance over what it may still rehearse."""
+    pull, left = device.pulls.get(cluster, 0.0), rehearsal_left(device.backlog, device.rehearsed)
+    weight = min(max((allowance - pull) / (left + 2), LEAST_WEIGHT), leg_weight(max(device.backlog, 1), 0.0, allowance))
+    return Share(weight, min(_room(pull, weight, allowance), left), allowance)
 
 
 def _room(pull: float, weight: float, allowance: float) -> int:

@@ -187,8 +187,8 @@ def _links(kinds: dict[str, DeviceCost], work: Work, site: Site, step_s: float, 
 def _store(kinds: dict[str, DeviceCost], work: Work, site: Site) -> Limit:
     a_leg_each = sum(cost.devices * cost.share_in_window * _update_bytes(work, cost.rank) for cost in kinds.values())
     updates = work.passes / LEG_PASSES * a_leg_each
-    written, shared = stored_bytes(work.config, work.cut, Recipe.version_rank)
-    versions, kept = work.clusters * FEWEST_VERSIONS * written, work.clusters * KEPT_VERSIONS * (written + shared)
+    written = stored_bytes(work.config, Recipe.version_rank)
+    versions, kept = work.clusters * FEWEST_VERSIONS * written, work.clusters * KEPT_VERSIONS * written
     why = f"{updates / 1e9:,.1f} GB of updates, and {versions / 1e9:,.1f} GB for {FEWEST_VERSIONS} versions a cluster"
     why += f"; it keeps {kept / 1e9:,.1f} GB of versions"
     return Limit((updates + versions) / site.store, why, "add store nodes, and raise --store-mb-s")

@@ -68,7 +68,7 @@ def explain_round(view: Overview) -> Explanation:
     if view.round:
         sentences.append(f"Examples: {count(view.examples_saved)} saved, {count(view.examples_left)} left.")
     stages = ", ".join(
-        f"{number:,} {STAGES[stage] if stage in ('waiting', 'stray') else stage}"
+        f"{number:,} {STAGES[stage] if stage in ('waiting', 'alone', 'stray') else stage}"
         for stage, number in view.stages.items()
         if number
     )

@@ -6,13 +6,14 @@ from typing import Literal
 from fleettune.ledger.state import Device, State
 
 Stage = Literal[
-    "done", "training", "waiting", "stray", "silent", "paused", "unusable", "refused", "outdated", "unheard"
+    "done", "training", "waiting", "alone", "stray", "silent", "paused", "unusable", "refused", "outdated", "unheard"
 ]
 
 STAGES: dict[Stage, str] = {
     "done": "with nothing left to train",
     "training": "training",
     "waiting": "between legs",
+    "alone": "waiting for more of its cluster's devices to train with",
     "stray": "waiting for a cluster to be founded for its work",
     "silent": "silent past the end of a leg",
     "paused": "paused by its application",
@@ -22,7 +23,7 @@ STAGES: dict[Stage, str] = {
     "unheard": "not heard from in this round",
 }
 """The ledger cannot tell a device that waits for a slot from one that has fallen silent between two legs."""
-AWAITED: tuple[Stage, ...] = ("training", "waiting", "stray", "silent", "paused", "unheard")
+AWAITED: tuple[Stage, ...] = ("training", "waiting", "alone", "stray", "silent", "paused", "unheard")
 NAMED = 3
 SILENT_S = 60.0
 """A leg of which no step has been stored for so long is shown as silent."""
@@ -39,7 +40,10 @@ def stage_of(state: State, device: Device, now: float) -> Stage:
         return "paused"
     if device.done:
         return "unusable" if device.is_blocked_by_data else "done"
-    if (leg := state.legs.get(device.leg or 0)) and leg.assignment.round == state.round.number:
+    leg = state.legs.get(device.leg or 0)
+    if device.is_waiting and state.round.open and now < device.heard_at + SILENT_S:
+        return "alone"
+    if leg and leg.assignment.round == state.round.number:
         return "training" if now < leg.heard_at + SILENT_S else "silent"
     return "stray" if device.backlog_report.is_stray else "waiting"
 
