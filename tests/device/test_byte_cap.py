@@ -47,7 +47,7 @@ async def test_an_unanswered_update_waits_for_the_next_rounds_cap_and_is_saved_o
         await servers.open_round([])
         await night(device, after=1)
         assert history(servers, "a", "acked") and servers.ledger.state.devices["a"].position == 8
-        assert sum(len(lines) for lines in device._inventory.files) == device.progress["examples"].acknowledged
+        assert device.progress["examples"] == (8, 8)
 
 
 async def test_a_second_call_of_train_at_the_cap_waits_for_the_next_round_unless_it_is_raised(tmp_path, monkeypatch):

@@ -7,13 +7,10 @@ import pytest
 from click.testing import CliRunner
 
 from fleettune.cli import main
-from fleettune.device.examples.backlog import Backlog
-from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.files import MAX_DOCUMENT_BYTES
-from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.sources import folder_sources, with_tasks
-from fleettune.model.base import SMALL_MODEL
 from fleettune.model.shapes import parse_example
+from tests.support.examples import backlog_of
 
 USER = {"role": "user", "content": "Wet?"}
 PAIR = {"prompt": "Wet?", "completion": "yes"}
@@ -77,7 +74,7 @@ def test_each_fault_has_its_own_reason_and_line_and_the_device_agrees(tmp_path, 
     assert [place for kind in places.values() for place in kind] == [[f"day.jsonl:{n}"] for n in range(2, 24)]
     assert [len(kind) for kind in places.values()] == [len(FAULTS), 2, 1] and found["usable"] == 3
 
-    backlog = Backlog(Inventory(), folder_sources(tmp_path), encoder(SMALL_MODEL, 192))
+    backlog = backlog_of(tmp_path / ".state", folder_sources(tmp_path))
     assert +backlog.counts == {"usable": 3, "broken": len(FAULTS), "trimmed": 2, "skipped": 1}
     for why, where in (found["broken"] | found["skipped"]).items():
         assert f"{why}: {where['first'][0]}\n" in caplog.text

@@ -4,13 +4,12 @@ import gzip
 import json
 import os
 
-from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.files import MAX_LINE_BYTES
-from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.sources import Source, folder_sources
 from fleettune.model.base import SMALL_MODEL
+from tests.support.examples import backlog_of
 
 
 def line(prompt, completion) -> bytes:
@@ -19,7 +18,7 @@ def line(prompt, completion) -> bytes:
 
 def read(tmp_path, *lines: bytes) -> Backlog:
     (tmp_path / "day.jsonl").write_bytes(b"".join(lines))
-    return Backlog(Inventory(), folder_sources(tmp_path), encoder(SMALL_MODEL, 192))
+    return backlog_of(tmp_path / ".state", folder_sources(tmp_path))
 
 
 def test_bad_lines_are_counted_and_the_rest_is_kept(tmp_path):
@@ -56,24 +55,11 @@ def test_rotated_files_are_read_oldest_first_and_one_that_is_cut_short_waits(tmp
         data = gzip.compress(line(name, "x")) if name.endswith(".gz") else line(name, "x")
         (tmp_path / name).write_bytes(data[:-5] if "half" in name else data)
         os.utime(tmp_path / name, (age, age))
-    backlog = Backlog(Inventory(), folder_sources(tmp_path), encoder(SMALL_MODEL, 192))
+    backlog = backlog_of(tmp_path / ".state", folder_sources(tmp_path))
     assert list(backlog.progress().items()) == [(name, (0, 1)) for name in names[:3]]
 
 
-def test_a_source_that_changes_between_its_two_readings_is_left_for_later():
+def test_a_source_that_changes_between_its_two_readings_is_left_for_later(tmp_path):
     readings = iter([[("a", "1"), ("b", "2")], [("a", "1"), ("c", "3")]])
-    backlog = Backlog(Inventory(), [Source("day", lambda: next(readings))], encoder(SMALL_MODEL, 192))
+    backlog = backlog_of(tmp_path / ".state", [Source("day", lambda: next(readings))])
     assert (backlog.total, backlog.progress()) == (1, {"day": (0, 2)})
-
-
-def test_the_inventory_survives_a_torn_write_and_a_damaged_one_is_dropped(tmp_path):
-    disk, path = Disk(tmp_path), tmp_path / "inventory"
-    Backlog(disk.inventory, [Source("day", lambda: [("a", str(n)) for n in range(30)])], encoder(SMALL_MODEL, 192))
-    disk.save_inventory()
-    disk.advance(7)
-    path.write_bytes(path.read_bytes() + b"\n29")
-    assert Disk(tmp_path).inventory.is_next(7, 23)
-    disk.advance(12)
-    assert Disk(tmp_path).inventory.is_next(12, 18)
-    path.write_bytes(path.read_bytes().replace(b"[30]", b"[31]"))
-    assert not Disk(tmp_path).inventory.is_next(0, 1)

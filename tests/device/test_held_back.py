@@ -6,13 +6,14 @@ import shutil
 import numpy as np
 import pytest
 
-from fleettune.device.examples.held_back import HeldBack, neighbours_in, places_in_runs
-from fleettune.device.training.runs import runs_of, tasks_of
+from fleettune.device.disk import Disk
+from fleettune.device.examples import backlog
 from fleettune.model.tokens import Encoder
+from tests.support.examples import Machine, held_back_in, hold_back, numbered
 from tests.support.servers import running_servers, sums
 
 
-async def test_the_newest_few_are_kept_out_of_training_through_nights_and_a_wiped_disk(tmp_path):
+async def test_a_few_are_kept_out_of_training_through_nights_and_a_wiped_disk(tmp_path):
     async with running_servers(tmp_path) as servers:
         await servers.start_all(held_back=4)
         state, pairs = servers.ledger.state, []
@@ -29,74 +30,67 @@ async def test_the_newest_few_are_kept_out_of_training_through_nights_and_a_wipe
             return state.devices["a"].position - before, state.clusters["c1"].reviews[-1].losses["all"].examples
 
         assert await night(200) == (196, 4)
-        (held,) = HeldBack(tmp_path / "a" / "held-back.json").nights
+        (held,) = held_back_in(tmp_path / "a")
         encoder = Encoder(servers.base.folder)
-        assert [ids for ids, *_ in held.examples] == [list(encoder.encode(*pair).ids) for pair in pairs[-4:]]
+        assert [ids for ids, *_ in held.examples] == [list(encoder.encode(*pair).ids) for pair in pairs[98:102]]
         assert await night(40) == (38, 6)
         shutil.rmtree(tmp_path / "a")
         assert await night(60) == (57, 3)
 
 
-def test_it_keeps_tonights_and_the_last_three_trusted_nights(tmp_path):
-    held = HeldBack(tmp_path / "held")
+def test_a_device_keeps_the_nights_that_were_not_dropped(tmp_path):
+    disk = Disk(tmp_path)
     for night in range(1, 8):
-        held.add(night, night, [(np.arange(night + 1), 1)], [night])
-        held.note_leg(night, night, {night}, "c1")
-        held.drop([(earlier, "c1") for earlier in (4, 5) if earlier < night])
+        hold_back(disk, night, "c1", [(np.arange(night + 1), 1)])
+    disk.held_back.drop([(1, "c1"), (2, "c2"), (4, "c1"), (5, "c1")])
     every = [(night, "c1") for night in range(1, 8)]
-    assert [night for night, _ in HeldBack(tmp_path / "held").within(99, every)] == [2, 3, 6, 7]
-    assert [night for night, _ in held.within(4, every)] == [2, 3]
+    assert [night for night, _ in disk.held_back.within(99, every)] == [2, 3, 6, 7]
+    assert [night for night, _ in disk.held_back.within(4, every)] == [2, 3]
 
 
-def test_each_of_a_nights_tasks_has_its_share():
-    runs = [range(200), range(200, 209), range(209, 400), range(400, 600)]
-    assert places_in_runs(runs, 8) == {runs[0]: range(100, 102), runs[2]: range(304, 306), runs[3]: range(500, 502)}
-    assert places_in_runs([runs[0], range(200, 204)], 8) == {runs[0]: range(100, 108)}
+def by_thousands(examples, _tasks):
+    return [f"c{examples[index][0][0] // 1000}" for index in range(len(examples))]
 
 
-@pytest.mark.parametrize("are_named", [True, False])
-@pytest.mark.parametrize("turns", [[0, 1, 0, 1, 0], [0, 1, 2, 3]])
-def test_so_has_one_whose_runs_are_all_shorter_than_three_others(turns, are_named):
-    task_E = np.repeat(turns, [120, 80, 120, 70, 120][: len(turns)])
-    forms_EF = np.eye(4)[task_E] + np.random.default_rng(0).normal(0, 0.05, (len(task_E), 4))
-    runs = runs_of(forms_EF, [str(task) * are_named for task in task_E])
-    tasks = {range(run.start, run.stop): task for run, task in zip(runs, tasks_of(runs, forms_EF), strict=True)}
-    held = [task_E[index] for place in places_in_runs([*tasks], 8, tasks).values() for index in place]
-    assert {*held} == {*turns} and len(held) <= 8
+def held_by(machine) -> dict[str, list[int]]:
+    return {night.cluster: [ids[0] for ids, *_ in night.examples] for night in held_back_in(machine.state)}
 
 
-@pytest.mark.parametrize("length", [1, 2, 4])
-def test_and_so_has_one_whose_runs_are_too_short_to_give_an_example_each(tmp_path, length):
-    task_E = np.tile(np.repeat([0, 1], [length, 12]), 8)
-    runs = runs_of(np.eye(2)[task_E], list(map(str, task_E)))
-    tasks = {range(run.start, run.stop): int(run.task) for run in runs}
-    places = places_in_runs([*tasks], 8, tasks)
-    lines = [index for place in places.values() for index in place]
-    queue = [index for index in range(len(task_E)) if index not in lines]
-    (held := HeldBack(tmp_path / "held")).add_runs(1, 0, [([index], 1) for index in sorted(lines)], places, queue)
-    for task in (1, 0):
-        held.note_leg(1, 0, {index for index in queue if task_E[index] == task}, f"c{task}")
-    assert {(task_E[ids[0]], each.cluster) for each in held.nights for ids, _ in each.examples} == {
-        (0, "c0"),
-        (1, "c1"),
+@pytest.mark.parametrize("run", [1, 4, 100])
+def test_each_cluster_has_its_own_examples_held_back_however_their_runs_alternate(tmp_path, run):
+    machine = Machine(tmp_path, held_back=8, place=by_thousands)
+    machine.queue.add(numbered(1000 * (1 + index // run % 3) + index for index in range(600)))
+    assert len(machine.night()) == 600 - 24
+    assert {name: [f"c{each // 1000}" for each in own] for name, own in held_by(machine).items()} == {
+        name: [name] * 8 for name in ("c1", "c2", "c3")
     }
 
 
-def test_lines_that_two_tasks_share_tie_no_examples_to_the_other(tmp_path):
-    held, queue = HeldBack(tmp_path / "held"), [1, 2, 3, 2, 4, 2**64 - 1]
-    held.add(1, 0, [([1, 2], 1)], neighbours_in(queue, range(3, 6), range(3, 6)))
-    held.note_leg(1, 0, {1, 2, 3}, "c1")
-    assert not held.nights[0].cluster
-    held.note_leg(1, 3, {2, 4, 2**64 - 1}, "c2")
-    held.note_leg(1, 6, {4}, "c3")
-    assert held.nights[0].cluster == "c2"
+def test_a_task_behind_more_examples_than_fit_in_memory_has_examples_held_back(tmp_path, monkeypatch):
+    monkeypatch.setattr(backlog, "WINDOW_ROWS", 100)
+    machine = Machine(tmp_path, held_back=8, place=by_thousands)
+    machine.write("day.jsonl", [*range(1000, 1450), *range(2000, 2060)])
+    assert len(machine.night()) == 510 - 11
+    assert {name: len(own) for name, own in held_by(machine).items()} == {"c1": 8, "c2": 3}
 
 
-def test_examples_wait_with_their_run_for_as_long_as_its_lines_are_there(tmp_path):
-    held = HeldBack(tmp_path / "held")
-    for neighbour in (7, 8):
-        held.add(1, 0, [([neighbour, 2], 1)], [neighbour])
-    held.drop_forsaken([7, 9])
-    assert held.waits_for([7]) and not held.waits_for([8])
-    held.note_leg(3, 50, {7}, "c2")
-    assert [(each.number, each.position, each.cluster) for each in held.nights] == [(3, 50, "c2")]
+def test_a_task_that_turns_up_after_a_restart_in_mid_round_has_examples_held_back(tmp_path):
+    machine = Machine(tmp_path, held_back=8, place=by_thousands)
+    machine.write("first.jsonl", range(1000, 1300))
+    machine.night(most_legs=1)
+    machine.append("first.jsonl", [1300])
+    machine.write("second.jsonl", range(2000, 2200))
+    machine.ledger.night -= 1
+    machine.night()
+    assert {name: {each // 1000 for each in own} for name, own in held_by(machine).items()} == {"c1": {1}, "c2": {2}}
+    assert len(machine.ledger.held_back) == 16 and len(machine.ledger.trained) == 501 - 16
+
+
+@pytest.mark.parametrize("killed", ["in mid-leg", "before sending"])
+def test_nothing_is_held_back_until_the_ledger_knows(tmp_path, killed):
+    machine = Machine(tmp_path, held_back=8)
+    machine.queue.add(numbered(range(200)))
+    machine.night(most_legs=1, killed=killed)
+    assert not held_by(machine)
+    machine.night()
+    assert sorted(machine.ledger.trained + machine.ledger.held_back) == list(range(200))

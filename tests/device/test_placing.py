@@ -11,9 +11,10 @@ import pytest
 
 from fleettune.device import placing
 from fleettune.device.disk import Disk
+from fleettune.device.examples import backlog
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.legs import Legs
-from fleettune.device.limits import Limits, Stopped
+from fleettune.device.limits import Stopped
 from fleettune.device.servers import Servers
 from fleettune.device.training import choosing
 from fleettune.ledger import records
@@ -72,7 +73,8 @@ async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_follo
         await declare(servers, "twin", notes(True, 40, 0))
         assert await night(servers, a=notes(False, 600, 1), b=notes(True, 600, 2)) == {"c1": 600, "c2": 600}
         few = {f"few{row}": notes(row % 2 == 1, 4, 10 + row) for row in range(4)}
-        trained = await night(servers, a=notes(False, 128, 3) + notes(True, 128, 4), b=[], **few)
+        grown = notes(False, 600, 1) + notes(False, 128, 3) + notes(True, 128, 4)
+        trained = await night(servers, a=grown, b=[], **few)
         assert trained == {"c1": 136, "c2": 136}
         assert [servers.ledger.state.devices[name].cluster for name in ("a", *few)] == ["c2", *["c1", "c2"] * 2]
     for row, name in enumerate(few):
@@ -98,15 +100,14 @@ async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path
 async def test_a_few_last_examples_of_another_task_are_not_held_back_as_the_first_tasks(tmp_path, count):
     async with two_tasks(tmp_path, held_back=8) as servers:
         trained = await night(servers, van=sums(160) + chats(count))
-        (held,) = Disk(tmp_path / "van").held_back.nights
+        held, *others = Disk(tmp_path / "van").held_back.nights
         assert held.cluster == servers.ledger.state.devices["van"].cluster == "c1" and len(held.examples) == 8
         assert all("kilos" in ENCODER.decode(ids) for ids, *_ in held.examples)
-        assert count == 1 or trained == {"c1": 152, "c2": count}
+        assert count == 1 or trained == {"c1": 152, "c2": count - sum(len(each.examples) for each in others)}
 
 
-@pytest.mark.xfail(strict=True, reason="runs are looked for only in the part of the queue that is in memory")
 async def test_a_task_beyond_the_part_in_memory_has_examples_held_back(tmp_path, monkeypatch):
-    monkeypatch.setattr(Limits, "examples_in_memory", lambda _: 100)
+    monkeypatch.setattr(backlog, "WINDOW_ROWS", 100)
     async with two_tasks(tmp_path, held_back=8) as servers:
         await night(servers, van=sums(160) + chats(100))
     nights = Disk(tmp_path / "van").held_back.nights
@@ -117,8 +118,8 @@ async def held_over_a_restart(tmp_path, monkeypatch, before: list, after: list) 
     """Each held-back example's cluster, and whether it is a sum."""
     run = Legs.run
 
-    def a_short_leg_and_a_stop(self, night, base, reply, backlog, _, waited_s):
-        run(self, night, base, reply, backlog, lambda first, _: first + 16, waited_s)
+    def a_short_leg_and_a_stop(self, night, base, reply, rows, _, waited_s):
+        run(self, night, base, reply, rows, lambda first, _: first + 16, waited_s)
         raise Stopped
 
     async with two_tasks(tmp_path, held_back=8) as servers:
@@ -133,30 +134,13 @@ async def held_over_a_restart(tmp_path, monkeypatch, before: list, after: list) 
 
 @pytest.mark.parametrize(
     ("before", "after"),
-    [(sums(160) + chats(160), chats(160) + sums(161)), (sums(160), chats(320) + sums(160))],
-    ids=["its tasks change places", "a second task turns up"],
+    [(sums(160) + chats(160), sums(160) + chats(160) + sums(1, 500)), (sums(160), sums(160) + chats(320))],
+    ids=["a line is added", "a second task turns up"],
 )
-async def test_held_back_examples_stay_their_own_tasks_over_a_restart_in_mid_round(
+async def test_each_task_has_its_own_examples_held_back_over_a_restart_in_mid_round(
     tmp_path, monkeypatch, before, after
 ):
-    held = await held_over_a_restart(tmp_path, monkeypatch, before, after)
-    assert len(held) == 8 and set(held) <= {("c1", True), ("c2", False)}
-
-
-@pytest.mark.parametrize(
-    ("after", "more"),
-    [(chats(60) + sums(80), 3), (sums(80) + chats(320), 4), (sums(80), 0), (sums(120), 0)],
-    ids=["a second task", "a large one", "nothing", "more of the first"],
-)
-async def test_what_turns_up_after_a_restart_has_what_is_left_of_the_nights_eight(tmp_path, monkeypatch, after, more):
-    assert (
-        await held_over_a_restart(tmp_path, monkeypatch, sums(80), after) == [("c1", True)] * 4 + [("c2", False)] * more
-    )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first task has taken all that a night may hold back")
-async def test_a_task_that_turns_up_after_a_restart_in_mid_round_has_examples_held_back(tmp_path, monkeypatch):
-    assert ("c2", False) in await held_over_a_restart(tmp_path, monkeypatch, sums(160), chats(320) + sums(160))
+    assert await held_over_a_restart(tmp_path, monkeypatch, before, after) == [("c1", True)] * 8 + [("c2", False)] * 8
 
 
 async def test_a_new_tasks_first_caller_waits_for_the_fleet_to_call_before_it_trains_in_another_task(
@@ -181,5 +165,5 @@ async def test_a_new_tasks_first_caller_waits_for_the_fleet_to_call_before_it_tr
 
 def test_the_sketches_that_an_earlier_release_kept_are_erased(tmp_path):
     (tmp_path / "sketches").write_bytes(bytes(1000))
-    Disk(tmp_path)
+    Disk(tmp_path).prepare()
     assert not (tmp_path / "sketches").exists()

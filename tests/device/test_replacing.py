@@ -5,9 +5,7 @@ import re
 
 import pytest
 
-from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.inventory import Inventory
 from fleettune.device.examples.replacing import KINDS, Replacer
 from fleettune.device.examples.sources import Source
 from fleettune.errors import UserError
@@ -16,6 +14,7 @@ from fleettune.model.shapes import parse_example
 from fleettune.model.tokens import Unusable
 from fleettune.ops.launch.deployment import Privacy
 from tests.device.test_check import check, jsonl
+from tests.support.examples import acknowledge, backlog_of
 
 KEY = bytes(32)
 
@@ -103,21 +102,19 @@ def test_a_mistaken_rule_is_refused():
             Privacy(replace=[rule])
 
 
-def test_each_copy_differs_and_each_reading_agrees_and_saved_examples_are_recognised():
-    tokens, inventory = encoder(SMALL_MODEL, 192), Inventory()
-    lines = [("Number of Ann?", "555-0134")] * 10
+def test_each_copy_differs_and_each_reading_agrees_and_saved_examples_are_recognised(tmp_path):
+    tokens, lines = encoder(SMALL_MODEL, 192), [("Number of Ann?", "555-0134")] * 10
 
-    def read(files, key=KEY) -> list[str]:
-        sources = [Source("day", lambda each=each: each) for each in files]
-        backlog = Backlog(inventory, sources, tokens, replacer=Replacer(["phone"], key) if key else None)
-        return [tokens.decode(backlog.examples[index][0].tolist()) for index in range(len(backlog.examples))]
+    def read(lines, key=KEY, saves=0) -> list[str]:
+        backlog = backlog_of(tmp_path, [Source("day", lambda: lines)], Replacer(["phone"], key) if key else None)
+        acknowledge(backlog, saves)
+        return [tokens.decode(ids.tolist()) for ids, *_ in backlog.examples.some(0, 99)]
 
-    first = read([lines])
+    first = read(lines)
     assert len(set(first)) == 10 and not any("555-0134" in text for text in first)
-    assert read([lines[:4], lines[4:]]) == first and not set(read([lines], b"another")) & set(first)
-    read([lines])
-    inventory.advance(6)
-    assert read([lines]) == first[6:] and len(read([lines], key=None)) == 4
+    assert read(lines) == first and not set(read(lines, b"another")) & set(first)
+    read(lines, saves=6)
+    assert read(lines) == first[6:] and len(read(lines, key=None)) == 4
 
 
 def test_check_says_which_secrets_are_there_and_whether_they_are_replaced(tmp_path):

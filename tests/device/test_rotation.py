@@ -5,8 +5,7 @@ import shutil
 
 import pytest
 
-from fleettune.device import program
-from fleettune.device.examples import sources
+from fleettune.device.examples import following, sources
 from fleettune.device.examples.sources import folder_sources
 from tests.device.test_check import jsonl
 from tests.device.test_night import night
@@ -66,7 +65,7 @@ async def test_a_file_that_is_rotated_as_it_is_read_is_trained_that_night(tmp_pa
 
 
 async def test_a_file_that_never_stays_in_its_place_is_trained_as_it_was_last_read(tmp_path, monkeypatch):
-    assert await trained(tmp_path, monkeypatch, write_anew, range(100)) == (40, 2 * program.MOST_READINGS)
+    assert await trained(tmp_path, monkeypatch, write_anew, range(100)) == (40, following.MOST_READINGS + 1)
 
 
 def test_neither_an_append_nor_a_link_that_leads_nowhere_is_a_move(tmp_path):

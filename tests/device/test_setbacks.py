@@ -8,12 +8,9 @@ import subprocess
 import sys
 from unittest.mock import Mock
 
-import numpy as np
 import pytest
 
 from fleettune.device.disk import Disk
-from fleettune.device.examples.inventory import Inventory
-from fleettune.device.examples.lines import LINE, Status
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.wire import calls
@@ -97,19 +94,6 @@ def test_a_write_that_fails_gives_its_room_back(tmp_path):
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096)),
     )
     assert b"File too large" in done.stderr and not any(path.stat().st_size for path in tmp_path.iterdir())
-
-
-@pytest.mark.parametrize("position", [0, 1])
-def test_a_held_back_line_that_was_away_while_the_position_went_back_is_new_again(position):
-    lines = np.zeros(2, LINE)
-    lines["status"], lines["position"] = (Status.SAVED, Status.HELD_BACK), position
-    inventory = Inventory(position=position + 1, gone=[lines.copy()])
-    inventory.catch_up(position, None)
-    remembered = [each["status"].tolist() for each in inventory.gone]
-    assert remembered == ([[Status.NEW, Status.NEW]] if position else [])  # at 0, every line is met anew
-    lines["status"], lines["position"] = Status.NEW, 0
-    inventory.reread([lines])
-    assert inventory.count(Status.NEW) == 2
 
 
 def test_a_disk_that_fills_after_the_last_night_is_named_in_one_line(tmp_path, monkeypatch):

@@ -1,8 +1,8 @@
 """A device that has spent its allowance in one cluster goes on with its other task."""
 
-import json
 import os
 
+from tests.support.examples import held_back_in
 from tests.support.site import running_site
 
 SMALL_ALLOWANCE = """
@@ -36,11 +36,11 @@ def test_the_second_task_is_trained_tonight_and_the_rest_of_the_first_on_the_nex
         first = night()
         sums, (refusal,) = first[0][0], site.history("box", "refused")
         others = {cluster for cluster, _ in first} - {sums}
-        assert sum(count for cluster, count in first if cluster != sums) == 58, first
+        assert sum(count for cluster, count in first if cluster != sums) == 57, first
         assert refusal["reason"] == "allowance_spent"
-        held_back = json.loads((tmp_path / "box/.fleettune/held-back.json").read_text())
-        assert [each["cluster"] for each in held_back] == [sums, *others]
+        held_back = held_back_in(tmp_path / "box/.fleettune")
+        assert {each.cluster: len(each.examples) for each in held_back} == {sums: 4, min(others): 3}
         second = night()
         held = sum(line["held_back"] for line in site.history("box", "read")[-1:])
     assert {cluster for cluster, _ in second} == {sums}
-    assert sum(count for _, count in first + second) == 160 + 60 - 4 - held
+    assert sum(count for _, count in first + second) == 160 + 60 - 7 - held

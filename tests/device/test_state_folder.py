@@ -194,9 +194,3 @@ def test_a_folder_that_was_wiped_but_for_the_devices_history_is_still_its_own(tm
     plant(tmp_path / "other/history.jsonl")
     with pytest.raises(UserError, match="is not this device's"):
         claim(tmp_path / "other")
-
-
-def test_an_inventory_of_another_format_counts_as_lost(tmp_path):
-    (disk := Disk(tmp_path)).inventory = Mock(to_bytes=lambda: b"[40, [0], 0, []]\n")
-    disk.save_inventory()
-    assert Disk(tmp_path).inventory.position == 0

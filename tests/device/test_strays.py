@@ -7,15 +7,14 @@ import pytest
 
 from fleettune.coordinator.clusters.clustering import FOR_CENSUS, FOR_FOUNDERS, centres_message, may_founders_come
 from fleettune.coordinator.rounds.census import FleetCensus
-from fleettune.device.disk import Disk
+from fleettune.device.examples import backlog
 from fleettune.device.examples.encoding import Examples
-from fleettune.device.examples.lines import digest_of
 from fleettune.device.limits import Limits, Stopped
+from fleettune.device.placing import Placing
 from fleettune.device.servers import Servers
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.runs import SHORTEST
 from fleettune.ledger import records
-from fleettune.model.shapes import parse_example
 from fleettune.ops.status.stages import awaited
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -191,7 +190,7 @@ async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_k
 
 @pytest.mark.parametrize("fit", [60, 110])
 async def test_nor_do_more_of_them_than_fit_in_memory(tmp_path, monkeypatch, fit):
-    monkeypatch.setattr(Limits, "examples_in_memory", lambda _: fit)
+    monkeypatch.setattr(backlog, "WINDOW_ROWS", fit)
     async with running_servers(tmp_path) as servers:
         state, pairs = servers.ledger.state, chats(150) + sums(40, 100)
         await servers.start_all()
@@ -207,35 +206,21 @@ async def test_nor_do_more_of_them_than_fit_in_memory(tmp_path, monkeypatch, fit
 
 
 async def test_a_device_that_is_told_to_stop_reads_no_further_parts(tmp_path, monkeypatch):
-    def keep_and_stop(disk, digests):
-        keep(disk, digests)
-        if digests:
-            limits.stopping.set()
+    def place_and_stop(placing, examples, tasks):
+        placed.append(len(examples))
+        limits.stopping.set()
+        return place(placing, examples, tasks)
 
-    limits, keep = Limits(), Disk.keep_strays
-    monkeypatch.setattr(Limits, "examples_in_memory", lambda _: 60)
-    monkeypatch.setattr(Disk, "keep_strays", keep_and_stop)
+    limits, place, placed = Limits(), Placing.clusters_of, []
+    monkeypatch.setattr(backlog, "WINDOW_ROWS", 60)
+    monkeypatch.setattr(Placing, "clusters_of", place_and_stop)
     async with running_servers(tmp_path) as servers:
         await servers.start_all()
         await declare(servers, "sums", sums(20))
         await servers.open_round(["desk"])
         with pytest.raises(Stopped):
             await asyncio.to_thread(servers.device("desk", chats(300), limits=limits).night)
-    assert len(Disk(tmp_path / "desk").strays) == 60
-
-
-@pytest.mark.xfail(strict=True, reason="examples that were put off are judged again only while they are in memory")
-async def test_nor_do_they_hide_a_task_that_was_put_off_with_them(tmp_path, monkeypatch):
-    monkeypatch.setattr(Limits, "examples_in_memory", lambda _: 60)
-    pairs = chats(150) + sums(40, 100)
-    Disk(tmp_path / "desk").keep_strays([digest_of(parse_example(pair)) for pair in pairs])
-    async with running_servers(tmp_path) as servers:
-        await servers.start_all()
-        await declare(servers, "sums", sums(20))
-        await servers.open_round(["desk"])
-        await start(servers, "desk", pairs)
-        saved = servers.ledger.state.devices["desk"].position
-    assert saved == 40
+    assert placed == [60]
 
 
 def test_a_first_run_of_a_few_lines_says_nothing_of_the_examples_behind_it():
@@ -245,13 +230,13 @@ def test_a_first_run_of_a_few_lines_says_nothing_of_the_examples_behind_it():
     assert not device.check_in(centres_message(fleet.state)).HasField("sighting")
 
 
-async def test_lines_that_were_held_back_from_a_stray_run_wait_with_it(tmp_path, monkeypatch):
+async def test_nothing_is_held_back_from_examples_that_fit_no_cluster(tmp_path, monkeypatch):
     async with running_servers(tmp_path) as servers:
         await servers.start_all(held_back=8)
         await declare(servers, "sums", sums(20))
         await servers.open_round(["desk"])
         await start(servers, "desk", chats(160) + sums(160))
-        assert trained(servers) == {"c1": 160 - 4}
+        assert trained(servers) == {"c1": 160 - 8}
 
 
 @pytest.mark.parametrize("is_founded", ["that night", "a night later"])

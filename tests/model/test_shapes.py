@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from fleettune.device.examples.lines import digest_of
+from fleettune.device.examples.digest import digest_of
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.fields import Fields

@@ -203,24 +203,15 @@ def train_examples_twice(record):
 
 
 def inflate_the_tokens(record):
-    of_several_tasks = {line["device"] for line in record.events("held_back_from_runs")}
-    next(line for line in record.updates() if line["device"] not in of_several_tasks)["tokens"] += 1
+    record.updates()[0]["tokens"] += 1
 
 
-def inflate_the_tokens_of_several_tasks(record):
-    update = record.updates()[0]
-    history = record.histories[update["device"]]
-    history.insert(0, history[0] | {"event": "held_back_from_runs", "night": update["trained_for"]})
-    update["tokens"] *= 2
-
-
-def train_a_line_that_was_put_off_twice(record):
-    reordered = {line["device"] for line in record.events("read") if "order" in line}
-    update = next(line for line in record.updates() if line["position"] and line["device"] not in reordered)
-    history, again = record.histories[update["device"]], record.data[update["device"], file_of(update)]
-    at = [f"u{line.get('leg')}" for line in history].index(update["update"])
-    order = [["", each.row, each.row + 1] for each in again]
-    history.insert(at, history[at] | {"event": "read", "position": update["position"], "order": order})
+def train_a_line_twice(record):
+    update = next(line for line in record.updates() if line["position"] and line["trained_for"] == 1)
+    own = (line for line in record.histories[update["device"]] if line["event"] == "chosen")
+    chosen = next(line for line in own if f"u{line['leg']}" == update["update"])
+    again = record.data[update["device"], file_of(update)]
+    chosen["rows"] = [["", each.row, each.row + 1] for each in again]
     update["tokens"] = sum(len(each.ids) for each in again[: update["examples"]])
 
 
@@ -364,8 +355,7 @@ FALSEHOODS = {
     acknowledge_before_saving: "before it was saved",
     train_examples_twice: "starts at example",
     inflate_the_tokens: "other examples or tokens",
-    inflate_the_tokens_of_several_tasks: "other examples or tokens",
-    train_a_line_that_was_put_off_twice: "other examples or tokens",
+    train_a_line_twice: "other examples or tokens",
     save_nan: "held NaN",
     hand_out_an_older_version: "was handed version",
     fork_a_cluster: "does not build on",

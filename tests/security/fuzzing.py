@@ -76,7 +76,6 @@ class Fuzzer:
                 lambda r: r.part < len(sizes) and r.offset < sizes[r.part],
             ),
             (calls.CHECK_IN, check_in(), _is_check_in),
-            (calls.FORERUNNERS, pb.ForerunnersRequest(proofs=[bytes(32)] * 8), lambda r: len(r.proofs) <= 8),
         )
         await asyncio.gather(*[self._send(await self._enrolled(), device.coordinator, *one, each) for one in attacks])
 

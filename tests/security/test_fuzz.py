@@ -7,7 +7,6 @@ REASONS = {
     "Catalogue": {"malformed"},
     "Fetch": {"malformed"},
     "CheckIn": {"malformed"},
-    "Forerunners": {"malformed"},
     "Join": {"malformed", "bad_token"},
     "Open": {"malformed", "forged"},
     "Forward": {"malformed", "stale_stamp", "over_ticket", "not_finite"},

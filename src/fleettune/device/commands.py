@@ -1,4 +1,4 @@
-"""`fleettune device`, `fetch` and `forget`."""
+"""`fleettune device`, `add`, `queue`, `fetch` and `forget`."""
 
 import atexit
 import json
@@ -6,14 +6,18 @@ import logging
 import os
 import pkgutil
 import signal
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
 import click
 
+from fleettune.device.field_option import field_option
 from fleettune.errors import UserError
+from fleettune.model.fields import Fields
 
 _COUNT = click.IntRange(min=1)
+_UNFINISHED = {"waiting", "skipped", "unsure", "parked"}
 
 
 def _functions(_context: click.Context, _option: click.Parameter, names: tuple[str, ...]) -> list[Any]:
@@ -44,6 +48,11 @@ finder_option = click.option(
 )
 
 
+_queue_mb_option = click.option(
+    "--queue-mb", type=_COUNT, default=1024, show_default=True, metavar="MB", help="The most disk for the queue."
+)
+
+
 @click.command()
 @click.option(
     "--join",
@@ -54,19 +63,33 @@ finder_option = click.option(
     help="From `fleettune enroll`. Needed only the first time.",
 )
 @click.option(
-    "--data",
-    required=True,
-    metavar="FOLDER",
-    type=click.Path(exists=True, file_okay=False, path_type=Path),
-    help='Holds, at any depth, .jsonl or .json files of {"messages": ...}, '
-    '{"prompt": ..., "completion": ...} or {"text": ...}. Try `fleettune check` on it.',
-)
-@click.option(
     "--state",
     metavar="FOLDER",
     type=click.Path(file_okay=False, path_type=Path),
-    help="For the device's key, layers and notes.  [default: .fleettune in the data folder]",
+    help="For the device's queue, key and layers.  [default: .fleettune in the data folder or the inbox]",
 )
+@click.option(
+    "--inbox",
+    metavar="FOLDER",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="Move each file that appears here into the queue, and delete it. Write it hidden, then rename it.",
+)
+@click.option(
+    "--data",
+    metavar="FOLDER",
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    help="Follow the .jsonl and .json files here, at any depth, without changing them. Try `fleettune check` on it.",
+)
+@click.option(
+    "--files",
+    type=click.Choice(["append", "replace", "unique"]),
+    default="append",
+    show_default=True,
+    help="What the application does in the data folder. replace: a changed file is wholly new. unique: equal lines are "
+    "one example, in any file.",
+)
+@field_option
+@_queue_mb_option
 @click.option(
     "--memory-mb",
     type=_COUNT,
@@ -102,14 +125,16 @@ finder_option = click.option(
 @click.option("--kind", default="device", show_default=True, help="A label for reports, such as scanner.")
 @click.option("--nights", type=_COUNT, metavar="N", help="End after this many rounds.  [default: never]")
 # Trains examples that would wait for ever. Its gain was not measured. Off, since it may train some twice. Give it once,
-# if `status` names unsure examples that you know to be new (journal/examples-by-content.md).
-@click.option(
-    "--retrain-unsure", is_flag=True, help="Train the examples that it has reported as perhaps trained already."
-)
+# if `status` names unsure examples that you know to be new (journal/example-identity.md).
+@click.option("--retrain-unsure", is_flag=True, help="Begin with `fleettune queue train`.")
 def device(
     token: str | None,
-    data: Path,
     state: Path | None,
+    inbox: Path | None,
+    data: Path | None,
+    files: Any,
+    fields: Fields,
+    queue_mb: int,
     memory_mb: int | None,
     mb_a_night: float | None,
     not_now: Path | None,
@@ -120,23 +145,28 @@ def device(
     nights: int | None,
     retrain_unsure: bool,
 ) -> None:
-    """Be a device: train each night on what is new in a folder, and fetch each release.
+    """Be a device: train each night on its queue and on what is new in a folder, and fetch each release.
 
     On SIGTERM it hands in the steps that it has done, and ends. Another, a second or more later, ends it at once.
     """
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from fleettune.device.trainer import Trainer
 
+    if not (state := state or next((each / ".fleettune" for each in (data, inbox) if each), None)):
+        raise UserError("Say where the examples are: --state for a queue, --inbox or --data.")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%F %T")
     with Trainer(
-        state or data / ".fleettune",
+        state,
         token,
         memory_mb,
         kind,
         mb_a_night,
         lambda: _reason_in(not_now) if not_now else None,
         replace=[*replace, *finders],
-        data=data,
+        data=data or inbox,
+        files=files,
+        fields=fields,
+        queue_mb=queue_mb,
     ) as trainer:
 
         def stop(*_: object) -> None:
@@ -150,7 +180,7 @@ def device(
         if retrain_unsure:
             trainer.retrain_unsure()
         named = (each.partition("=") for each in tasks)
-        trainer.train_nightly(data, nights, {files or "*": name for name, _, files in named})
+        trainer.train_nightly(data, nights, {pattern or "*": name for name, _, pattern in named}, inbox)
 
 
 def _reason_in(path: Path) -> str | bool:
@@ -192,15 +222,87 @@ def fetch(state: Path, task: str, base: str | None, as_json: bool) -> None:
 
 
 @click.command()
+@click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option(
+    "--state",
+    required=True,
+    metavar="FOLDER",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="The state folder of `fleettune device`, which may be running, or may not have joined yet.",
+)
+@click.option(
+    "--task", default="", help="A task that the operator has named.  [default: by what the examples are like]"
+)
+@click.option(
+    "--batch", metavar="NAME", help="If a batch of this name was added before, add nothing, so a retry is safe."
+)
+@click.option("--skip-broken", is_flag=True, help="Add the sound lines of a file that has broken ones.")
+@field_option
+@_queue_mb_option
+def add(
+    file: Path, state: Path, task: str, batch: str | None, skip_broken: bool, fields: Fields, queue_mb: int
+) -> None:
+    """Add a file's examples to a device's queue: JSON lines, a JSON array or CSV. The file may then be deleted.
+
+    It adds all of them or none. Examples that equal earlier ones count as new.
+    """
+    from fleettune.device.queue import Queue
+
+    added = Queue(state, queue_mb).add_file(file, task, batch, fields, skip_broken)
+    for words in added.broken.in_words("left out as broken, because"):
+        click.echo(words, err=True)
+    if added.examples or not added.was_there:
+        click.echo(f"Added {added.examples:,} examples.")
+    else:
+        click.echo(f"The batch {batch} was added before, so nothing was added now.")
+
+
+@click.command()
+@click.argument("action", type=click.Choice(["show", "train", "drop"]), default="show")
+@click.argument("names", nargs=-1)
 @_state_option
-def forget(state: Path) -> None:
-    """Erase the examples that this device holds back. Its data folder is not touched."""
+@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+def queue(action: str, names: tuple[str, ...], state: Path, as_json: bool) -> None:
+    """Show what has become of a device's examples, as of its last reading.
+
+    `train` or `drop` settles those that are unsure or parked: all, or those of the files and batches that NAMES match.
+    """
+    from fleettune.device.queue import Queue
+
+    _require_a_state_folder(state)
+    if not (state / "examples.db").exists() and (state / "inventory").exists():
+        raise UserError(f"{state} is of release 0.1.0: start `fleettune device` on it once, which converts it.")
+    if action != "show":
+        count = Queue(state).settle(action == "train", names)
+        fate = "will be trained in its next round" if action == "train" else "are dropped"
+        return click.echo(json.dumps({"settled": count}) if as_json else f"{count:,} unsure or parked examples {fate}.")
+    by_name = Queue(state).counts()
+    if as_json:
+        return click.echo(json.dumps({"total": sum(by_name.values(), Counter[str]()), "sources": by_name}))
+    unfinished = {name or "(no batch)": each for name, each in by_name.items() if each.keys() & _UNFINISHED}
+    for name, counts in (unfinished | {"In all": sum(by_name.values(), Counter[str]())}).items():
+        words = ", ".join(f"{count:,} {kind.replace('_', ' ')}" for kind, count in counts.items())
+        click.echo(f"{name}: {words or 'no examples'}.")
+    return None
+
+
+@click.command()
+@_state_option
+@click.option(
+    "--all", "waiting_too", is_flag=True, help="Also erase the examples that wait, which are then never trained."
+)
+def forget(state: Path, waiting_too: bool) -> None:
+    """Erase this device's copies of the examples that are saved or held back. Its data folder is not touched."""
     from fleettune.device.disk import forget_examples
 
-    if not (state / "keys").is_dir():
-        raise UserError(f"{state} is not a device's state folder: by default that is .fleettune in its data folder.")
+    _require_a_state_folder(state)
     try:
-        count = forget_examples(state)
+        count = forget_examples(state, waiting_too)
     except OSError as error:
         raise UserError(f"Cannot erase {error.filename} ({error.strerror}): run this as the device's user.") from None
-    click.echo(f"Erased {count} held-back examples. Adapters may still remember examples that were trained.")
+    click.echo(f"Erased {count:,} examples. Adapters may still remember examples that were trained.")
+
+
+def _require_a_state_folder(state: Path) -> None:
+    if not ((state / "keys").is_dir() or (state / "examples.db").exists()):
+        raise UserError(f"{state} is not a device's state folder: by default that is .fleettune in its data folder.")

@@ -1,11 +1,11 @@
-"""What a device keeps across restarts. The ledger holds the truth, so any of it may be lost or go back in time."""
+"""What a device keeps across restarts. The ledger holds the truth, so any of it may be lost or go back in time.
 
-import hashlib
+A file that is damaged, or of an unknown format, is refused with a `UserError`, and is never taken for a missing one.
+"""
+
 import json
 import os
-import re
 import time
-from array import array
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
@@ -16,22 +16,33 @@ from google.protobuf.message import DecodeError
 
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.download import remove_parts
+from fleettune.device.examples import catching_up, from_0_1, saving
+from fleettune.device.examples.bookmark import Bookmark
+from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
+from fleettune.device.examples.following import Followed, settle_twins
 from fleettune.device.examples.held_back import HeldBack
-from fleettune.device.examples.inventory import Inventory
-from fleettune.device.forerunners import Bookmarks
+from fleettune.device.examples.retention import withdraw_retraining
+from fleettune.device.queue import Queue
 from fleettune.device.state_folder import require_room
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import erase_file, replace_file
 from fleettune.wire.refusals import Reason, Refused
 
 HISTORY_BYTES = 4 << 20
-HELD_BACK_FILE, SKETCHES_FILE = "held-back.json", "sketches"
+FORMAT = 1
+"""Of the notes and the outbox. Release 0.1.0 wrote the same, and no number."""
 
 
-def forget_examples(folder: Path) -> int:
-    """Erases all that a state folder keeps of examples but their hashes. Returns how many were held back."""
-    erase_file(folder / SKETCHES_FILE)
-    return HeldBack(folder / HELD_BACK_FILE).erase()
+def forget_examples(folder: Path, waiting_too: bool = False) -> int:
+    """Erases the examples that are held back, and the text of those that are saved, or of all. Returns how many."""
+    for name in (from_0_1.SKETCHES, from_0_1.HELD_BACK):
+        erase_file(folder / name)
+    database = Database(folder)
+    with database.reading() as db:
+        both = one(
+            db, f"SELECT count(*) FROM texts JOIN rows ON id = row WHERE state = {Row.HELD_BACK} AND since IS NULL"
+        )
+    return max(0, HeldBack(database).erase() - both) + Queue(folder).erase(waiting_too)
 
 
 @dataclass
@@ -70,74 +81,78 @@ class PendingUpdate:
         return pb.Receipt.FromString(self.request.receipt.body)
 
 
-class Disk:
-    bookmarks: Bookmarks
+def _checked(path: Path, stored: bytes) -> dict[str, Any]:
+    try:
+        fields = dict(json.loads(stored))
+    except (ValueError, TypeError):
+        raise damaged(path) from None
+    if fields.pop("format", FORMAT) != FORMAT:
+        raise unknown_format(path)
+    return fields
 
-    def __init__(self, folder: Path) -> None:
+
+class Disk:
+    def __init__(self, folder: Path, bookmark_key: bytes = b"") -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self._notes, self._outbox, self._history = folder / "notes.json", folder / "outbox", folder / "history.jsonl"
-        try:
-            stored = json.loads(self._notes.read_bytes())
-            self.notes = Notes(**{name: stored[name] for name in asdict(Notes()) if name in stored})
-        except (FileNotFoundError, ValueError, TypeError):
-            self.notes = Notes()
-        self._inventory, self.fingerprint = folder / "inventory", folder / "fingerprint"
-        self.model, self._strays = folder / "model", folder / "strays"
-        self.inventory = self._load_inventory()
-        self.held_back = HeldBack(folder / HELD_BACK_FILE)
-        erase_file(folder / SKETCHES_FILE)  # 0.1.0 kept sketches without noise there
+        stored = _checked(self._notes, self._notes.read_bytes()) if self._notes.exists() else {}
+        self.notes = Notes(**{name: stored[name] for name in asdict(Notes()) if name in stored})
+        self.fingerprint, self.model = folder / "fingerprint", folder / "model"
+        self.database, self._bookmark_key = Database(folder), bookmark_key
+        self.held_back = HeldBack(self.database)
+
+    def prepare(self) -> None:
+        """Checks each file, and converts those of release 0.1.0. Only the process that has claimed the folder may."""
+        pending = self.pending()
+        if self.database.path.exists():
+            self.database.verify()
+        from_0_1.convert(self.database, (pending.night, pending.cluster) if pending else None)
 
     @property
     def position(self) -> int:
         """How many examples it has ever had acknowledged, as far as this disk knows."""
-        return self.inventory.position
-
-    def bookmark_for(self, pending: PendingUpdate) -> bytes:
-        """What the ledger is to keep once that update, of the next examples in the backlog, is acknowledged."""
-        return self.bookmarks.write(self.inventory, pending.position + pending.receipt.examples)
-
-    def acknowledge(self, pending: PendingUpdate) -> None:
-        """Marks that update's examples as saved."""
-        if self.inventory.is_next(pending.position, pending.receipt.examples):
-            end = pending.position + pending.receipt.examples
-            trained = set(self.inventory.queued_before(end).tolist())
-            self.held_back.note_leg(pending.night, pending.position, trained, pending.cluster)
-            self.advance(end)
-
-    def save_inventory(self) -> None:
-        data = self.inventory.to_bytes()
-        replace_file(self._inventory, len(data).to_bytes(8) + hashlib.sha256(data).digest() + data)
-
-    def advance(self, position: int) -> None:
-        """Appends the position, which is far cheaper than writing a year's inventory after every leg."""
-        with self._inventory.open("ab") as file:
-            file.write(b"\n%d." % position)
-            file.flush()
-            os.fsync(file.fileno())
-        self.inventory.advance(position)
-
-    def _load_inventory(self) -> Inventory:
-        """An inventory that is damaged, or of another format, is rebuilt from the bookmark, as a lost one is."""
-        stored = self._inventory.read_bytes() if self._inventory.exists() else b""
-        end = 40 + int.from_bytes(stored[:8])
-        if hashlib.sha256(stored[40:end]).digest() != stored[8:40]:
-            return Inventory()
-        try:
-            inventory = Inventory.from_bytes(stored[40:end])
-        except (ValueError, TypeError):
-            return Inventory()
-        inventory.advance(max([inventory.position, *map(int, re.findall(rb"\n(\d+)\.", stored[end:]))]))
-        return inventory
+        with self.database.reading() as db:
+            return int(one(db, "SELECT position FROM device"))
 
     @property
-    def strays(self) -> list[int]:
-        """The digests of the lines that wait for a cluster, and so are queued last."""
-        stored = self._strays.read_bytes() if self._strays.exists() else b""
-        return [] if len(stored) % 8 else array("Q", stored).tolist()
+    def lacks_bookmark(self) -> bool:
+        with self.database.reading() as db:
+            return one(db, "SELECT bookmark FROM device") is None
 
-    def keep_strays(self, digests: Sequence[int]) -> None:
-        if list(digests) != self.strays:
-            replace_file(self._strays, array("Q", digests).tobytes())
+    def bookmark_for(self, pending: PendingUpdate) -> bytes:
+        """What the ledger is to keep once that update, of the committed leg, is acknowledged."""
+        with self.database.writing() as db:
+            leg = saving.committed_leg(db)
+            assert leg
+            return saving.bookmark_after(db, leg, pending.receipt.examples).encrypt(self._bookmark_key)
+
+    def acknowledge(self, pending: PendingUpdate) -> None:
+        """Marks that update's examples as saved. If the database is not of that time, the bookmark does so later."""
+        with self.database.writing() as db:
+            leg, position, receipt = saving.committed_leg(db), one(db, "SELECT position FROM device"), pending.receipt
+            if (
+                leg
+                and leg.number in (0, receipt.leg)
+                and position == pending.position
+                and receipt.examples <= len(leg.rows)
+            ):
+                saving.save(db, leg, receipt.examples)
+
+    def catch_up(self, position: int, encrypted: bytes, followed: Followed) -> int:
+        """Takes the ledger's position and bookmark. Returns how many of the examples saved meanwhile are not here."""
+        bookmark = Bookmark.decrypt(encrypted, self._bookmark_key)
+        with self.database.writing() as db:
+            if position < one(db, "SELECT position FROM device"):
+                saving.rewind(db, position)
+            since = one(db, "SELECT position FROM device")
+            if bookmark or not from_0_1.catch_up(db, position, encrypted, self._bookmark_key):
+                known = bookmark or (
+                    Bookmark.of_anything(position) if position > since else saving.bookmark_of_rows(db, position)
+                )
+                catching_up.catch_up(db, position, known, followed.files, followed.is_whole)
+            settle_twins(db, followed.files)
+            found = one(db, f"SELECT count(*) FROM rows WHERE state = {Row.SAVED} AND position > ?", since)
+        return int(max(0, position - since - found))
 
     def use_model(self, identity: str) -> None:
         """Drops all that was made with another base model: its layers, its fingerprint, and tokens held back."""
@@ -145,18 +160,19 @@ class Disk:
             remove_parts(self.model)
             self.notes.clusters = {}
             self.fingerprint.unlink(missing_ok=True)
-            self.held_back.drop_unconfirmed(position=0)
+            self.held_back.erase()
         if self.notes.model != identity:
             self.notes.model = identity
             self.save_notes()
 
-    def train_in(self, era: int, era_positions: Mapping[int, int]) -> None:
+    def train_in(self, era: int, era_positions: Mapping[int, int], retrains: Sequence[pb.Retrain] = ()) -> None:
         """Goes back to where this disk's history and the ledger's part. Only the bookmark can tell what came after."""
         if self.notes.era != era:
-            own = [*self.notes.era_positions, (self.notes.era, self.inventory.position)]
-            in_common = max(min(position, era_positions.get(each, 0)) for each, position in own)
-            self.inventory.catch_up(min(in_common, self.inventory.position), None)
-            self.save_inventory()
+            own = [*self.notes.era_positions, (self.notes.era, position := self.position)]
+            in_common = max(min(its_end, era_positions.get(each, 0)) for each, its_end in own)
+            with self.database.writing() as db:
+                saving.rewind(db, min(in_common, position))
+                withdraw_retraining(db, retrains)
             self.notes.era, self.notes.era_positions = era, sorted(era_positions.items())
             self.save_notes()
 
@@ -168,16 +184,17 @@ class Disk:
 
     @contextmanager
     def erasing_if_revoked(self) -> Iterator[None]:
-        """Erases what it keeps of examples if a server says that this device is not, or no longer, one of the fleet."""
+        """Erases its trained examples if a server says that this device is not one of the fleet. A restore can cause
+        that too, so those that wait are kept."""
         try:
             yield
         except Refused as refusal:
             if refusal.reason == Reason.NOT_ENROLLED:
-                self.held_back.erase()
+                forget_examples(self.model.parent)
             raise
 
     def save_notes(self) -> None:
-        replace_file(self._notes, json.dumps(asdict(self.notes)).encode())
+        replace_file(self._notes, json.dumps(asdict(self.notes) | {"format": FORMAT}).encode())
 
     def require_room(self, update_bytes: int) -> None:
         """An update that cannot be written cannot be handed in, and its leg would be trained again and again."""
@@ -187,15 +204,18 @@ class Disk:
             self.clear_pending()
 
     def put_pending(self, pending: PendingUpdate) -> None:
-        heading = {name: value for name, value in vars(pending).items() if name != "request"}
+        heading = {name: value for name, value in vars(pending).items() if name != "request"} | {"format": FORMAT}
         replace_file(self._outbox, json.dumps(heading).encode() + b"\n" + pending.request.SerializeToString())
 
     def pending(self) -> PendingUpdate | None:
-        try:
-            heading, _, request = self._outbox.read_bytes().partition(b"\n")
-            return PendingUpdate(**json.loads(heading), request=pb.HandInRequest.FromString(request))
-        except (FileNotFoundError, ValueError, TypeError, DecodeError):
+        stored = self._outbox.read_bytes() if self._outbox.exists() else b""
+        if not any(stored):  # `require_room` writes zeros
             return None
+        heading, _, request = stored.partition(b"\n")
+        try:
+            return PendingUpdate(**_checked(self._outbox, heading), request=pb.HandInRequest.FromString(request))
+        except (TypeError, DecodeError):
+            raise damaged(self._outbox) from None
 
     def clear_pending(self) -> None:
         self._outbox.unlink(missing_ok=True)

@@ -1,7 +1,6 @@
 """What a device's own application allows it: memory, bytes on its link, and when it may work."""
 
 import logging
-import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
@@ -24,9 +23,6 @@ ASK_EVERY_S = 2.0
 MEMORY_SLACK = 24 << 20
 """Memory for what no plan counts: messages in flight, the kernels' scratch space, gaps in the heap."""
 MEMORY_STEP = 4 << 20
-FEWEST_IN_MEMORY = 20_000
-_EXAMPLE_BYTES = 1300
-"""What a queued example takes while the queue is split into runs."""
 _FRAMING = 1.1
 """What HTTP/2, TLS and the packets' headers make of a byte, at most."""
 _SMALL_CALLS_BYTES = 40_000
@@ -68,12 +64,6 @@ class Limits:
         if (peak := resident_bytes("VmHWM")) > self.process_bytes:
             log.warning("Its memory has peaked at %d MB, and it cannot read its examples in less.", peak >> 20)
         return min(most, max(0, self.process_bytes - resident_bytes() - MEMORY_SLACK) // MEMORY_STEP * MEMORY_STEP)
-
-    def examples_in_memory(self) -> int:
-        """How many a reading may hold. Call before it."""
-        if self.process_bytes is None:
-            return sys.maxsize
-        return max(FEWEST_IN_MEMORY, (self.process_bytes - resident_bytes() - MEMORY_SLACK) // _EXAMPLE_BYTES)
 
     def why_not_now(self) -> str:
         why = "stopped" if self.stopping.is_set() else self.not_now()

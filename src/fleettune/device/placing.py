@@ -1,6 +1,7 @@
 """Decides which cluster trains each of a device's examples, and tells the coordinator about them."""
 
 import logging
+import sys
 from collections.abc import Sequence
 from statistics import fmean
 
@@ -11,7 +12,7 @@ from fleettune.device.limits import Limits, measuring_bytes
 from fleettune.device.servers import Servers
 from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.evaluation import Known, losses_under
-from fleettune.device.training.fingerprint import BLANK, Fingerprints
+from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Tokens
@@ -39,6 +40,8 @@ class Placing:
         self._known: Known = {}
         self._waiting: dict[int, str] = {}
         """For what each run last waited, by its first example's digest."""
+        self._cluster = ""
+        """That in which the examples in memory were placed, if any."""
         self.centres = pb.Centres()
 
     @property
@@ -52,23 +55,22 @@ class Placing:
 
     def read(self, backlog: Backlog) -> None:
         """Sketches the examples that are in memory."""
-        self.chooser = Chooser(self._sketcher, backlog.examples, backlog.tasks, self._losses, backlog.in_turn)
+        self._cluster = backlog.cluster
+        self.chooser = Chooser(self._sketcher, backlog.examples, backlog.tasks, None if self._cluster else self._losses)
 
     def release(self) -> None:
         """Lets go of the examples, since two readings may not fit in memory."""
-        del self.chooser
+        vars(self).pop("chooser", None)
 
-    def describe(self, request: pb.CheckInRequest, backlog: Backlog, first: int, is_behind: bool) -> None:
-        """Fills in the cluster and the fingerprint. `is_behind`: another disk has described some of these examples."""
+    def describe(self, request: pb.CheckInRequest, backlog: Backlog, first: int) -> None:
+        """Fills in the cluster and the fingerprint."""
         examples, fingerprints, run = backlog.examples, self._fingerprints, self.chooser.run_at(first)
         self.chooser.describe(request, self.centres, first)
+        if self._cluster:
+            request.cluster, request.is_surely_stray = self._cluster, False
         request.has_waited = examples.digests[run.start] in self._waiting
-        if is_behind:
-            request.fingerprint = fingerprints.last() or BLANK
-        elif backlog.in_turn < len(examples) and not self.centres.grouping:
-            request.fingerprint = fingerprints.last()  # its next examples may be due to join those that wait
         waits = request.is_surely_stray
-        request.fingerprint = request.fingerprint or fingerprints.latest(examples, first, run.stop, waits)
+        request.fingerprint = fingerprints.latest(examples, first, run.stop, waits)
 
     def wait(self, reply: pb.CheckInReply, backlog: Backlog, first: int) -> None:
         """Rests while a cluster may be founded for its next examples. The history says why, once for each reason."""
@@ -81,7 +83,7 @@ class Placing:
 
     def leg_stop(self, first: int, cluster: str) -> int:
         """Where a leg in that cluster must end."""
-        return self.chooser.leg_stop(self.centres, first, cluster)
+        return sys.maxsize if cluster == self._cluster else self.chooser.leg_stop(self.centres, first, cluster)
 
     def _losses(self, clusters: Sequence[str], examples: Sequence[Tokens]) -> dict[str, list[float]] | None:
         """Each example's loss under each cluster's release, through a split server. They stay on the device."""

@@ -1,12 +1,11 @@
 """The device's program: each night, check in, train a leg, hand it in, and again until nothing is left."""
 
 import logging
-import sys
 import time
-from array import array
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from fleettune.device.adapter_folder import AdapterFolder
@@ -15,11 +14,10 @@ from fleettune.device.disk import Disk
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.held_back import Night, neighbours_in, places_in_runs
-from fleettune.device.examples.inventory import Inventory
+from fleettune.device.examples.following import MOST_READINGS, Files, follow
+from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
-from fleettune.device.forerunners import Bookmarks
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Limits, Stopped
 from fleettune.device.placing import Placing
@@ -27,16 +25,13 @@ from fleettune.device.servers import Servers
 from fleettune.model.base import BaseModel
 from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
+from fleettune.model.tokens import Encoder
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.enrollment import depot_of
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
-
-MOST_READINGS = 3
-"""Of files that keep moving as they are read. The last is trained as it is."""
 
 
 class Device:
@@ -59,8 +54,10 @@ class Device:
         on_progress: Callable[[dict[str, Progress]], None] = lambda _: None,
         fetches: bool = True,
         waits_at_cap: bool = False,
+        files: Files = "append",
+        inbox: Inbox | None = None,
     ) -> None:
-        """`sources` gives what there is to train in a round; `memory_bytes` is what training may use.
+        """It trains its queue, and what is new in the `sources` of a round. `memory_bytes` is what training may use.
 
         Without a `base`, the device downloads the layers that it needs. If it `measures`, it holds a few examples
         back, and its night may last until the round has closed. It replaces the secrets that the deployment names, and
@@ -69,13 +66,11 @@ class Device:
         """
         self._limits = limits or Limits()
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
-        self._disk = Disk(folder)
+        self._disk = Disk(folder, credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name))
+        self._disk.prepare()
         self._notes = self._disk.notes
-        bookmark_key = credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name)
-        self._bookmarks = self._disk.bookmarks = Bookmarks(bookmark_key, folder)
-        self._is_of_a_depot = depot_of(credentials.name) != credentials.name
         self._given_base, self._download = base, Download(self._servers, self._disk.model)
-        self._sources = sources
+        self._sources, self._files, self._inbox = sources, files, inbox
         self._most_memory = self._memory_bytes = memory_bytes
         self._limits.resume(*self._notes.spending)
         self._limits.save_count, self._limits.spent_by_fetch = self._save_notes, AdapterFolder(folder).spent_by_fetch
@@ -89,7 +84,6 @@ class Device:
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
         self._replacer: Replacer | None = None
         self._night = self._token_limit = self._missing = 0
-        self._most_in_memory = sys.maxsize
         self.progress: dict[str, Progress] | None = None
         """How far each source that it read has got, once it has been in an open round."""
 
@@ -177,10 +171,6 @@ class Device:
     def _fetch_if_due(self, hello: pb.HelloReply) -> None:
         self._adopting.fetch_if_due(hello, getattr(self, "_base", None))
 
-    @property
-    def _inventory(self) -> Inventory:
-        return self._disk.inventory
-
     def _start_replacing(self, rules: Sequence[Rule]) -> None:
         """What was held back under fewer rules may have secrets, which a server could learn from it."""
         self._replacer = Replacer(rules, self._replacing_key) if rules else None
@@ -206,6 +196,8 @@ class Device:
         return hello
 
     def _hello(self) -> pb.HelloReply:
+        if self._inbox:
+            self._inbox.take()
         hello = self._servers.hello()
         if hello.round != self._limits.spending[0]:
             self._limits.count_from(hello.round)
@@ -234,7 +226,7 @@ class Device:
     def _saved(self) -> int:
         """In this round, over all of its tries."""
         night, position = self._notes.began
-        return max(0, self._inventory.position - position) if night == self._night else 0
+        return max(0, self._disk.position - position) if night == self._night else 0
 
     def _check_model(self, hello: pb.HelloReply) -> None:
         if self._given_base and (own := identity_of(self._given_base)) != hello.model:
@@ -246,160 +238,113 @@ class Device:
         if not self._base.config.is_small:
             map_large_blocks()
 
-    def _read_as_heir(self) -> Backlog:
-        """A depot's device that has saved nothing may have lost a former name."""
-        backlog, inventory = self._read(), self._inventory
-        if inventory.position or inventory.has_inherited or not self._is_of_a_depot:
-            return backlog
-        if not (forerunners := self._bookmarks.of_forerunners(inventory, self._servers)):
-            return backlog
-        log.warning("This device was %s: what it saved then is not trained again.", " and ".join(forerunners))
-        inventory.inherit(forerunners.values())
-        del backlog
-        self._placing.release()
-        return self._read()
+    def _read(self, hello: pb.HelloReply) -> Backlog:
+        """Brings the database up to date with the inbox, the files and the operator's orders."""
+        left_in_inbox = self._inbox.take() if self._inbox else 0
+        followed = follow(self._disk.database, partial(self._sources, self._night), self._files)
+        backlog = Backlog(followed, self._night, self._encoder, self._token_limit, self._replacer, hello.retrains)
+        backlog.counts["unread"] += left_in_inbox
+        return backlog
 
-    def _read(self, tries: int = MOST_READINGS) -> Backlog:
-        held, sources = self._disk.held_back, self._sources(self._night)
-        held.drop_unconfirmed(self._inventory.position)
-        most = 0 if held.has(self._night) else self._adopting.most_held_back
-        backlog = self._queue(sources, most)
-        newest, chosen = backlog.held_back.some(0, most), held.chosen_in(self._night)
-        already = sum(len(each.examples) for each in chosen)
-        if chosen and backlog.total > max(each.queue_end for each in chosen):  # lines have turned up since
-            most = max(0, self._adopting.most_held_back - already)
-        places = self._places_to_hold(backlog, most, chosen) if most else None
-        if places is not None:  # only a reading shows that the newest may be of another task
-            del backlog
-            self._placing.release()
-            backlog = self._queue(sources, 0, {index for place in places.values() for index in place})
-            backlog.counts["held_back"] += already
-        if tries > 1 and any(source.has_moved() for source in sources):
-            log.info("Reading again, since files were moved meanwhile.")
-            del backlog
-            self._placing.release()
-            return self._read(tries - 1)
-        if places is not None:
-            self._disk.record(self._night, "held_back_from_runs", runs=len(places))
-            examples = backlog.held_back.some(0, most)
-            held.add_runs(self._night, backlog.first, examples, places, backlog.examples.digests, backlog.total)
-        else:
-            in_turn = range(backlog.in_turn)
-            neighbours = neighbours_in(backlog.examples.digests, in_turn, in_turn)
-            held.add(self._night, backlog.first, newest, neighbours, backlog.total)
-        held.drop_forsaken(self._inventory.queued_before(backlog.total))
-        self._disk.keep_strays(backlog.still_put_off(self._disk.strays))
-        self._disk.save_inventory()
+    def _encoder(self) -> Encoder:
+        self._limits.sleep(0)  # a long backlog is read a part at a time, and a stop must not wait for all
+        return encoder(self._base.folder, self._token_limit)
+
+    def _catch_up(self, reply: pb.CheckInReply, backlog: Backlog) -> None:
+        undone = max(0, self._disk.position - reply.position)
+        self._notes.began = self._night, reply.position - max(0, self._saved - undone)
+        self._missing += self._disk.catch_up(reply.position, reply.bookmark, backlog.followed)
+
+    def _select(self, backlog: Backlog, spent: set[str]) -> None:
+        """Loads the next examples to train."""
+        self._placing.release()
+        backlog.select(self._adopting.most_held_back, spent)
+        self._placing.read(backlog)
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
-        order = {"order": backlog.order} if backlog.order else {}
-        self._disk.record(self._night, "read", position=backlog.first, **backlog.counts, **order)
-        return backlog
-
-    def _places_to_hold(self, backlog: Backlog, most: int, chosen: Sequence[Night]) -> dict[range, range] | None:
-        """None if the reading's own choice will do. After those `chosen` tonight, only runs that lack any have some."""
-        newest, digests = backlog.held_back.some(0, most), backlog.examples.digests
-        has_runs = newest or (chosen and backlog.in_turn)
-        tasks = self._placing.chooser.sure_runs(newest, backlog.held_back_tasks) if has_runs else {}
-        runs = [*tasks]
-        for run in self._placing.chooser.put_off_runs():  # they alone can measure a cluster founded for them
-            if not self._disk.held_back.waits_for(digests[run.start : run.stop]):
-                runs.append(range(run.start + len(newest), run.stop + len(newest)))
-        if chosen:
-            runs = [run for run in runs if not any(each.is_among(digests[run.start : run.stop]) for each in chosen)]
-            return places_in_runs(runs, most, {run: tasks[run] for run in runs if run in tasks}) or None
-        is_one_run = runs in ([], [range(backlog.in_turn + len(newest))])
-        return None if is_one_run else places_in_runs(runs, most, tasks)
-
-    def _queue(self, sources: Sequence[Source], newest: int, others: Collection[int] = ()) -> Backlog:
-        encoding = encoder(self._base.folder, self._token_limit)
-        put_off = [*self._put_off, *self._disk.strays]
-        backlog = Backlog(
-            self._inventory, sources, encoding, newest, self._replacer, others, put_off, self._most_in_memory
-        )
-        self._placing.read(backlog)
-        return backlog
+        self._disk.record(self._night, "read", position=self._disk.position, **backlog.counts)
 
     def _train(self, hello: pb.HelloReply) -> str:
         """Returns why there is no more to do."""
-        self._disk.train_in(hello.era, hello.era_positions)
+        self._disk.train_in(hello.era, hello.era_positions, hello.retrains)
         self.progress, self._missing = {}, 0
         self._placing = Placing(self._servers, self._link, self._base, self._disk, self._limits, hello)
-        self._put_off, self._ledger_position = array("Q"), hello.position
-        self._notes.began = self._night, self._inventory.position - self._saved
-        self._most_in_memory = self._limits.examples_in_memory()
-        backlog = self._read_as_heir()
+        self._notes.began = self._night, self._disk.position - self._saved
+        backlog, readings, spent = self._read(hello), 1, set[str]()
+        if hello.position != (position := self._disk.position) or self._disk.lacks_bookmark:
+            request = pb.CheckInRequest(round=self._night, kind=self._kind, wants_bookmark=True)
+            request.backlog.position = request.backlog.total = position
+            if not (reply := self._servers.check_in(request)).HasField("position"):
+                return reply.finished
+            self._catch_up(reply, backlog)
+        self._adopting.note_tasks(backlog.named_tasks())
+        backlog.place(None)
+        placed_by, is_due = None, True
         while True:
+            if backlog.has_moved and readings < MOST_READINGS:
+                backlog, readings, placed_by, is_due = self._read(hello), readings + 1, None, True
+            if placed_by != self._placing.key:
+                placed_by, is_due = self._placing.key, True
+                backlog.place(None if placed_by is None else self._placing.clusters_of)
+            if is_due or backlog.is_spent(self._disk.position):
+                self._select(backlog, spent)
+            position = self._disk.position
             if self.progress != (progress := backlog.progress()):
                 self.progress = progress
                 self._on_progress(progress)
-            if backlog.total > self._inventory.position:
+            if backlog.total > position:
                 self._limits.require(self._legs.least_bytes)
-            started, is_reordered = time.monotonic(), False
-            reply = self._check_in(request := self._describe(backlog), backlog)
+            started = time.monotonic()
+            reply = self._check_in(request := self._describe(backlog, spent), backlog)
+            is_due = reply.WhichOneof("answer") in ("position", "token_limit", "put_off")
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
                 self._placing.release()
                 return reply.finished
             if reply.HasField("position"):
-                self._disk.held_back.drop_unconfirmed(self._inventory.position)
-                self._ledger_position, bookmark = reply.position, self._bookmarks.read(reply.bookmark)
-                undone = max(0, self._inventory.position - reply.position)
-                self._notes.began = self._night, reply.position - max(0, self._saved - undone)
-                self._missing += self._inventory.catch_up(reply.position, bookmark)
+                self._catch_up(reply, backlog)
             elif reply.HasField("token_limit"):
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
                 self._token_limit = reply.token_limit
+                backlog = self._read(hello)
             elif reply.HasField("centres"):
                 self._placing.centres = reply.centres
-                is_reordered = self._put_off_strays(backlog)
             elif reply.HasField("stray_wait_s"):
-                self._placing.wait(reply, backlog, self._inventory.position - backlog.first)
+                self._placing.wait(reply, backlog, position - backlog.first)
             elif reply.HasField("put_off"):
-                self._put_off_examples_for(request.cluster, backlog)
+                spent.add(backlog.cluster)
+                self._disk.record(self._night, "put_off", cluster=request.cluster)
             elif reply.HasField("fetch_layers"):
                 self._base = self._download.complete(reply.fetch_layers)
             else:
-                waited_s = time.monotonic() - started
+                waited_s, ticket = time.monotonic() - started, pb.Ticket.FromString(reply.ticket.body)
+                rows = backlog.commit_leg(position, ticket)
+                self._disk.record(self._night, "chosen", leg=ticket.leg, position=position, rows=rows)
                 self._legs.run(self._night, self._base, reply, backlog, self._placing.leg_stop, waited_s)
-            is_reordered |= reply.WhichOneof("answer") in ("position", "token_limit", "put_off")
-            while is_reordered or backlog.is_spent:
-                was_a_part = backlog.has_more_in_turn
-                del backlog  # two at once may not fit
-                self._placing.release()
-                backlog = self._read_as_heir()
-                is_reordered = was_a_part and not self._limits.stopping.is_set() and self._put_off_strays(backlog)
-
-    def _put_off_examples_for(self, cluster: str, backlog: Backlog) -> None:
-        """Examples are acknowledged in one order, so those of a spent cluster would keep all others waiting."""
-        indices = self._placing.chooser.for_cluster(
-            self._placing.centres, self._inventory.position - backlog.first, cluster
-        )
-        self._put_off.extend(backlog.examples.digests[index] for index in indices)
-        self._disk.record(self._night, "put_off", cluster=cluster, examples=len(indices))
-
-    def _put_off_strays(self, backlog: Backlog) -> bool:
-        """They may wait for many nights, so the disk remembers them."""
-        first = self._inventory.position - backlog.first
-        if indices := self._placing.chooser.in_the_way(self._placing.centres, first, backlog.has_more_in_turn):
-            self._disk.keep_strays(backlog.put_off_on_disk(self._disk.strays) + backlog.digests_of(indices))
-        return bool(indices)
 
     def _report(self, backlog: Backlog, why: str) -> None:
-        if unsure := backlog.counts["unsure"]:
+        counts = backlog.counts
+        if counts["rewritten"]:
             log.warning(
-                "%d examples may or may not have been trained already, so they are left out, and are not saved. "
-                "To train them, start once with --retrain-unsure.",
-                unsure,
+                "%d lines of rewritten files equal lines that were saved from them, so they are neither trained nor "
+                "saved. If each rewrite is new data, give --files replace. If equal lines are one example, give "
+                "--files unique.",
+                counts["rewritten"],
             )
-        if not backlog.counts["usable"] and any(backlog.counts[kind] for kind in ("broken", "skipped", "unread")):
+        if parked := counts["unsure"] - counts["rewritten"]:
+            log.warning(
+                "%d examples are parked: this state folder is new, old or cloned, and they may have been trained. "
+                "`fleettune queue` lists them, and `fleettune queue train` or `drop` settles them.",
+                parked,
+            )
+        if not counts["usable"] and any(counts[kind] for kind in ("broken", "skipped", "unread")):
             why = "none of its new data could be used, and `fleettune check` says why"
-        left = backlog.total - self._inventory.position + unsure
-        held = f", {count} held back to measure with," if (count := backlog.counts["held_back"]) else ""
+        left = backlog.total - self._disk.position + counts["unsure"]
+        held = f", {count} held back to measure with," if (count := counts["held_back"]) else ""
         log.info("Round %d: %d examples saved%s and %d left; %s.", self._night, self._saved, held, left, why)
 
-    def _describe(self, backlog: Backlog) -> pb.CheckInRequest:
-        first = self._inventory.position - backlog.first
+    def _describe(self, backlog: Backlog, spent: set[str]) -> pb.CheckInRequest:
+        position, others = self._disk.position, backlog.waiting.keys() - {backlog.cluster}
         request = pb.CheckInRequest(
             round=self._night,
             kind=self._kind,
@@ -408,23 +353,23 @@ class Device:
             avoid=self._legs.failed_server,
             lost_leg=self._legs.lost_leg,
             layers=self._download.layers,
-            backlog=backlog.summary(),
+            backlog=backlog.summary(position),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
+            for_other_clusters=sum(backlog.waiting[name] for name in others if name),
+            can_put_off=bool(others - spent),
         )
         self._adopting.describe(request)
         if len(backlog.examples):
-            self._placing.describe(request, backlog, first, self._inventory.position < self._ledger_position)
-            request.for_other_clusters = self._placing.chooser.for_other_clusters(
-                self._placing.centres, first, request.cluster
-            )
-            request.can_put_off = backlog.may_have_other_work(request.for_other_clusters)
+            self._placing.describe(request, backlog, position - backlog.first)
         return request
 
     def _check_in(self, request: pb.CheckInRequest, backlog: Backlog) -> pb.CheckInReply:
         def say_why(pause: str) -> None:
-            if backlog.total > self._inventory.position:
+            if backlog.total > (position := self._disk.position):
                 self._servers.say_stopped(
-                    pb.CheckInRequest(round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary())
+                    pb.CheckInRequest(
+                        round=self._night, kind=self._kind, pause=pause, backlog=backlog.summary(position)
+                    )
                 )
 
         self._servers.on_pause, said = say_why, ""

@@ -51,9 +51,6 @@ class Servers:
         with suppress(Refused, TryAgain):
             self._link.call(self._coordinator, calls.CHECK_IN, request, TIMEOUT_S)
 
-    def forerunners(self, request: pb.ForerunnersRequest) -> pb.ForerunnersReply:
-        return self._ask_coordinator(calls.FORERUNNERS, request, 0.0)
-
     def candidates(self, clusters: Sequence[str]) -> pb.CandidatesReply:
         return self._ask_coordinator(calls.CANDIDATES, pb.CandidatesRequest(clusters=clusters), 0.0)
 

@@ -5,8 +5,7 @@ import fcntl
 import os
 import re
 import shutil
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
@@ -24,13 +23,19 @@ SPARE_BYTES = 64 << 20
 """What a download leaves free, or a tenth of a smaller disk."""
 
 
-def claim(folder: Path) -> IO[str]:
-    """The folder is this process's until the returned file is closed."""
+def adopt(folder: Path) -> None:
+    """Makes it a device's state folder, unless the application has files there under a device's names."""
     folder.mkdir(parents=True, exist_ok=True)
     if not ((folder / LOCK_FILE).exists() or (folder / "keys" / DEVICES_CA_FILE).exists()):
         for path in sorted(folder.iterdir()):
-            if path.stem in OWN_NAMES and not _is_a_devices_history(path):
+            if (path.stem in OWN_NAMES or path.name == "examples.db") and not _is_a_devices_history(path):
                 raise UserError(f"{path} is not this device's, and it needs that name: give it a folder of its own.")
+        (folder / LOCK_FILE).touch()
+
+
+def claim(folder: Path) -> IO[str]:
+    """The folder is this process's until the returned file is closed."""
+    adopt(folder)
     lock = (folder / LOCK_FILE).open("a")
     try:
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -61,17 +66,6 @@ def give_to_the_device(folder: Path, *names: str) -> None:
                 with suppress(OSError):
                     if (found := os.lstat(name, dir_fd=here)).st_uid == 0 and (name in folders or found.st_nlink == 1):
                         os.chown(name, owner.st_uid, owner.st_gid, dir_fd=here, follow_symlinks=False)
-
-
-@contextmanager
-def one_at_a_time(folder: Path) -> Iterator[None]:
-    """For rewriting a file that `fleettune forget` may be erasing."""
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
 
 
 def require_room(folder: Path, size: int, spare: int = SPARE_BYTES) -> None:

@@ -1,7 +1,7 @@
 """A real device, from its token to its nights. `fleettune device` is this class and little else.
 
 with Trainer("/var/lib/fleettune", token) as trainer:
-    trainer.train("monday", [("Box crushed at one corner.", "crushed"), ...])
+    trainer.train_nightly()  # on what the application adds to `Queue("/var/lib/fleettune")`
 """
 
 import logging
@@ -9,10 +9,12 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from threading import Lock
-from typing import Any, Self
+from typing import Any, Self, get_args
 
 from fleettune.device.disk import Disk, forget_examples
 from fleettune.device.examples.backlog import Progress
+from fleettune.device.examples.following import Files
+from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source, folder_sources, with_tasks
 from fleettune.device.former_name import note_name, refuse_a_second_name
@@ -20,8 +22,10 @@ from fleettune.device.joining import join
 from fleettune.device.limits import Limits, NotNow, Stopped
 from fleettune.device.memory import spare_bytes
 from fleettune.device.program import Device
+from fleettune.device.queue import MOST_MB, Queue
 from fleettune.device.state_folder import claim
 from fleettune.errors import UserError
+from fleettune.model.fields import Fields
 from fleettune.wire.enrollment import read_token, servers_ca_pem
 from fleettune.wire.files import replace_file
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE, Credentials
@@ -45,6 +49,9 @@ class Trainer:
         replace: Sequence[Rule] = (),
         on_progress: Callable[[Progress], None] = lambda _: None,
         data: Path | str | None = None,
+        files: Files = "append",
+        fields: Mapping[str, str] | Fields | None = None,
+        queue_mb: float = MOST_MB,
     ) -> None:
         """`folder` is the device's own, for its key, its layers and its notes. `token` is needed the first time.
 
@@ -56,7 +63,15 @@ class Trainer:
 
         `on_progress` is called in the training thread, when the examples have been read and whenever more are saved.
         `data` is the examples' folder, if they have one: a hidden note there tells a wiped device its former name.
+
+        `files` says what the application does with followed files and with `train`'s lists: "append" to them, "replace"
+        them with new data, or keep each line "unique". `fields` says where a line has its prompt, label and so on.
         """
+        if files not in get_args(Files):
+            raise UserError(f"There is no way with files named {files!r}: choose from {', '.join(get_args(Files))}.")
+        self._files, self._fields = files, fields if isinstance(fields, Fields) else Fields(fields)
+        self.queue = Queue(folder, queue_mb)
+        self._inbox: Inbox | None = None
         self._replace = [replace] if isinstance(replace, str) else list(replace)
         Replacer(self._replace)  # a mistake is reported now, and not in the night
         self._on_progress, self._in_use = on_progress, Lock()
@@ -70,6 +85,7 @@ class Trainer:
         with ExitStack() as stack:
             try:
                 stack.enter_context(claim(self._folder))
+                Disk(self._folder).prepare()
                 self._credentials = self._identify(Path(data) if data else None)
                 self._coordinators = (self._folder / "coordinators").read_text().split()
             except OSError as error:
@@ -93,14 +109,15 @@ class Trainer:
 
         It also returns at the byte cap. The next call then waits for a later round, which renews the cap.
 
-        Examples are known by their content, so any that were saved by an earlier call are not trained again. `name`
-        is only for messages. `task` is one that the operator has named; without it, the examples decide.
+        The list counts as a followed file of that `name`: a later call whose list begins with all of this one trains
+        only the rest. Give each new list a new name. The queue is trained too. `task` is one that the operator has
+        named; without it, the examples decide.
 
         A few examples are held back, and the call may last until the round has closed, to measure its last version on
         them. Without `measure` it returns sooner, but a version that no device measures is not released.
         """
         records = examples if isinstance(examples, Sequence) else list(examples)
-        source, after = Source(name, lambda: records, task), 0
+        source, after = Source(name or "examples", lambda: map(self._fields.apply, records), task), 0
         with self._alone():
             self.progress = Progress(0, len(records))
             with suppress(Stopped):
@@ -118,35 +135,45 @@ class Trainer:
         """
         self._limits.stopping.set()
 
-    def forget(self) -> int:
-        """Erases the examples that the device holds back, the only ones of which it has a copy. Returns how many."""
+    def forget(self, waiting_too: bool = False) -> int:
+        """Erases the device's copies of the examples that are saved or held back, or of all. Returns how many."""
         try:
-            return forget_examples(self._folder)
+            return forget_examples(self._folder, waiting_too)
         except OSError as error:
             raise UserError(self._disk_trouble(error)) from None
 
     def retrain_unsure(self) -> None:
         """Takes the examples that may have been trained already for new. Some may then be trained twice."""
-        try:
-            with self._alone():
-                disk = Disk(self._folder)
-                disk.inventory.retrain_unsure()
-                disk.save_inventory()
-        except OSError as error:
-            raise UserError(self._disk_trouble(error)) from None
+        with self._alone():
+            self.queue.settle(train=True)
 
     def train_nightly(
-        self, data: Path | str, nights: int | None = None, tasks: Mapping[str, str] | None = None
+        self,
+        data: Path | str | None = None,
+        nights: int | None = None,
+        tasks: Mapping[str, str] | None = None,
+        inbox: Path | str | None = None,
     ) -> None:
-        """Trains on what is new in the folder's .jsonl files, in every round or in that many. Outlasts a full disk.
+        """Trains the queue in every round, or in that many. Outlasts a full disk.
 
-        `tasks` maps patterns of files, such as chat-*.jsonl, to tasks that the operator has named.
+        It also trains what is new in the files of `data`, which it leaves as they are, and moves the files of `inbox`
+        into the queue. `tasks` maps patterns of files, such as chat-*.jsonl, to tasks that the operator has named.
         """
-        if Path(data).resolve() == self._folder.resolve():
-            raise UserError(f"{data} cannot hold both the examples and the device's state: give each its own folder.")
+        folders, patterns = [Path(each).resolve() for each in (data, inbox) if each], tasks or {}
+        if self._folder.resolve() in folders:
+            raise UserError(
+                f"{self._folder} cannot hold both the examples and the device's state: give each its own folder."
+            )
+        if data and inbox and folders[1].is_relative_to(folders[0]):
+            raise UserError(f"The inbox {inbox} is in the data folder, so its files would count twice: move it out.")
+
+        def sources(_night: int) -> list[Source]:
+            return with_tasks(folder_sources(Path(data), self._fields), patterns) if data else []
+
         log.info("This is device %s, with %d MB of memory. Waiting for a round.", self.name, self._memory_bytes >> 20)
         with self._alone():
-            self._train_nights(lambda _: with_tasks(folder_sources(Path(data)), tasks or {}), nights)
+            self._inbox = Inbox(Path(inbox), self.queue, patterns, self._fields) if inbox else None
+            self._train_nights(sources, nights)
 
     @contextmanager
     def _alone(self) -> Iterator[None]:
@@ -194,6 +221,7 @@ class Trainer:
             device = Device(
                 self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind,
                 link, self._limits, measures, self._replace, self._report, waits_at_cap=waits_at_cap,
+                files=self._files, inbox=self._inbox,
             )  # fmt: skip
             return device.night(after), device
         except OSError as error:

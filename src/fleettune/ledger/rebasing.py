@@ -15,6 +15,7 @@ def rebase(state: State, record: Rebase) -> str | None:
     if carried := sum(len(cluster.pending) for cluster in state.clusters.values()):
         return f"acknowledged updates ({carried}) are carried into round {state.round.merging_in}"
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []
+    state.retrains = {}
     state.grouping, state.era = state.grouping + 1, state.number
     examples = sum(device.position for device in state.devices.values())
     state.answers = replace(state.answers, rebased_in=state.number, examples_before_rebase=examples)

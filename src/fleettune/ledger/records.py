@@ -93,10 +93,19 @@ class LineCounts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     skipped: int = 0
     trimmed: int = 0
     unsure: int = 0
-    repeated: int = 0
+    rewritten: int = 0
     missing: int = 0
     held_back: int = 0
     unread: int = 0
+    erased: int = 0
+
+
+class Retrain(Record, frozen=True):
+    """The operator's order that devices train again what they saved in that cluster and round."""
+
+    cluster: str
+    round: int
+    except_devices: list[str] = []
 
 
 class BacklogReport(Record, frozen=True):
@@ -376,7 +385,7 @@ AnyRecord = (
     Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
     | Waiting | SetEpochs
     | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
-    | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
+    | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
 )  # fmt: skip
 
 

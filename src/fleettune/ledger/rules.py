@@ -22,7 +22,7 @@ MAX_STRIKES = 3
 UNUSED_LEG = 5
 COMMAND_LASTS_S = 600
 """For this long the ledger knows a copy of a command. The store's own memory of a resent record goes by wall clocks."""
-_COMMANDS = r.SetEpochs | r.Invite | r.Withdraw | r.Retire | r.NameCluster | r.Rebase | ByTheOperator
+_COMMANDS = r.SetEpochs | r.Invite | r.Withdraw | r.Retire | r.NameCluster | r.Rebase | r.Retrain | ByTheOperator
 
 
 class Rejected(Struct, frozen=True):
@@ -91,6 +91,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _republish(state, record)
         case r.NameCluster():
             return _rejected_if(releases.name_cluster(state, record))
+        case r.Retrain():
+            return _rejected_if(_retrain(state, record))
         case r.Restored():
             return _restore(state, record)
         case _:
@@ -99,6 +101,20 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
 
 def _rejected_if(why: str | None) -> Verdict:
     return Rejected(why) if why else None
+
+
+def _retrain(state: State, record: r.Retrain) -> str | None:
+    oldest = state.round.number - KEPT_ROUNDS + 1
+    if record.cluster not in state.clusters:
+        return f"there is no cluster {record.cluster}"
+    if not max(1, oldest) <= record.round <= state.round.number - state.round.open:
+        return f"round {record.round} is not one of the last {KEPT_ROUNDS} that have closed"
+    if unknown := set(record.except_devices) - state.devices.keys():
+        return f"there is no device {min(unknown)}"
+    kept = {number: order for number, order in state.retrains.items() if order.round >= oldest}
+    same = (number for number, order in kept.items() if (order.cluster, order.round) == (record.cluster, record.round))
+    state.retrains = kept | {next(same, state.number): record}  # devices follow each number once
+    return None
 
 
 def _admit_command(state: State, envelope: r.Envelope) -> str | None:

@@ -8,7 +8,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from fleettune.ledger.answers import Answers
-from fleettune.ledger.records import Assignment, BacklogReport, Terms, Update
+from fleettune.ledger.records import Assignment, BacklogReport, Retrain, Terms, Update
 from fleettune.ledger.release_records import Holding
 from fleettune.ledger.release_state import Versions
 from fleettune.ledger.version import Version
@@ -247,6 +247,8 @@ class State(Struct):
     """The number of the latest restore or rebase. What devices were told before it may no longer hold."""
     bare_pairs: bool = False
     """Whether plain pairs have no start token, as the adapters of a deployment that 0.1.0 began have learnt them."""
+    retrains: dict[int, Retrain] = {}
+    """The orders of which devices may still have the examples, by their records' numbers."""
     commands: dict[int, float] = {}
     """The nonce of each recent command of the operator's, and when it landed."""
 

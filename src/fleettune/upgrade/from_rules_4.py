@@ -15,6 +15,7 @@ NOT_COPIED = {
     "Version": {"optimizer"},
     "Cluster": {"served", "withheld", "waiting", "left", "stands_in", "tail", "spare", "measuring"},
     "Device": {"uses"},
+    "LineCounts": {"repeated"},
     "BacklogReport": {"lacks"},
     "Review": {"is_noise", "failed", "strays", "withheld", "is_base_better", "may_be_spoilt", "is_unheard"}
     | {"better_off", "cut_back_to", "latest_rises"},

@@ -39,7 +39,6 @@ class Call(Generic[Request, Reply]):
 
 HELLO = Call("coordinator", "Hello", pb.HelloRequest, pb.HelloReply)
 CHECK_IN = Call("coordinator", "CheckIn", pb.CheckInRequest, pb.CheckInReply)
-FORERUNNERS = Call("coordinator", "Forerunners", pb.ForerunnersRequest, pb.ForerunnersReply)
 CANDIDATES = Call("coordinator", "Candidates", pb.CandidatesRequest, pb.CandidatesReply)
 CATALOGUE = Call("coordinator", "Catalogue", pb.CatalogueRequest, pb.CatalogueReply)
 FETCH = Call("coordinator", "Fetch", pb.FetchRequest, pb.FetchReply)

@@ -811,76 +811,31 @@ class HoldingsReply(_message.Message):
 Global___HoldingsReply: _TypeAlias = HoldingsReply  # noqa: Y015
 
 @_typing.final
-class ForerunnersRequest(_message.Message):
-    """From a depot's device that has saved nothing under its name, and may have had another."""
+class Retrain(_message.Message):
+    """The operator's order to train again what a device saved in that cluster and round."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
-    PROOFS_FIELD_NUMBER: _builtins.int
-    @_builtins.property
-    def proofs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
-        """keyed hashes of those runs of its examples whose tags it was shown"""
-
+    NUMBER_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    ROUND_FIELD_NUMBER: _builtins.int
+    number: _builtins.int
+    cluster: _builtins.str
+    round: _builtins.int
     def __init__(
         self,
         *,
-        proofs: _abc.Iterable[_builtins.bytes] | None = ...,
+        number: _builtins.int = ...,
+        cluster: _builtins.str = ...,
+        round: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["proofs", b"proofs"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "number", b"number", "round", b"round"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
-Global___ForerunnersRequest: _TypeAlias = ForerunnersRequest  # noqa: Y015
-
-@_typing.final
-class ForerunnersReply(_message.Message):
-    DESCRIPTOR: _descriptor.Descriptor
-
-    @_typing.final
-    class BookmarksEntry(_message.Message):
-        DESCRIPTOR: _descriptor.Descriptor
-
-        KEY_FIELD_NUMBER: _builtins.int
-        VALUE_FIELD_NUMBER: _builtins.int
-        key: _builtins.str
-        value: _builtins.bytes
-        def __init__(
-            self,
-            *,
-            key: _builtins.str = ...,
-            value: _builtins.bytes = ...,
-        ) -> None: ...
-        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
-        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-        def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-    TAGS_FIELD_NUMBER: _builtins.int
-    BOOKMARKS_FIELD_NUMBER: _builtins.int
-    @_builtins.property
-    def tags(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
-        """if there were no proofs: those of its depot's bookmarks"""
-
-    @_builtins.property
-    def bookmarks(self) -> _containers.ScalarMap[_builtins.str, _builtins.bytes]:
-        """those that the proofs fit, by their devices' names"""
-
-    def __init__(
-        self,
-        *,
-        tags: _abc.Iterable[_builtins.bytes] | None = ...,
-        bookmarks: _abc.Mapping[_builtins.str, _builtins.bytes] | None = ...,
-    ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmarks", b"bookmarks", "tags", b"tags"]  # noqa: Y015
-    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-Global___ForerunnersReply: _TypeAlias = ForerunnersReply  # noqa: Y015
+Global___Retrain: _TypeAlias = Retrain  # noqa: Y015
 
 @_typing.final
 class HelloRequest(_message.Message):
@@ -972,6 +927,7 @@ class HelloReply(_message.Message):
     ERA_FIELD_NUMBER: _builtins.int
     ERA_POSITIONS_FIELD_NUMBER: _builtins.int
     POSITION_FIELD_NUMBER: _builtins.int
+    RETRAINS_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     REVIEWED_FIELD_NUMBER: _builtins.int
@@ -1011,6 +967,10 @@ class HelloReply(_message.Message):
         """this device's position at the end of each era that led to this one"""
 
     @_builtins.property
+    def retrains(self) -> _containers.RepeatedCompositeFieldContainer[Global___Retrain]:
+        """the latest orders that are for this device"""
+
+    @_builtins.property
     def released(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
         """each cluster's version; empty from a round's close until it is reviewed"""
 
@@ -1040,6 +1000,7 @@ class HelloReply(_message.Message):
         era: _builtins.int = ...,
         era_positions: _abc.Mapping[_builtins.int, _builtins.int] | None = ...,
         position: _builtins.int = ...,
+        retrains: _abc.Iterable[Global___Retrain] | None = ...,
         held_back: _builtins.int = ...,
         cluster: _builtins.str = ...,
         reviewed: _builtins.bool = ...,
@@ -1051,7 +1012,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1070,6 +1031,7 @@ class CheckInRequest(_message.Message):
     AVOID_FIELD_NUMBER: _builtins.int
     LOST_LEG_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
+    WANTS_BOOKMARK_FIELD_NUMBER: _builtins.int
     LAYERS_FIELD_NUMBER: _builtins.int
     MEASURES_FIELD_NUMBER: _builtins.int
     LINES_FIELD_NUMBER: _builtins.int
@@ -1100,6 +1062,8 @@ class CheckInRequest(_message.Message):
     """its last leg, if a server said that it had ended: a clone may have begun another"""
     era: _builtins.int
     """the one in which its night began"""
+    wants_bookmark: _builtins.bool
+    """it asks only for its position and bookmark"""
     layers: _builtins.int
     """how many of the model's layers it holds; 0 if all"""
     measures: _builtins.bool
@@ -1153,6 +1117,7 @@ class CheckInRequest(_message.Message):
         avoid: _builtins.str = ...,
         lost_leg: _builtins.int = ...,
         era: _builtins.int | None = ...,
+        wants_bookmark: _builtins.bool = ...,
         layers: _builtins.int = ...,
         measures: _builtins.bool = ...,
         lines: Global___LineCounts | None = ...,
@@ -1172,7 +1137,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "round", b"round", "sighting", b"sighting", "stays", b"stays"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "round", b"round", "sighting", b"sighting", "stays", b"stays", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -1289,7 +1254,7 @@ Global___CandidatesReply: _TypeAlias = CandidatesReply  # noqa: Y015
 
 @_typing.final
 class LineCounts(_message.Message):
-    """What a device made of the new lines in its files."""
+    """What a device made of its new examples."""
 
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -1298,10 +1263,11 @@ class LineCounts(_message.Message):
     SKIPPED_FIELD_NUMBER: _builtins.int
     TRIMMED_FIELD_NUMBER: _builtins.int
     UNSURE_FIELD_NUMBER: _builtins.int
-    REPEATED_FIELD_NUMBER: _builtins.int
     MISSING_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
     UNREAD_FIELD_NUMBER: _builtins.int
+    REWRITTEN_FIELD_NUMBER: _builtins.int
+    ERASED_FIELD_NUMBER: _builtins.int
     usable: _builtins.int
     broken: _builtins.int
     """not an example"""
@@ -1311,14 +1277,16 @@ class LineCounts(_message.Message):
     """usable once cut to the token limit"""
     unsure: _builtins.int
     """left out, since they may have been trained already"""
-    repeated: _builtins.int
-    """taken for new, though each equals a trained line that has gone"""
     missing: _builtins.int
     """saved under its name without its knowledge, and not found in its files"""
     held_back: _builtins.int
     """kept out of training to measure with, and not among the usable"""
     unread: _builtins.int
-    """files, not lines: data files that it cannot read"""
+    """files, not lines: data files that it cannot read, or that are left in its inbox"""
+    rewritten: _builtins.int
+    """those of the unsure that equal saved lines of a rewritten file. The rest are parked"""
+    erased: _builtins.int
+    """wanted again, by a restore or an order, after their text was erased"""
     def __init__(
         self,
         *,
@@ -1327,14 +1295,15 @@ class LineCounts(_message.Message):
         skipped: _builtins.int = ...,
         trimmed: _builtins.int = ...,
         unsure: _builtins.int = ...,
-        repeated: _builtins.int = ...,
         missing: _builtins.int = ...,
         held_back: _builtins.int = ...,
         unread: _builtins.int = ...,
+        rewritten: _builtins.int = ...,
+        erased: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "held_back", b"held_back", "missing", b"missing", "repeated", b"repeated", "skipped", b"skipped", "trimmed", b"trimmed", "unread", b"unread", "unsure", b"unsure", "usable", b"usable"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "erased", b"erased", "held_back", b"held_back", "missing", b"missing", "rewritten", b"rewritten", "skipped", b"skipped", "trimmed", b"trimmed", "unread", b"unread", "unsure", b"unsure", "usable", b"usable"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1973,7 +1942,7 @@ class HandInRequest(_message.Message):
     loss: _builtins.float
     """the leg's mean, for reports"""
     bookmark: _builtins.bytes
-    """encrypted: which examples are saved once this update is. At most 256 bytes"""
+    """encrypted: which examples are saved once this update is. At most 1,536 bytes"""
     @_builtins.property
     def receipt(self) -> Global___Sealed: ...
     def __init__(

@@ -40,7 +40,7 @@ class OnlyWhatADeviceInstalls:
 sys.meta_path.insert(0, OnlyWhatADeviceInstalls())
 from fleettune.cli import main
 from fleettune.device.examples import backlog
-backlog.HELD_TOKENS = 2000  # so that there are several legs
+backlog.WINDOW_ROWS = 100  # so that there are several legs
 main()
 """
 

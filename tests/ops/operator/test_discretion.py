@@ -7,12 +7,12 @@ import threading
 import pytest
 
 from fleettune.device.examples import backlog
-from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.batch import Batch
 from fleettune.model.tokens import Encoder
+from tests.support.examples import held_back_in
 from tests.support.servers import sums
 from tests.support.site import running_site, until
 
@@ -31,7 +31,7 @@ def calls(count: int, first: int = 0) -> list[tuple[str, str]]:
 
 
 def held_back(folder) -> list[str]:
-    return [TOKENS.decode(ids) for night in HeldBack(folder / "held-back.json").nights for ids, *_ in night.examples]
+    return [TOKENS.decode(ids) for night in held_back_in(folder) for ids, *_ in night.examples]
 
 
 def night(site, trainer: Trainer, examples) -> tuple[int, int]:
@@ -70,7 +70,7 @@ def test_no_secret_is_computed_on_or_kept_and_a_revoked_device_keeps_nothing(sit
 
 
 def test_a_trainer_reports_progress_and_when_stopped_loses_and_repeats_nothing(site, monkeypatch):
-    monkeypatch.setattr(backlog, "HELD_TOKENS", 2000)  # so that there are several legs
+    monkeypatch.setattr(backlog, "WINDOW_ROWS", 100)  # so that there are several legs
     folder, reports = site.folder / "stopper", []
 
     def on_progress(progress) -> None:

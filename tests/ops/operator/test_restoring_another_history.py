@@ -49,7 +49,7 @@ def test_a_state_folder_from_before_a_restore_trains_nothing_that_was_saved_afte
         site.write("van/tuesday.jsonl", 40)
         assert night() == 40
         site.stop("van")
-        shutil.copytree(state := next(tmp_path.rglob("inventory")).parent, tmp_path / "copy", symlinks=True)
+        shutil.copytree(state := next(tmp_path.rglob("examples.db")).parent, tmp_path / "copy", symlinks=True)
         site.write("van/wednesday.jsonl", 30)
         (tmp_path / "van/tuesday.jsonl").unlink()
         restore(site, "monday")

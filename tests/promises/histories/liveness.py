@@ -35,12 +35,18 @@ def lost_disks(record: Record) -> Counter[tuple[str, int]]:
     return Counter((line["device"], line["night"]) for line in restarts if line["disk"] != "same")
 
 
+def most_held_back(record: Record, device: str, night: int) -> int:
+    """So many for each cluster that it trained in."""
+    sent = (line for line in record.histories.get(device, ()) if line["event"] == "sent" and line["night"] == night)
+    return record.held_back * max(1, len({line["cluster"] for line in sent}))
+
+
 def coverage(record: Record) -> Breaches:
     """F4, for a window that allows it."""
     merged, disks_lost, slow = merged_by_night(record), lost_disks(record), []
     for (device, name), examples in record.data.items():
         night = int(name.removeprefix("night-").removesuffix(".jsonl"))
-        held_back = record.held_back * (1 + disks_lost[device, night])
+        held_back = most_held_back(record, device, night) * (1 + disks_lost[device, night])
         if record.is_normal(device) and not 0 <= len(examples) - merged[device, name, night] <= held_back:
             yield f"{device} had no fault, and {merged[device, name, night]} of {len(examples)} of {name} were merged"
         if record.is_slow(device) and not record.has_own_fault(device) and examples:
@@ -66,7 +72,7 @@ def true_report(record: Record) -> Breaches:
         for device in record.devices:
             said, name = night["devices"].get(device, {}), f"night-{number}.jsonl"
             unmerged = len(record.data.get((device, name), [])) - merged[device, name, number]
-            held_back = record.held_back * (1 + disks_lost[device, number])
+            held_back = most_held_back(record, device, number) * (1 + disks_lost[device, number])
             if not said.get("outcome"):
                 yield f"the report gives no outcome for {device} in night {number}"
             elif said["outcome"] == "merged" and not (

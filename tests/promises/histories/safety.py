@@ -47,41 +47,22 @@ def updates_once(record: Record) -> Breaches:
 
 
 def examples_once(record: Record) -> Breaches:
-    """U4: a device's updates follow on from one another, and have the tokens of the next lines of the night's file.
-
-    The lines that it holds back are the file's last, so they shift none of the others. But on a night of several
-    tasks it holds some back from the middle, and then the tokens are those of the next lines but a few. If it has put
-    some lines off, they are those of the very lines that it queued there, none of which was trained before.
-    """
-    positions, trained, orders = Counter[str](), defaultdict[tuple[str, str], set[int]](set), _orders(record)
-    several_tasks = Counter((line["device"], line["night"]) for line in record.events("held_back_from_runs"))
+    """U4: a device's updates follow on from one another, and have the tokens of the very lines that it chose for them,
+    none of which was trained before."""
+    positions, trained = Counter[str](), defaultdict[tuple[str, str], set[int]](set)
+    chosen = {f"u{line['leg']}": line["rows"] for line in record.events("chosen")}
     for line in record.updates():
         device = line["device"]
         if line["position"] != positions[device]:
             yield f"{line['update']} starts at example {line['position']} of {device}, not at {positions[device]}"
         positions[device] = line["position"] + line["examples"]
-        file = device, file_of(line)
-        count, spare = line["examples"], record.held_back * several_tasks[device, line["trained_for"]]
+        file, count = (device, file_of(line)), line["examples"]
         examples = {each.row: each for each in record.data[file] if each.row not in trained[file]}
-        rows = list(examples)[: count + spare]
-        if (order := orders.get(line["update"])) is not None:
-            rows = [order.get(line["position"] + place) for place in range(count)]
-        lengths = sorted(len(examples[row].ids) for row in examples.keys() & rows)
-        trained[file].update(rows[:count])
-        if len(lengths) < count or not sum(lengths[:count]) <= line["tokens"] <= sum(lengths[::-1][:count]):
+        rows = [row for _, start, stop in chosen.get(line["update"], ()) for row in range(start, stop)][:count]
+        lengths = [len(examples[row].ids) for row in examples.keys() & rows]
+        trained[file].update(rows)
+        if len(lengths) < count or sum(lengths) != line["tokens"]:
             yield f"{line['update']} counts other examples or tokens than {file} has there"
-
-
-def _orders(record: Record) -> dict[str, dict[int, int] | None]:
-    """For each update whose device had put lines off, the row that it had queued at each position."""
-    orders, latest = {}, {}
-    for line in record.events("read", "handed"):
-        if line["event"] == "handed":
-            orders[f"u{line.get('leg')}"] = latest.get(line["device"])
-        else:
-            rows = [row for _, start, stop in line.get("order", ()) for row in range(start, stop)]
-            latest[line["device"]] = dict(enumerate(rows, line["position"])) if rows else None
-    return orders
 
 
 def nothing_spoilt_is_saved(record: Record) -> Breaches:

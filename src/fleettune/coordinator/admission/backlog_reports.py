@@ -55,7 +55,8 @@ class BacklogReporter:
     async def record_stop(self, name: str, request: pb.CheckInRequest) -> None:
         device, excuse = self._ledger.state.devices[name], Reason.BYTE_CAP if request.at_byte_cap else None
         if seen := device.backlog_report:
-            request.backlog.total, request.lines.unsure = request.backlog.total or seen.total, seen.lines.unsure
+            request.backlog.total = request.backlog.total or seen.total
+            request.lines.unsure, request.lines.rewritten = seen.lines.unsure, seen.lines.rewritten
         await self.record(name, request, device.cluster, excuse)
 
 
@@ -80,4 +81,4 @@ def _line_counts(device: Device, request: pb.CheckInRequest) -> LineCounts:
     """The highest counts reported in this round, since a restarted device omits lines that it has already passed."""
     said = device.backlog_report.lines if device.backlog_report else LineCounts()
     most = {name: max(getattr(said, name), getattr(request.lines, name)) for name in LineCounts.__struct_fields__}
-    return LineCounts(**most | {"unsure": request.lines.unsure})
+    return LineCounts(**most | {"unsure": request.lines.unsure, "rewritten": request.lines.rewritten})

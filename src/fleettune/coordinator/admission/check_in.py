@@ -69,6 +69,11 @@ class CheckInService:
             era=state.era,
             era_positions=device.era_positions,
             position=device.position,
+            retrains=[
+                pb.Retrain(number=number, cluster=order.cluster, round=order.round)
+                for number, order in state.retrains.items()
+                if name not in order.except_devices
+            ],
             replace=self._replace,
             held_back=self._settings.held_back,
         )
@@ -87,7 +92,7 @@ class CheckInService:
             return pb.CheckInReply(finished="the device has stopped")
         if request.rehearses:
             return await self._stand_by(name, device, request)
-        if backlog.position != device.position:
+        if backlog.position != device.position or request.wants_bookmark:
             return pb.CheckInReply(position=device.position, bookmark=device.bookmark)
         if device.excuse and device.excuse not in OWN_LIMITS:
             raise Refused(device.excuse, "too many of its updates in a row were refused or lost tonight")

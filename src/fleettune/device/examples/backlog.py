@@ -1,43 +1,45 @@
-"""Reads a device's sources against its inventory: what is new is tokenized and queued, and the rest is counted."""
+"""What a device has to train tonight. It is chosen on disk, and one cluster's next examples are held in memory."""
 
+import json
 import logging
-import sys
-import zlib
+import math
+import sqlite3
 from array import array
-from bisect import bisect
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import groupby
 from typing import NamedTuple
 
-import numpy as np
-
+from fleettune.device.examples import saving
+from fleettune.device.examples.catching_up import seek
+from fleettune.device.examples.database import UNSURE, Kind, Row, one
 from fleettune.device.examples.encoding import Examples
-from fleettune.device.examples.files import spelt, why_unreadable
 from fleettune.device.examples.findings import Findings
-from fleettune.device.examples.held_back import how_many
-from fleettune.device.examples.inventory import Inventory
-from fleettune.device.examples.lines import (
-    Lines,
-    Status,
-    copies_before,
-    digest_of,
-    is_saved,
-    is_settled,
-    joined,
-    new_lines,
-)
+from fleettune.device.examples.following import Followed
+from fleettune.device.examples.held_back import IS_CONFIRMED, hold, how_many
 from fleettune.device.examples.replacing import Replacer
-from fleettune.device.examples.sources import Source
-from fleettune.model.shapes import Broken, Example, example_of, parse_example
-from fleettune.model.tokens import Encoder, Unusable
+from fleettune.device.examples.retention import retrain, tidy
+from fleettune.device.examples.texts import Text, Texts
+from fleettune.model.tokens import Encoded, Encoder, Unusable
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.fingerprint import TELLING
 
 log = logging.getLogger(__name__)
 
-HELD_TOKENS = 4 << 20
-"""A longer queue is held in memory a part at a time."""
-OWN_IDS = 0.999
-"""The share of a file's lines that must differ, since one may have been written twice."""
+WINDOW_ROWS, WINDOW_TOKENS = 4096, 4 << 20
+"""The most that is in memory at once."""
+_OVERLAP = 4 * TELLING
+"""Rows that two windows share as they are placed, so that an edge cuts no run too short to tell."""
+QUEUE = "the queue"
+"""Stands for all added examples among the names of the sources."""
+_ERASED = "its text has been erased"
+_IS_THERE = f"(kind != {Kind.FILE} OR is_open)"
+_LATEST_WORK = f"""SELECT id FROM rows WHERE state = {Row.WAITING} AND cluster = own.cluster
+    ORDER BY id DESC LIMIT 1 OFFSET {TELLING - 1}"""
+
+Place = Callable[[Examples, Sequence[str]], Sequence[str]]
+"""Given some consecutive examples and their tasks' names, gives each one's cluster, or "" if it fits none."""
 
 
 class Progress(NamedTuple):
@@ -46,215 +48,272 @@ class Progress(NamedTuple):
     usable: int
 
 
-class _Scan(NamedTuple):
-    source: Source
-    lines: Lines
-    broken: array
-    """For each broken line, how many sound ones come before it."""
-    reasons: list[str]
-    """Why each of those is broken."""
-    checksums: array
-    has_ids: bool
-    """Whether every sound line has one of its own, and not an item's number."""
+@dataclass
+class Window:
+    rows: array = field(default_factory=lambda: array("q"))
+    examples: Examples = field(default_factory=Examples)
+    tasks: list[str] = field(default_factory=list)
+
+    def add(self, row: int, encoded: Encoded, digest: int, task: str) -> None:
+        self.rows.append(row)
+        self.examples.add(encoded, digest)
+        self.tasks.append(task)
+
+    def only(self, rows: Collection[int], after: "Window | None" = None) -> "Window":
+        part = after or Window()
+        for index, row in enumerate(self.rows):
+            if row in rows:
+                ids, answer, ignored = self.examples[index]
+                encoded = Encoded(ids.tolist(), answer, False, tuple(ignored))
+                part.add(row, encoded, self.examples.digests[index], self.tasks[index])
+        return part
 
 
 class Backlog:
+    """The rows that waited when it was made. Rows that are added later are left for the next."""
+
     def __init__(
         self,
-        inventory: Inventory,
-        sources: Sequence[Source],
-        encoder: Encoder,
-        hold_back: int = 0,
+        followed: Followed,
+        night: int,
+        encoder: Callable[[], Encoder],
+        token_limit: int,
         replacer: Replacer | None = None,
-        also_hold: Collection[int] = (),
-        put_off: Iterable[int] = (),
-        most_in_memory: int = sys.maxsize,
+        retrains: Sequence[pb.Retrain] = (),
     ) -> None:
-        """Sets aside up to `hold_back` of the newest examples, and those at the places `also_hold` among the usable.
+        """Tokenizes every untrained row, and so finds those that must be skipped tonight."""
+        self._database = database = followed.database
+        self.followed, self._night, self._encoder, self._replacer = followed, night, encoder, replacer
+        self._texts, self._most_rows = Texts(database, followed.sources), min(WINDOW_ROWS, WINDOW_TOKENS // token_limit)
+        self._window, self._held, self._cached = Window(), Window(), Window()
+        self.first = self.total = 0
+        """The position of the first of `examples`, and that which the device will have when nothing is left."""
+        self._began_at: int | None = None
+        self.cluster = ""
+        self.waiting = dict[str, int]()
+        """For each cluster, how many rows are to be trained there. "" has those that fit none, or are not placed."""
+        self.counts = Counter(broken=followed.broken, unread=followed.unread, skipped=0, trimmed=0, erased=0)
+        self.has_moved = False
+        """Whether a file has changed since it was read, so that some of its rows are left out."""
+        with database.writing() as db:
+            if again := retrain(db, retrains):
+                log.info("The operator has asked for %d examples to be trained again.", again)
+            self._last = one(db, "SELECT coalesce(max(id), 0) FROM rows")
+            db.execute(f"UPDATE queues SET is_open = 0 WHERE kind = {Kind.ADDED} AND is_open")
+        self._examine()
+        with database.writing() as db:
+            seek(db, followed.files, followed.is_whole)
+            tidy(db, night, followed.is_whole)
 
-        The lines with the digests `put_off` are queued after all others, and are never the newest.
+    @property
+    def examples(self) -> Examples:
+        """The next ones of `cluster`, in the order in which they are trained."""
+        return self._window.examples
+
+    @property
+    def tasks(self) -> list[str]:
+        """The name that the application gave each one's task, or ""."""
+        return self._window.tasks
+
+    @property
+    def held_back(self) -> Examples:
+        """Those that the first leg of these `examples` holds back."""
+        return self._held.examples
+
+    def place(self, place: Place | None) -> None:
+        """Stores each waiting row's cluster. Without `place`, all rows are taken in their order."""
+        if place is None:
+            with self._database.writing() as db:
+                db.execute(f"UPDATE rows SET cluster = '' WHERE state = {Row.WAITING} AND cluster != ''")
+            return
+        overlap = Window()
+        for part in map(self._load, self._parts(f"state = {Row.WAITING}")):
+            settled, window = len(overlap.rows) // 2, part.only(set(part.rows), overlap) if overlap.rows else part
+            clusters = place(window.examples, window.tasks) if window.rows else []
+            overlap = window.only(window.rows[-_OVERLAP:])
+            with self._database.writing() as db:
+                db.executemany(
+                    f"UPDATE rows SET cluster = ?1 WHERE id = ?2 AND state = {Row.WAITING} AND cluster != ?1",
+                    zip(clusters[settled:], window.rows[settled:], strict=True),
+                )
+
+    def select(self, most_held_back: int, spent: Collection[str] = ()) -> bool:
+        """Loads the next rows of one cluster. False if no row waits: the examples in memory then stay.
+
+        The cluster of the device's latest work is trained last, since a device is said to be in its last one. Only
+        "", and then those whose allowance is `spent`, come after it.
         """
-        self._inventory, self._also_hold, self._most_in_memory = inventory, also_hold, most_in_memory
-        self.first = self.total = inventory.position
-        """The queue runs from the position `first` to `total`, and `examples` holds its beginning."""
-        self.examples, self.held_back = Examples(), Examples()
-        self.tasks: list[str] = []
-        self.held_back_tasks: list[str] = []
-        """The task of each example's source."""
-        self._held_after: list[tuple[int, int]] = []
-        """For each held-back line, the index of the example before it, and its own digest."""
-        self._stretches: list[tuple[str, int, int]] = []
-        scans = [scan for source in sources if (scan := _scan(source))]
-        self._names = [scan.source.name for scan in scans]
-        unread = sorted({source.name for source in sources} - set(self._names))
-        with_ids = {file for file, scan in enumerate(scans) if scan.has_ids}
-        repeated = inventory.reread([scan.lines for scan in scans], unread, with_ids)
-        self.counts = Counter(repeated=repeated, broken=0, skipped=0, trimmed=0)
-        late = _first_new(inventory.files, Counter(put_off))
-        self._late = joined([lines[is_late] for lines, is_late in zip(inventory.files, late, strict=True)])["digest"]
-        new = inventory.count(Status.NEW) - len(self._late)
-        self._to_queue = new - how_many(new, hold_back)
-        self._replacer, self._copies = replacer, copies_before(inventory.files) if replacer else []
-        skipped = [self._queue(file, scan, encoder, ~late[file]) for file, scan in enumerate(scans)]
-        self.in_turn = self.total - self.first
-        """How many come before those that were put off."""
-        self._to_queue = sys.maxsize
-        for file, scan in enumerate(scans):
-            skipped[file] |= self._queue(file, scan, encoder, late[file])
-        bad = [
-            new_lines([*scan.checksums, *scan.lines["digest"][list(rows)].tolist()])
-            for scan, rows in zip(scans, skipped, strict=True)
-        ]
-        left_out = [
-            lines["digest"].astype(np.uint32) + copies for lines, copies in zip(bad, copies_before(bad), strict=False)
-        ]
-        for file, scan in enumerate(scans):
-            self._count_left_out(file, scan, skipped[file], left_out[file])
-        inventory.left_out = np.sort(np.concatenate([np.zeros(0, np.uint32), *left_out]))
-        self.counts.update(usable=self.total - self.first, unsure=inventory.count(Status.UNSURE))
-        self.counts.update(held_back=len(self.held_back), unread=len(sources) - len(scans))
+        with self._database.reading() as db:
+            position = one(db, "SELECT position FROM device")
+            counts = dict(
+                db.execute(
+                    f"SELECT cluster, count(*) FROM rows AS own WHERE state = {Row.WAITING} AND id <= {self._last} "
+                    f"GROUP BY cluster ORDER BY ({_LATEST_WORK}), min(id)"
+                ).fetchall()
+            )
+            to_hold = {name: _to_hold(db, self._night, name, counts, most_held_back) for name in counts}
+            held = one(db, f"SELECT count(*) FROM held_back WHERE night = ? AND {IS_CONFIRMED}", self._night)
+            unsure = dict(
+                db.execute(
+                    "SELECT state, count(*) FROM rows JOIN queues ON queues.id = queue "
+                    f"WHERE state IN {UNSURE} AND {_IS_THERE} GROUP BY state"
+                ).fetchall()
+            )
+        self.waiting = {name: count - to_hold[name] for name, count in counts.items()}
+        self.total = position + sum(self.waiting.values())
+        self.counts["usable"], self.counts["held_back"] = self.total - position, held + sum(to_hold.values())
+        self.counts["unsure"], self.counts["rewritten"] = sum(unsure.values()), unsure.get(Row.REWRITTEN, 0)
+        if not counts:
+            self.first, self._held = position - len(self.examples), Window()
+            return False
+        self.first, self.cluster = position, min(counts, key=lambda name: (name in spent, not name))
+        self._began_at = position if self._began_at is None else self._began_at
+        self._window = self._held = Window()  # two at once may not fit
+        rows = next(self._parts(f"state = {Row.WAITING} AND cluster = ?", self.cluster), [])
+        if len((window := self._load(rows)).rows) < max(1, len(rows)):
+            return self.select(most_held_back, spent)
+        # From the middle, since the rows at either end may lie beside another task's, and be of that.
+        middle = set(rows[(len(rows) - to_hold[self.cluster] + 1) // 2 :][: to_hold[self.cluster]])
+        self._window, self._held = window.only(set(rows) - middle) if middle else window, window.only(middle)
+        return True
 
-    @property
-    def is_spent(self) -> bool:
-        """Whether the examples in memory are all trained, while more are queued on disk."""
-        return self.first + len(self.examples) <= self._inventory.position < self.total
+    def is_spent(self, position: int) -> bool:
+        """Whether `select` is due: the examples in memory are trained, or another process has withdrawn some."""
+        rest = self._window.rows[position - self.first :]
+        if not rest:
+            return position < self.total
+        with self._database.reading() as db:
+            among = "id IN (SELECT value FROM json_each(?))"
+            waits = one(
+                db, f"SELECT count(*) FROM rows WHERE {among} AND +state = {Row.WAITING}", json.dumps(list(rest))
+            )
+        return bool(waits < len(rest))
 
-    @property
-    def has_more_in_turn(self) -> bool:
-        """Whether examples that were not put off wait on disk."""
-        return self.in_turn > len(self.examples)
+    def commit_leg(self, position: int, ticket: pb.Ticket) -> list[tuple[str, int, int]]:
+        """Writes down the rows that this ticket may train. Returns them as ranges of each source's sound lines."""
+        night, held = self._night, self._held if position == self.first else Window()
+        rows = self._window.rows[position - self.first :][: ticket.max_examples].tolist()
+        leg = saving.LegRows(
+            ticket.leg, night, ticket.cluster, rows, held.rows.tolist(), self.followed.files, self._began_at or 0
+        )
+        with self._database.writing() as db:
+            saving.commit_leg(db, leg)
+            hold(db, night, ticket.cluster, position, held.examples.some(0, len(held.rows)))
+            lines = db.execute(
+                "SELECT coalesce(name, ''), seq, queue FROM rows JOIN queues ON queues.id = queue "
+                "WHERE rows.id IN (SELECT value FROM json_each(?)) ORDER BY rows.id",
+                [json.dumps(rows)],
+            ).fetchall()
+        ranges = ([*own] for _, own in groupby(enumerate(lines), key=lambda each: (each[1][1] - each[0], each[1][2])))
+        return [(own[0][1][0], own[0][1][1], own[-1][1][1] + 1) for own in ranges]
 
-    @property
-    def order(self) -> list[tuple[str, int, int]] | None:
-        """The queue as ranges of each source's unbroken lines, or None if none is out of its turn."""
-        return self._stretches if self.first + self.in_turn < self.total else None
+    def named_tasks(self) -> set[str]:
+        """Of all the rows that wait, but for those with no name."""
+        with self._database.reading() as db:
+            waiting = f"SELECT queue FROM rows WHERE state = {Row.WAITING}"
+            return {task for (task,) in db.execute(f"SELECT DISTINCT task FROM queues WHERE id IN ({waiting})")} - {""}
 
-    def may_have_other_work(self, known: int) -> bool:
-        """Whether putting off its next examples could bring others forward. So many in memory are known to be such."""
-        is_all_in_memory = self.first + len(self.examples) == self.total
-        return self._inventory.position < self.first + self.in_turn and bool(known or not is_all_in_memory)
-
-    def digests_of(self, indices: Iterable[int]) -> list[int]:
-        """Of these examples and the lines held back among them, which the next reading may queue again."""
-        chosen = set(map(int, indices))
-        held = [digest for before, digest in self._held_after if before in chosen]
-        return [self.examples.digests[index] for index in sorted(chosen)] + held
-
-    def still_put_off(self, digests: Iterable[int]) -> list[int]:
-        return list((Counter(digests) & Counter(self._late.tolist())).elements())
-
-    def put_off_on_disk(self, digests: Iterable[int]) -> list[int]:
-        """Those of these put-off lines that are not in memory."""
-        return list((Counter(digests) - Counter(self.digests_of(range(self.in_turn, len(self.examples))))).elements())
-
-    def summary(self) -> pb.Backlog:
+    def summary(self, position: int) -> pb.Backlog:
         return pb.Backlog(
-            position=self._inventory.position,
+            position=position,
             total=self.total,
             mean_positions=self.examples.mean_positions,
             mean_answer=self.examples.mean_answer,
-            longest=self.examples.longest,
+            longest=max(self.examples.longest, self.held_back.longest),
         )
 
     def progress(self) -> dict[str, Progress]:
-        left_out = Status.SKIPPED, Status.HELD_BACK, Status.FOUND_HELD_BACK
-        return {
-            name: Progress(int(is_saved(lines).sum()), int((~np.isin(lines["status"], left_out)).sum()))
-            for name, lines in zip(self._names, self._inventory.files, strict=True)
-        }
+        """For each followed file, and for the added examples that are remembered."""
+        with self._database.reading() as db:
+            planned = one(db, "SELECT position FROM device") == self.first and self._held.rows.tolist()
+            found = db.execute(
+                f"""SELECT iif(kind = {Kind.FILE}, queue, 0), sum(state IN ({Row.SAVED}, {Row.COPY})),
+                    sum(state NOT IN ({Row.SKIPPED}, {Row.HELD_BACK}, {Row.DROPPED})
+                        AND rows.id NOT IN (SELECT value FROM json_each(?)))
+                FROM queues CROSS JOIN rows ON queue = queues.id WHERE {_IS_THERE} GROUP BY 1""",
+                [json.dumps(planned or [])],
+            )
+            names = {0: QUEUE} | {queue: source.name for queue, source in self.followed.sources.items()}
+            counted = {names[queue]: Progress(*counts) for queue, *counts in found}
+        return dict.fromkeys(self.followed.names, Progress(0, 0)) | counted
 
-    def _queue(self, file: int, scan: _Scan, encoder: Encoder, is_due: np.ndarray) -> dict[int, str]:
-        """Queues those of these rows that are new. Returns why each skipped row is skipped."""
-        lines, rows, skipped = self._inventory.files[file], list[int](), dict[int, str]()
-        for row, example in _new_examples(scan.source, lines, is_due):
-            self._to_queue -= 1
-            try:
-                if self._replacer:
-                    example = self._replacer.replace(example, int(self._copies[file][row]))
-                encoded = encoder.encode_or_explain(example)
-            except Unusable as unusable:
-                lines["status"][row], skipped[row] = Status.SKIPPED, sys.intern(str(unusable))
-                continue
-            queued = self.total + len(rows) - self.first
-            if queued and (self._to_queue < 0 or queued + len(self.held_back) in self._also_hold):
-                self._inventory.hold_back(file, row)
-                self.held_back.add(encoded)
-                self.held_back_tasks.append(scan.source.task)
-                self._held_after.append((queued - 1, int(lines["digest"][row])))
-                continue
-            rows.append(row)
-            self.counts["trimmed"] += encoded.trimmed
-            if self.examples.tokens < HELD_TOKENS and len(self.examples) < self._most_in_memory:
-                self.examples.add(encoded, int(lines["digest"][row]))
-                self.tasks.append(scan.source.task)
-        self._inventory.queue(file, rows, self.total)
-        for stretch in np.split(rows, np.flatnonzero(np.diff(rows) != 1) + 1) if rows else ():
-            self._stretches.append((scan.source.name, int(stretch[0]), int(stretch[-1]) + 1))
-        self.total += len(rows)
-        return skipped
-
-    def _count_left_out(self, file: int, scan: _Scan, skipped_rows: dict[int, str], hashes: np.ndarray) -> None:
-        """Counts all but those that lie before a trained line and were counted then. `hashes` tell copies apart."""
-        lines, broken, skipped = self._inventory.files[file], Findings(), Findings()
-        reported = self._inventory.reported
-        was_counted = reported.searchsorted(hashes, "right") > reported.searchsorted(hashes)
-        is_trained = is_settled(lines) & (lines["position"] < self.first)
-        passed = 1 + int(np.flatnonzero(is_trained).max(initial=-1))
-        for index, (before, why) in enumerate(zip(scan.broken, scan.reasons, strict=True)):
-            if before >= passed or not was_counted[index]:
-                broken.add(why, scan.source.name, 1 + before + index)
-        for index, (row, why) in enumerate(skipped_rows.items(), len(scan.broken)):
-            if row >= passed or not was_counted[index]:
-                skipped.add(why, scan.source.name, 1 + row + bisect(scan.broken, row))
-        for words in (*broken.in_words("left out as broken, because"), *skipped.in_words("skipped because")):
+    def _examine(self) -> None:
+        skipped = Findings()
+        is_there = f"queue IN (SELECT id FROM queues WHERE {_IS_THERE})"
+        for rows in self._parts(f"state IN ({Row.WAITING}, {Row.SKIPPED}) AND {is_there}"):
+            self._cached, unusable, encoder = Window(), dict[int, tuple[str, str, int]](), self._encoder()
+            for text in self._texts.of(rows):
+                if isinstance(encoded := self._encode(text, encoder), Encoded):
+                    self._cached.add(text.row, encoded, text.digest, text.task)
+                    self.counts["trimmed"] += encoded.trimmed
+                elif text.example or not text.is_of_a_file:
+                    unusable[text.row] = encoded, text.source, text.line
+            with self._database.writing() as db:
+                db.executemany(
+                    f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE id = ? AND +state = {Row.SKIPPED}",
+                    ([row] for row in self._cached.rows),
+                )
+                for row, finding in unusable.items():
+                    skip = f"UPDATE rows SET state = {Row.SKIPPED} WHERE id = ? AND +state <= {Row.SKIPPED}"
+                    if one(db, f"{skip} RETURNING position IS NULL", row):  # or an update has followed its count
+                        skipped.add(*finding)
+                self._leave_out(db, set(rows) - set(self._cached.rows) - unusable.keys())
+        for words in skipped.in_words("skipped because"):
             log.warning("%s", words)
-        self.counts.update(broken=broken.total(), skipped=skipped.total())
+        self.counts.update(erased=skipped.counts[_ERASED], skipped=skipped.total() - skipped.counts[_ERASED])
+
+    def _load(self, rows: Sequence[int]) -> Window:
+        """Without any whose text has gone since they were examined."""
+        if (wanted := set(rows)) <= set(self._cached.rows):
+            return self._cached if len(wanted) == len(self._cached.rows) else self._cached.only(wanted)
+        self._cached, encoder = Window(), self._encoder()
+        for text in self._texts.of(rows):
+            if isinstance(encoded := self._encode(text, encoder), Encoded):
+                self._cached.add(text.row, encoded, text.digest, text.task)
+        with self._database.writing() as db:
+            self._leave_out(db, wanted - set(self._cached.rows))
+        return self._cached
+
+    def _leave_out(self, db: sqlite3.Connection, rows: Collection[int]) -> None:
+        """Until the next reading."""
+        self.has_moved |= bool(rows)
+        kind = "(SELECT kind FROM queues WHERE id = queue)"
+        db.executemany(
+            f"UPDATE rows SET state = iif({kind} = {Kind.FILE}, {Row.AWAY}, {Row.SKIPPED}) "
+            f"WHERE id = ? AND +state = {Row.WAITING}",
+            ([row] for row in rows),
+        )
+
+    def _encode(self, text: Text, encoder: Encoder) -> Encoded | str:
+        """Its tokens, or why it has none."""
+        if text.example is None:
+            return _ERASED
+        try:
+            example = self._replacer.replace(text.example, text.chain) if self._replacer else text.example
+            return encoder.encode_or_explain(example)
+        except Unusable as why:
+            return str(why)
+
+    def _parts(self, which: str, *values: object) -> Iterator[list[int]]:
+        """These rows in windows of equal size, since a short last one would say little of its task."""
+        which, after = f"FROM rows WHERE {which} AND id > ? AND id <= {self._last}", 0
+        with self._database.reading() as db:
+            count = one(db, f"SELECT count(*) {which}", *values, after)
+        size = count and math.ceil(count / math.ceil(count / self._most_rows))
+        while size:
+            with self._database.reading() as db:
+                rows = [row for (row,) in db.execute(f"SELECT id {which} ORDER BY id LIMIT {size}", [*values, after])]
+            if not rows:
+                return
+            after = rows[-1]
+            yield rows
 
 
-def _scan(source: Source) -> _Scan | None:
-    digests, broken, reasons, checksums = array("Q"), array("q"), [], array("I")
-    has_ids = True
-    try:
-        for record in source.read():
-            try:
-                digests.append(digest_of(example := parse_example(record)))
-                has_ids &= "id" in example
-            except Broken as why:
-                broken.append(len(digests))
-                reasons.append(sys.intern(str(why)))
-                checksums.append(zlib.crc32(spelt(record)))
-    except OSError as error:
-        _warn_unreadable(source.name, error)
-        return None
-    has_ids = has_ids and len(np.unique(digests)) >= OWN_IDS * len(digests)
-    return _Scan(source, new_lines(digests), broken, reasons, checksums, has_ids)
-
-
-def _first_new(files: list[Lines], wanted: Counter[int]) -> list[np.ndarray]:
-    """Marks the first new lines with each digest, as many as are wanted."""
-    digests = np.fromiter(wanted, "<u8")
-    marks = [(lines["status"] == Status.NEW) & np.isin(lines["digest"], digests) for lines in files]
-    for lines, is_marked in zip(files, marks, strict=True):
-        for row in np.flatnonzero(is_marked):
-            wanted[digest := int(lines["digest"][row])] -= 1
-            is_marked[row] = wanted[digest] >= 0
-    return marks
-
-
-def _new_examples(source: Source, lines: Lines, is_due: np.ndarray) -> Iterator[tuple[int, Example]]:
-    """A source's new examples. If it has changed since its scan, the rest is left for the next reading."""
-    is_new = is_due & (lines["status"] == Status.NEW)
-    if not is_new.any():
-        return
-    try:
-        for row, example in zip(range(len(lines)), filter(None, map(example_of, source.read())), strict=False):
-            if is_new[row]:
-                if digest_of(example) != lines["digest"][row]:
-                    return
-                yield row, example
-    except OSError as error:
-        _warn_unreadable(source.name, error)
-
-
-def _warn_unreadable(name: str, error: OSError) -> None:
-    log.warning("%s: mend that, and it is trained in a later round.", why_unreadable(name, error))
+def _to_hold(db: sqlite3.Connection, night: int, cluster: str, waiting: dict[str, int], most: int) -> int:
+    """How many more of that cluster's rows to hold back. Unplaced ones count as any cluster's, if they are all."""
+    if not most or (not cluster and len(waiting) > 1):
+        return 0
+    its = "cluster = ?2" if cluster else "?2 = ''"
+    held = one(db, f"SELECT count(*) FROM held_back WHERE night = ?1 AND {its} AND {IS_CONFIRMED}", night, cluster)
+    saved = one(db, f"SELECT count(*) FROM rows WHERE state = {Row.SAVED} AND round = ?1 AND {its}", night, cluster)
+    return int(max(0, min(how_many(waiting[cluster] + saved + held, most) - held, waiting[cluster] - 1)))

@@ -8,7 +8,7 @@ from weakref import WeakValueDictionary
 
 import numpy as np
 
-from fleettune.device.examples.lines import digest_of
+from fleettune.device.examples.digest import digest_of
 from fleettune.model.batch import Batch, Tokens
 from fleettune.model.shapes import example_of
 from fleettune.model.tokens import Encoded, Encoder

@@ -10,7 +10,7 @@ from random import Random
 from string import ascii_lowercase, digits
 from typing import Any
 
-from fleettune.device.examples.lines import digest_of
+from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.secret_kinds import DATE_OR_TIME, KINDS, Span
 from fleettune.device.examples.spelling import Spelling
 from fleettune.errors import UserError

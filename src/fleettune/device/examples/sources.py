@@ -4,13 +4,14 @@ import logging
 import os
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from fnmatch import fnmatch
+from functools import partial
 from pathlib import Path
 
-from fleettune.device.examples.files import NO_FIELDS, ROTATED, is_other_format, is_table, read_file
+from fleettune.device.examples.files import NO_FIELDS, ROTATED, Numbered, is_other_format, is_table, read_file
 from fleettune.model.fields import Fields
 from fleettune.wire.identity import DEVICES_CA_FILE
 
@@ -24,7 +25,7 @@ _JSON_FILE = re.compile(rf"(.*\.(?:jsonl?|ndjson)){ROTATED}(\.gz)?", re.IGNORECA
 @dataclass(frozen=True)
 class Source:
     name: str
-    """A name for messages. Examples are known by their content, never by this."""
+    """Its path in the data folder."""
     read: Callable[[], Iterable[object]]
     """Yields the records, oldest first, or raises `OSError`. It is called more than once."""
     task: str = ""
@@ -33,10 +34,18 @@ class Source:
     """Other names of the same file."""
     has_moved: Callable[[], bool] = lambda: False
     """Whether its lines may have gone to another name since it was listed, as in a rotation."""
+    read_numbered: Callable[[], Numbered] | None = None
+    """As `read`, with each record's line, if those are not simply 1, 2, 3 and so on."""
+
+    def numbered(self) -> Numbered:
+        return self.read_numbered() if self.read_numbered else enumerate(self.read(), 1)
 
 
 def jsonl_source(path: Path, name: str = "", fields: Fields = NO_FIELDS) -> Source:
-    return Source(name or path.name, lambda: _read(path, fields), has_moved=_watch(path))
+    numbered = partial(_read, path, fields)
+    return Source(
+        name or path.name, lambda: (record for _, record in numbered()), has_moved=_watch(path), read_numbered=numbered
+    )
 
 
 def folder_sources(folder: Path, fields: Fields = NO_FIELDS) -> list[Source]:
@@ -119,7 +128,7 @@ def _watch(path: Path) -> Callable[[], bool]:
     return has_moved
 
 
-def _read(path: Path, fields: Fields) -> Iterator[object]:
+def _read(path: Path, fields: Fields) -> Numbered:
     if is_table(path):
         raise OSError("a table in a data folder is not followed, so give it to `fleettune add`")
-    return (record for _, record in read_file(path, fields))
+    return read_file(path, fields)

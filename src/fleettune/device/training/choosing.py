@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable, Mapping, Sequence
-from itertools import chain, compress, pairwise, takewhile
+from itertools import pairwise, takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +10,7 @@ import numpy as np
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import Sketcher, label_directions, labels_of, repeats
 from fleettune.device.training.likeness import Likeness
-from fleettune.device.training.runs import SHORTEST, Run, odd_ending, runs_of, tasks_of
+from fleettune.device.training.runs import SHORTEST, Run, runs_of
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
@@ -78,10 +78,7 @@ def like(rare_EF: np.ndarray, centres: Sequence[bytes]) -> np.ndarray:
 
 
 class Chooser:
-    """Chooses clusters for some consecutive examples. `tasks` names each one's task, or is blank there.
-
-    Any after the first `in_turn` were put off, so they are not the device's latest work.
-    """
+    """Chooses clusters for some consecutive examples. `tasks` names each one's task, or is blank there."""
 
     def __init__(
         self,
@@ -89,9 +86,7 @@ class Chooser:
         examples: Examples,
         tasks: Sequence[str],
         losses: Losses | None = None,
-        in_turn: int | None = None,
     ) -> None:
-        self._in_turn = in_turn or len(examples)
         self._sketcher, self._examples, self._tasks, self._losses = sketcher, examples, tasks, losses
         self._forms_EF = np.empty((len(examples), wire.OWN_FORM.stop), np.float16)
         self._labels_E = np.empty(len(examples), "<u8")
@@ -114,29 +109,10 @@ class Chooser:
             )
         ]
 
-    def sure_runs(self, more: Sequence[Tokens], tasks: Sequence[str]) -> dict[range, int]:
-        """The runs that are surely of one task each, or else the longest, if these examples came after its own.
-
-        Those of one task have the same number.
-        """
-        forms_EF = self._forms_EF[: self._in_turn]
-        if more:
-            forms_EF = np.vstack([forms_EF, self._sketcher.forms(more)], dtype=np.float16)
-        *runs, last = runs_of(forms_EF, [*self._tasks[: self._in_turn], *tasks])
-        runs.append(last if last.task else last._replace(stop=last.stop - odd_ending(forms_EF[last.start :])))
-        sure = [run for run in runs if run.task or run.stop - run.start >= wire.TELLING]
-        sure = sure or [max(runs, key=lambda run: run.stop - run.start)]
-        return {range(run.start, run.stop): task for run, task in zip(sure, tasks_of(sure, forms_EF), strict=True)}
-
-    def put_off_runs(self) -> list[range]:
-        """Those that are long enough to tell."""
-        spans = (range(max(run.start, self._in_turn), run.stop) for run in self._runs)
-        return [span for span in spans if len(span) >= wire.TELLING]
-
     def run_at(self, first: int) -> Run:
         """The run of that example. After the last example, the last run that is long enough to be the device's work."""
         if first >= len(self._examples):
-            return max(self._runs[::-1], key=lambda run: min(min(run.stop, self._in_turn) - run.start, wire.TELLING))
+            return max(self._runs[::-1], key=lambda run: min(run.stop - run.start, wire.TELLING))
         return next(run for run in self._runs if first < run.stop)
 
     def describe(self, request: pb.CheckInRequest, centres: pb.Centres, first: int) -> None:
@@ -151,15 +127,6 @@ class Chooser:
         if first < run.stop:
             request.is_stray, request.is_surely_stray = choice.is_stray, choice.is_surely_stray
 
-    def in_the_way(self, centres: pb.Centres, first: int, has_more: bool = False) -> list[int]:
-        """All the examples that are surely no cluster's, if any of them keeps others waiting, in memory or beyond."""
-        runs, are_strays = [run for run in self._runs if first < run.stop], []
-        for run in runs if len(runs) > 1 or has_more else ():
-            self.describe(request := pb.CheckInRequest(), centres, max(first, run.start))
-            are_strays.append(request.is_surely_stray)
-        strays = compress(runs, are_strays) if has_more or are_strays != sorted(are_strays) else ()
-        return [index for run in strays for index in range(max(first, run.start), run.stop)]
-
     def leg_stop(self, centres: pb.Centres, first: int, cluster: str) -> int:
         """Where a leg in that cluster must end, since the examples from there on are of another task."""
         run = self.run_at(first)
@@ -171,19 +138,6 @@ class Chooser:
 
         ahead = range(first + 1, min(first + 4 * wire.MOST_EXAMPLES, len(self._examples)))
         return max(takewhile(belongs, ahead), default=first) + 1
-
-    def for_other_clusters(self, centres: pb.Centres, first: int, cluster: str) -> int:
-        """How many later examples will not draw on its allowance in that cluster."""
-        return sum(run.stop - run.start for run in self._runs_for_others(centres, first, cluster))
-
-    def for_cluster(self, centres: pb.Centres, first: int, cluster: str) -> np.ndarray:
-        """The examples from that one on that will."""
-        others = [range(run.start, run.stop) for run in self._runs_for_others(centres, first, cluster)]
-        return np.setdiff1d(np.arange(first, len(self._examples)), [*chain(*others)])
-
-    def _runs_for_others(self, centres: pb.Centres, first: int, cluster: str) -> list[Run]:
-        later = [run for run in self._runs if run.start > first]
-        return [run for run in later if self._clusters_in(run, centres)[0] not in ("", cluster)]
 
     def _choice(self, run: Run, centres: pb.Centres) -> Choice:
         if centres.grouping != self._grouping:

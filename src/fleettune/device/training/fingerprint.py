@@ -20,8 +20,6 @@ from fleettune.wire.files import replace_file
 REMEMBERED = 1 << 15
 """How many of the latest examples are known to have entered a fingerprint, should the same text come again."""
 KEPT = 4
-BLANK = bytes(wire.SIZE)
-"""A fingerprint of no examples."""
 _HASH_BYTES = 4
 
 

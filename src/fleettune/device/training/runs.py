@@ -32,25 +32,6 @@ def runs_of(forms_EF: np.ndarray, tasks: Sequence[str]) -> list[Run]:
     return runs
 
 
-def tasks_of(runs: Sequence[Run], forms_EF: np.ndarray) -> list[int]:
-    """A number for each run, which it shares with those of its name, or if it has none with those of its form."""
-    numbers, known = [], list[tuple[str, np.ndarray]]()
-    for run in runs:
-        form_F = forms_EF[run.start : run.stop].mean(axis=0, dtype=np.float32)
-        alike = (name == run.task and (name or np.linalg.norm(form_F - its_F) < SAME_FORM) for name, its_F in known)
-        numbers.append(next((number for number, is_alike in enumerate(alike) if is_alike), len(known)))
-        if numbers[-1] == len(known):
-            known.append((run.task, form_F))
-    return numbers
-
-
-def odd_ending(forms_EF: np.ndarray) -> int:
-    """How many of a run's last examples are unlike it, though too few to be a run."""
-    count = len(forms_EF)
-    before = _change_in(forms_EF, np.arange(max(SHORTEST, count - SHORTEST), count))
-    return before and count - before
-
-
 def _changes(forms_EF: np.ndarray, start: int, stop: int) -> list[int]:
     """Binary segmentation: cuts where the means of the two sides differ most surely, and again within each side."""
     cuts, todo = [], [(start, stop)]

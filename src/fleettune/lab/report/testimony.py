@@ -52,8 +52,7 @@ def _complete(night: DeviceNight, events: Sequence[Event], saved_earlier: int, c
     if reads := [event for event in events if event.event == "read"]:
         night.usable = max(0, (reads[-1].position or 0) + reads[-1].usable - saved_earlier)
         night.line_counts = {kind: getattr(reads[0], kind) for kind in ("broken", "skipped", "trimmed")}
-        chosen = {read.position: read.held_back for read in reads}  # each reading chooses anew until an update is saved
-        night.line_counts["held_back"] = max(chosen.values())
+        night.line_counts["held_back"] = reads[-1].held_back
     for event in events:
         if event.leg is not None and event.t > closed_at:
             continue  # what a device meets when it wakes after the close is not why its night was lost

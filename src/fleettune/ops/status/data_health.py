@@ -1,5 +1,6 @@
 """Which lines the devices could not use in this round, and on which devices."""
 
+from collections.abc import Iterator
 from heapq import nlargest
 from operator import attrgetter
 
@@ -15,7 +16,7 @@ PROBLEMS = {
     "skipped": "skipped",
     "trimmed": "cut to the token limit",
     "unsure": "left out as perhaps trained before",
-    "repeated": "trained though equal to a deleted one",
+    "erased": "wanted again, but erased",
     "missing": "saved earlier and not found since a lost, old or cloned state folder",
     "unread": "that cannot be read",
     "nothing_usable": "found no usable example",
@@ -29,6 +30,8 @@ class Problem(Struct):
     devices: int
     worst: dict[str, int]
     """The devices with the most."""
+    rewritten: int = 0
+    """Of unsure examples, those whose files were rewritten. The rest are parked."""
 
 
 _counts_of = attrgetter(*PROBLEMS.keys() & set(LineCounts.__struct_fields__))
@@ -46,7 +49,8 @@ def problems(state: State) -> dict[str, Problem]:
     for kind in PROBLEMS:
         if counts := {name: number for name, lines in said.items() if (number := lines[kind])}:
             worst = dict(nlargest(NAMED, counts.items(), key=lambda item: item[1]))
-            found[kind] = Problem(sum(counts.values()), len(counts), worst)
+            rewritten = sum(said[name]["rewritten"] for name in counts) if kind == "unsure" else 0
+            found[kind] = Problem(sum(counts.values()), len(counts), worst, rewritten)
     return found
 
 
@@ -56,7 +60,21 @@ def fleet_in_words(kind: str, problem: Problem) -> str:
     if kind == "nothing_usable":
         names = f"{', '.join(problem.worst)}{more}"
         return f"{plural(problem.devices, 'device')} {PROBLEMS[kind]}: {names}. `fleettune check` says why."
-    return f"{plural(problem.examples, 'file' if kind == 'unread' else 'example')} {PROBLEMS[kind]}, on {worst}{more}."
+    said = f"{plural(problem.examples, 'file' if kind == 'unread' else 'example')} {PROBLEMS[kind]}, on {worst}{more}."
+    return " ".join([said, *_causes(problem.examples, problem.rewritten)]) if kind == "unsure" else said
+
+
+def _causes(unsure: int, rewritten: int) -> Iterator[str]:
+    if rewritten:
+        yield (
+            f"{rewritten:,} equal saved lines of a file that was rewritten: start the device with `--files replace` if "
+            "each rewrite is new data, or `--files unique` if equal lines are one example."
+        )
+    if unsure > rewritten:
+        yield (
+            f"{unsure - rewritten:,} were parked after a lost, old or cloned state folder: on the device, "
+            "`fleettune queue` lists them, and `fleettune queue train` or `drop` settles them."
+        )
 
 
 def device_in_words(lines: LineCounts) -> list[str]:
@@ -64,4 +82,8 @@ def device_in_words(lines: LineCounts) -> list[str]:
         f"{n:,} {PROBLEMS[kind]}" for kind, n in asdict(lines).items() if n and kind in PROBLEMS.keys() - {"unread"}
     ]
     files = [f"It has {plural(lines.unread, 'data file')} {PROBLEMS['unread']}."] if lines.unread else []
-    return [f"Of its examples in this round: {'; '.join(said)}.", *files] if said else files
+    return (
+        [f"Of its examples in this round: {'; '.join(said)}.", *_causes(lines.unsure, lines.rewritten), *files]
+        if said
+        else files
+    )

@@ -51,14 +51,15 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
         if (update := evidence.updates.get(name or "")) is None or update.device != device:
             yield Breach(f"{name} was acknowledged, but the ledger has not saved it for this device", [ack])
     queues: dict[str | None, range | None] = {}
-    queue, ends = None, dict[int, int]()
+    queue, held_back, ends = None, 0, dict[int, int]()
     for event in history:
         if event.event == "read":
             queue = range(event.position or 0, (event.position or 0) + event.usable)
+            held_back = event.held_back
         elif event.event == "sent":
             queues.setdefault(event.update, queue)
             # A workload's file does not change, so a queue that grows has taken trained examples for new.
-            if evidence.emulation and queue and queue.stop > ends.setdefault(event.night, queue.stop):
+            if evidence.emulation and queue and (end := queue.stop + held_back) > ends.setdefault(event.night, end):
                 again = Breach(f"{event.update} comes of examples that were queued a second time", [event])
                 yield evidence.unless_lines_were_lost(device, again)
     for update in evidence.updates_of.get(device, []):

@@ -5,14 +5,18 @@ import gc
 import json
 import os
 import sys
+import tempfile
 import traceback
 from collections.abc import Callable
 from functools import partial
+from pathlib import Path
 
 from fleettune.coordinator.admission.planning import smallest_plan_bytes
 from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.bookmark import Bookmark
+from fleettune.device.examples.database import Database
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.inventory import Inventory
+from fleettune.device.examples.following import follow
 from fleettune.device.examples.sources import Source
 from fleettune.device.training.fingerprint import fingerprint
 from fleettune.device.training.gradient import Sketcher
@@ -91,9 +95,13 @@ def _fork(work: Callable[[], None]) -> int:
 
 def _warm(base: BaseModel, token_limit: int) -> None:
     """Runs what every device will, so that no device pays for the imports, tables and buffers that this leaves."""
-    inventory, source = Inventory(), Source("", lambda: [("Warm up.", "Done.")] * 64)
-    examples = Backlog(inventory, [source], encoder(base.folder, token_limit)).examples
-    inventory.bookmark(len(examples)).encrypt(bytes(32))
+    with tempfile.TemporaryDirectory() as folder:
+        database, source = Database(Path(folder)), Source("warm", lambda: [("Warm up.", "Done.")] * 64)
+        followed = follow(database, lambda: [source], "append")
+        backlog = Backlog(followed, 1, partial(encoder, base.folder, token_limit), token_limit)
+        backlog.select(most_held_back=0)
+    examples = backlog.examples
+    Bookmark().encrypt(bytes(32))
     fingerprint(Sketcher(base), [examples[0]])
     identity_of(base)
     half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, exact=False)

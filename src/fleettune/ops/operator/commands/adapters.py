@@ -193,7 +193,7 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
         return click.echo(json.dumps(result))
     click.echo(f"Version {result['version']} of {task} has the weights of {version}.")
     if result["set_aside"] > 0:
-        click.echo(f"{result['set_aside']:,} examples that were saved since are set aside, and are not trained again.")
+        click.echo(f"{result['set_aside']:,} examples that were saved since are set aside: see `fleettune retrain`.")
     for name in result["founded_since"]:
         click.echo(f"{name} began from a later version, and is unchanged: check it with `fleettune evaluate`.")
 

@@ -1,0 +1,131 @@
+"""Learns from the ledger's bookmark which rows another disk has saved: this one is empty, old or cloned.
+
+A row is called saved only where a hash proves it. One that may or may not be saved is parked.
+"""
+
+import sqlite3
+from dataclasses import replace
+
+from fleettune.device.examples.bookmark import Bookmark, Older, Span
+from fleettune.device.examples.database import OF_FILES, Kind, Row, one
+from fleettune.device.examples.following import Files, settle_twins
+from fleettune.device.examples.saving import GAPS, commit_leg, name_of, outside, queues_with
+
+UNTRAINED = f"+state < {Row.SKIPPED}"
+_IS_GAP = f"+state IN ({', '.join(map(str, GAPS))})"
+
+
+def catch_up(db: sqlite3.Connection, position: int, bookmark: Bookmark, files: Files, is_whole: bool) -> None:
+    """Takes a position that is not behind this disk's. Not `is_whole`: some followed files may yet turn up."""
+    since, mark, stored = db.execute("SELECT position, mark, sought FROM device").fetchone()
+    commit_leg(db, None)
+    db.execute(f"UPDATE queues SET is_open = 0 WHERE kind = {Kind.ADDED}")
+    spans = [span for span in bookmark.spans if span.position > since]
+    unmatched = [span for span in spans if not _find(db, span, since)]
+    for span in unmatched:
+        _find_its_beginning(db, span, since)
+    has_trained = bookmark.marks & mark == mark
+    if not has_trained and files != "replace":
+        _park_rewritten(db, spans, unmatched, since)
+    is_too_old = since < bookmark.forgotten_through
+    if is_too_old and has_trained:
+        settle(db, f"NOT {OF_FILES} AND {UNTRAINED}", Row.PARKED, bookmark.forgotten_through, since)
+    sought = Bookmark.from_bytes(stored).with_spans(unmatched)
+    if is_too_old:
+        sought = replace(sought, forgotten_through=bookmark.forgotten_through, older=bookmark.older)
+    kept = replace(bookmark, older=Older())
+    db.execute(
+        "UPDATE device SET position = ?, bookmark = ?, sought = ?", [position, kept.to_bytes(), sought.to_bytes()]
+    )
+    seek(db, files, is_whole, since)
+
+
+def seek(db: sqlite3.Connection, files: Files, is_whole: bool, since: int = 0) -> None:
+    """Looks for saved rows that a bookmark told of, and that were not there then."""
+    bookmark, sought = map(Bookmark.from_bytes, db.execute("SELECT bookmark, sought FROM device").fetchone())
+    left = replace(sought, spans=tuple(span for span in sought.spans if not _find(db, span, since)))
+    if sought.older.openings and (_find_older(db, sought, bookmark, since) or is_whole):
+        left = replace(left, older=Older())
+    if left != sought:
+        db.execute("UPDATE device SET sought = ?", [left.to_bytes()])
+        settle_twins(db, files)
+
+
+def settle(db: sqlite3.Connection, which: str, state: Row, position: int, since: int) -> int:
+    return db.execute(
+        f"UPDATE rows SET state = ?, position = ?, since = ? WHERE {which}", [state, position, since]
+    ).rowcount
+
+
+def _find(db: sqlite3.Connection, span: Span, since: int) -> bool:
+    """Whether a queue has the whole span. Of several that begin alike, it is the one with its name."""
+    rows = f"seq >= {span.start} AND seq < {span.stop}"
+
+    def fitness(found: tuple[int, int, int]) -> tuple[bool, int]:
+        return found[2] == span.name, one(
+            db, f"SELECT count(*) FROM rows WHERE queue = ? AND {rows} AND {UNTRAINED}", found[0]
+        )
+
+    if found := queues_with(db, span.stop - 1, span.tail):
+        _take(db, span, max(found, key=fitness)[0], since, is_whole=True)
+    return bool(found)
+
+
+def _find_its_beginning(db: sqlite3.Connection, span: Span, since: int) -> None:
+    """Only one writer ever adds to a queue, so a shorter one is an earlier state of it. A file may have forked."""
+    for queue, length, name in queues_with(db, span.start, span.head):
+        if not name and length < span.stop:
+            _take(db, span, queue, since, is_whole=False)
+        elif span.start or name == span.name:
+            rows = f"queue = {queue} AND seq >= {span.start} AND seq < {span.stop}"
+            settle(db, f"{rows} AND +state <= {Row.SKIPPED}", Row.PARKED, span.position, since)
+
+
+def _take(db: sqlite3.Connection, span: Span, queue: int, since: int, is_whole: bool) -> None:
+    """The span says how many of its rows were gaps, and not which. If this disk has as many, they are those."""
+    rows = f"queue = {queue} AND seq >= {span.start} AND seq < {span.stop}"
+    gaps = one(db, f"SELECT count(*) FROM rows WHERE {rows} AND {_IS_GAP}")
+    if span.gaps and gaps != span.gaps:
+        settle(db, f"{rows} AND +state <= {Row.SKIPPED}", Row.PARKED, span.position, since)
+        return
+    rows += f" AND (+state < {Row.SKIPPED if span.gaps else Row.DROPPED} OR +state > {Row.DROPPED})"
+    _mark_saved(db, rows, span.held_back if is_whole else 0, span.position, since)
+
+
+def _mark_saved(db: sqlite3.Connection, rows: str, held_back: int, position: int, since: int) -> None:
+    """So many of them count as held back, though a bookmark does not say which were."""
+    held_back -= one(db, f"SELECT count(*) FROM rows WHERE {rows} AND +state = {Row.HELD_BACK}")
+    rows += f" AND +state < {Row.DROPPED}"
+    settle(db, f"id IN (SELECT id FROM rows WHERE {rows} LIMIT {max(0, held_back)})", Row.HELD_BACK, position, since)
+    settle(db, rows, Row.SAVED, position, since)
+
+
+def _park_rewritten(db: sqlite3.Connection, spans: list[Span], unmatched: list[Span], since: int) -> None:
+    """After a loss, nothing tells which lines of a rewritten file were in it before."""
+    latest = {span.name: span for span in spans}
+    for queue, path in db.execute(f"SELECT id, name FROM queues WHERE kind = {Kind.FILE} AND is_open").fetchall():
+        is_known = one(db, f"SELECT 1 FROM rows WHERE queue = ? AND +state > {Row.DROPPED}", queue)
+        if (span := latest.get(name_of(Kind.FILE, path))) and span in unmatched and not is_known:
+            settle(db, f"queue = {queue} AND +state <= {Row.SKIPPED}", Row.PARKED, span.position, since)
+
+
+def _find_older(db: sqlite3.Connection, sought: Bookmark, bookmark: Bookmark, since: int) -> bool:
+    """Whether the first lines outside the spans, of the files that may be older, have the older lines' sum."""
+    older, position = sought.older, sought.forgotten_through
+    suspects = [rows for _, bits, rows in outside(db, bookmark.spans) if older.openings & bits == bits]
+    parts, lines, total = [], 0, 0
+    for rows in suspects:
+        rows += f" AND +state != {Row.SKIPPED}"
+        count, part, last = db.execute(
+            "SELECT count(*), sum(chain & 0xFFFFFFFF), max(seq) "
+            f"FROM (SELECT chain, seq FROM rows WHERE {rows} ORDER BY seq LIMIT {older.lines - lines})"
+        ).fetchone()
+        if count:
+            parts.append(f"{rows} AND seq <= {last}")
+            lines, total = lines + count, total + part
+    is_found = lines > 0 and (lines, total) == (older.lines, older.total)
+    for index, rows in enumerate(parts if is_found else ()):
+        _mark_saved(db, rows, older.held_back // len(parts) + (index < older.held_back % len(parts)), position, since)
+    for rows in () if is_found else suspects:
+        settle(db, f"{rows} AND +state <= {Row.SKIPPED}", Row.PARKED, position, since)
+    return is_found

@@ -1,0 +1,198 @@
+"""`examples.db`: each example that a device knows of, as a numbered row of a *queue*, and what has become of it."""
+
+import errno
+import hashlib
+import os
+import secrets
+import sqlite3
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from enum import IntEnum
+from pathlib import Path
+from typing import Any
+
+from fleettune.errors import UserError
+
+FILE = "examples.db"
+FORMAT = 1
+CHAIN_BYTES = 6
+CHAIN_MASK = 2 ** (8 * CHAIN_BYTES) - 1
+BUSY_S = 300.0
+"""How long a writer waits for another, such as one that adds a million examples."""
+
+
+class Kind(IntEnum):
+    FILE = 0
+    """A followed file. Its rows have no text, so deleting the file erases them."""
+    ADDED = 1
+    RETRAINED = 2
+    """Rows that stand for saved ones, which the operator has asked to have trained again."""
+
+
+class Row(IntEnum):
+    WAITING = 0
+    AWAY = 1
+    """Its file is not there now."""
+    TWIN = 2
+    """It is the same example as an earlier row that waits."""
+    SKIPPED = 3
+    """It cannot be used tonight, as at this token limit."""
+    REWRITTEN = 4
+    """Unsure: its file was rewritten, and it equals a line that was saved from there."""
+    PARKED = 5
+    """Unsure: the state folder was lost or is old, and the bookmark cannot tell whether it was trained."""
+    DROPPED = 6
+    """The user has said that it is not to be trained."""
+    COPY = 7
+    """It is the same example as a row that is saved or held back."""
+    HELD_BACK = 8
+    SAVED = 9
+
+
+UNSURE = f"({Row.REWRITTEN}, {Row.PARKED})"
+OF_FILES = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.FILE})"
+OF_PRESENT_FILES = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.FILE} AND is_open)"
+
+_SCHEMA = """
+CREATE TABLE device (
+    mark INTEGER NOT NULL,               -- a few random bits, which only copies of this database share
+    position INTEGER NOT NULL DEFAULT 0, -- how many examples have ever been acknowledged
+    bookmark BLOB DEFAULT x'',           -- the ledger's at that position. NULL if it must be asked for
+    sought BLOB NOT NULL DEFAULT x'',    -- the part of a bookmark whose rows have not turned up
+    leg TEXT,                            -- the rows of the leg that is under way
+    most_lines INTEGER NOT NULL DEFAULT 0,
+    is_converted INTEGER NOT NULL DEFAULT 0
+);
+CREATE TABLE queues (
+    id INTEGER PRIMARY KEY AUTOINCREMENT,
+    kind INTEGER NOT NULL,
+    name TEXT,                           -- a file's path, or a batch's name
+    task TEXT NOT NULL DEFAULT '',
+    length INTEGER NOT NULL DEFAULT 0,
+    chain INTEGER NOT NULL DEFAULT 0,    -- the hash of all that has been read or added
+    salt INTEGER NOT NULL DEFAULT 0,     -- added to the chains of a file's rows
+    family INTEGER,                      -- the first of the files that it has continued
+    is_open INTEGER NOT NULL DEFAULT 0,  -- whether the file is there, or the writer may add more
+    open_in INTEGER NOT NULL DEFAULT 0,  -- the last round in which it was
+    broken INTEGER NOT NULL DEFAULT 0,   -- a file's broken lines
+    reported INTEGER NOT NULL DEFAULT 0  -- how many of them the servers have been told of
+);
+CREATE INDEX queues_by_name ON queues (name, kind);
+CREATE TABLE rows (
+    id INTEGER PRIMARY KEY AUTOINCREMENT,
+    queue INTEGER NOT NULL,
+    seq INTEGER NOT NULL,
+    digest INTEGER NOT NULL,
+    chain INTEGER NOT NULL,              -- the hash of the queue up to this row
+    state INTEGER NOT NULL DEFAULT 0,
+    cluster TEXT NOT NULL DEFAULT '',
+    round INTEGER,                       -- in which this disk trained it
+    position INTEGER,                    -- the ledger's, from which its state holds
+    since INTEGER,                       -- this disk's, if a bookmark gave it that state
+    origin INTEGER,                      -- the row that has its text, if it is retrained
+    UNIQUE (queue, seq)
+);
+CREATE INDEX rows_by_state ON rows (state, cluster);
+CREATE TABLE texts (row INTEGER PRIMARY KEY, json TEXT NOT NULL);
+CREATE TABLE held_back (night INTEGER, cluster TEXT, position INTEGER, tokens TEXT)
+"""
+
+
+class Database:
+    """Raises `OSError` where the disk fails, and `UserError` if the file is damaged or of an unknown format."""
+
+    def __init__(self, folder: Path) -> None:
+        self.path = folder / FILE
+
+    @contextmanager
+    def reading(self) -> Iterator[sqlite3.Connection]:
+        """A connection on which each statement is a transaction. No writer can commit while a cursor is open."""
+        try:
+            if not self.path.exists():
+                os.close(os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600))
+            with closing(sqlite3.connect(self.path, timeout=BUSY_S, isolation_level=None)) as db:
+                db.executescript("PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON; PRAGMA cache_size = -512")
+                if one(db, "PRAGMA user_version") != FORMAT:
+                    self._create(db)
+                yield db
+        except sqlite3.DatabaseError as error:
+            if (code := getattr(error, "sqlite_errorcode", 0) & 0xFF) in _DAMAGE:
+                raise damaged(self.path) from None
+            if code not in _DISK_TROUBLE:
+                raise
+            raise OSError(_DISK_TROUBLE[code], str(error), str(self.path)) from None
+
+    @contextmanager
+    def writing(self) -> Iterator[sqlite3.Connection]:
+        with self.reading() as db, transaction(db):
+            yield db
+
+    def verify(self) -> None:
+        with self.reading() as db:
+            if one(db, "PRAGMA quick_check(1)") != "ok":
+                raise damaged(self.path)
+
+    def _create(self, db: sqlite3.Connection) -> None:
+        with transaction(db):
+            if (found := one(db, "PRAGMA user_version")) == FORMAT:
+                return
+            if found or one(db, "SELECT count(*) FROM sqlite_schema"):
+                raise unknown_format(self.path)
+            for statement in _SCHEMA.split(";\n"):
+                db.execute(statement)
+            mark = sum(1 << bit for bit in secrets.SystemRandom().sample(range(63), 5))
+            db.execute("INSERT INTO device (mark) VALUES (?)", [mark])
+            db.execute(f"PRAGMA user_version = {FORMAT}")
+
+
+_DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
+_DISK_TROUBLE = {
+    sqlite3.SQLITE_FULL: errno.ENOSPC,
+    sqlite3.SQLITE_IOERR: errno.EIO,
+    sqlite3.SQLITE_BUSY: errno.EBUSY,
+    sqlite3.SQLITE_READONLY: errno.EACCES,
+    sqlite3.SQLITE_CANTOPEN: errno.EACCES,
+}
+
+
+def damaged(path: Path) -> UserError:
+    return UserError(f"{path} is damaged, and nothing was changed: put back a copy, or remove it to go on without it.")
+
+
+def unknown_format(path: Path) -> UserError:
+    return UserError(
+        f"{path} has a format that this release does not know, and nothing was changed: upgrade Fleettune."
+    )
+
+
+@contextmanager
+def transaction(db: sqlite3.Connection) -> Iterator[None]:
+    db.execute("BEGIN IMMEDIATE")
+    with db:
+        yield
+
+
+def one(db: sqlite3.Connection, query: str, *values: object) -> Any:
+    """The first value of the first row, or None."""
+    found = db.execute(query, values).fetchmany(1)
+    return found[0][0] if found else None
+
+
+def hashed(*parts: object) -> int:
+    return int.from_bytes(hashlib.blake2b(ascii(parts).encode(), digest_size=CHAIN_BYTES).digest())
+
+
+def chained(chain: int, digest: int) -> int:
+    """The hash of a queue that has gained a row."""
+    both = chain.to_bytes(CHAIN_BYTES) + digest.to_bytes(8, signed=True)
+    return int.from_bytes(hashlib.blake2b(both, digest_size=CHAIN_BYTES).digest())
+
+
+def signed(digest: int) -> int:
+    """A 64-bit digest as SQLite can hold it."""
+    return digest - (digest >> 63 << 64)
+
+
+def printable(name: str) -> str:
+    """A path may be any bytes."""
+    return name.encode(errors="backslashreplace").decode()

@@ -1,0 +1,204 @@
+"""Gives each line of a followed file its row, by exact rules. The files are never changed.
+
+- A file that begins with all that was read of a known file continues it. Any other file is new.
+- Where a new file has the path of one that has gone, its lines that equal the saved ones of that path are unsure.
+- With `replace`, a changed file is wholly new, however it begins. With `unique`, equal lines are one example.
+"""
+
+import logging
+import sqlite3
+from collections.abc import Callable, Iterator, Sequence
+from typing import Literal
+
+from fleettune.device.examples.database import (
+    CHAIN_MASK,
+    OF_FILES,
+    OF_PRESENT_FILES,
+    Database,
+    Kind,
+    Row,
+    chained,
+    one,
+    printable,
+    signed,
+    transaction,
+)
+from fleettune.device.examples.digest import digest_of
+from fleettune.device.examples.files import why_unreadable
+from fleettune.device.examples.findings import Findings
+from fleettune.device.examples.sources import Source
+from fleettune.model.shapes import Broken, parse_example
+
+log = logging.getLogger(__name__)
+
+Files = Literal["append", "replace", "unique"]
+"""What the application does with its files."""
+UNKNOWN_PATH = ""
+"""That of a file which release 0.1.0 had read, until the folder is read again."""
+MOST_READINGS = 3
+"""Of files that keep moving as they are read. The last is trained as it is."""
+
+
+class Followed:
+    """One reading of the followed files."""
+
+    def __init__(self, database: Database, sources: Sequence[Source], files: Files) -> None:
+        self.sources = dict[int, Source]()
+        """By their queues."""
+        self.broken = self.unread = 0
+        """The broken lines that the servers have not been told of, and the files that cannot be read."""
+        self.database, self.files = database, files
+        self.names = list[str]()
+        """Of all that were read, even if they have no example."""
+        with database.reading() as db:
+            db.execute("CREATE TEMP TABLE scan (seq INTEGER PRIMARY KEY, digest INTEGER, chain INTEGER)")
+            # What had been read of each file before this reading, and what has since.
+            db.execute(
+                f"CREATE TEMP TABLE ends AS SELECT id AS queue, length, chain FROM queues WHERE kind = {Kind.FILE}"
+            )
+            for source in sources:
+                self._follow(db, source)
+            with transaction(db):
+                self._note_presence(db)
+
+    @property
+    def is_whole(self) -> bool:
+        """False if files may be missing from it, as when their disk is not mounted."""
+        return bool(self.sources) and not self.unread
+
+    def _follow(self, db: sqlite3.Connection, source: Source) -> None:
+        broken = Findings()
+        try:
+            with db:
+                db.execute("BEGIN")
+                db.execute("DELETE FROM scan")
+                length = db.executemany("INSERT INTO scan VALUES (?, ?, ?)", _lines(source, broken)).rowcount
+        except OSError as error:
+            log.warning("%s: mend that, and it is trained in a later round.", why_unreadable(source.name, error))
+            self.unread += 1
+            return
+        self.names.append(source.name)
+        reported = 0
+        if length > 0:
+            with transaction(db):
+                self.sources[queue := self._queue_for(db, printable(source.name), length)] = source
+                db.execute("UPDATE queues SET task = ?, broken = ? WHERE id = ?", [source.task, broken.total(), queue])
+                reported = one(db, "SELECT reported FROM queues WHERE id = ?", queue)
+        if broken.total() > reported:
+            self.broken += broken.total() - reported
+            for words in broken.in_words("left out as broken, because"):
+                log.warning("%s", words)
+
+    def _queue_for(self, db: sqlite3.Connection, path: str, length: int) -> int:
+        """The queue of the file that was scanned, with rows for its new lines."""
+        chain = one(db, "SELECT chain FROM scan WHERE seq = ?", length - 1)
+        is_unchanged = f"""ends.length = :length AND NOT EXISTS (SELECT 1 FROM queues AS later WHERE kind = {Kind.FILE}
+            AND later.name = queues.name AND later.name != '{UNKNOWN_PATH}' AND later.id > queues.id)"""
+        known = db.execute(
+            f"""SELECT id, family, salt, ends.length, name FROM ends
+            CROSS JOIN scan ON seq = ends.length - 1 AND scan.chain = ends.chain CROSS JOIN queues ON id = queue
+            WHERE {is_unchanged if self.files == "replace" else "TRUE"}
+            ORDER BY ends.length DESC, name IS :path DESC, id""",
+            {"length": length, "path": path},
+        ).fetchall()
+        longest = [each for each in known if each[3] == known[0][3]]
+        _, family, salt, *_ = min(longest, key=lambda each: each[0] in self.sources, default=(0, None, 0))
+        free = [each for each in known if each[1] == family and each[0] not in self.sources]
+        if free:
+            queue, _, _, start, former_path = min(free, key=lambda each: each[4] != path)
+            if former_path not in (path, UNKNOWN_PATH):  # so it was moved, and whatever has taken its place is new
+                db.execute(
+                    f"UPDATE rows SET state = {Row.WAITING} WHERE state = {Row.REWRITTEN} AND queue IN "
+                    "(SELECT id FROM queues WHERE name = ? AND id > ?)",
+                    [former_path, queue],
+                )
+        else:
+            salt, start = chain if self.files == "replace" and not known else salt, 0
+            queue = one(db, f"INSERT INTO queues (kind, salt) VALUES ({Kind.FILE}, ?) RETURNING id", salt)
+        db.execute(
+            "UPDATE queues SET name = ?, length = ?, chain = ?, family = coalesce(?, id) WHERE id = ?",
+            [path, length, chain, family, queue],
+        )
+        db.execute(
+            "INSERT INTO rows (queue, seq, digest, chain) "
+            f"SELECT ?, seq, digest, (chain + ?) & {CHAIN_MASK} FROM scan WHERE seq >= ?",
+            [queue, salt, start],
+        )
+        db.execute("INSERT INTO ends VALUES (?, ?, ?)", [queue, length, chain])
+        return int(queue)
+
+    def _note_presence(self, db: sqlite3.Connection) -> None:
+        present = ", ".join(map(str, self.sources))
+        db.execute(f"UPDATE queues SET is_open = id IN ({present}) WHERE kind = {Kind.FILE}")
+        db.execute(
+            f"""UPDATE device SET most_lines = max(most_lines,
+            (SELECT coalesce(sum(length), 0) FROM queues WHERE kind = {Kind.FILE} AND is_open))"""
+        )
+
+
+def follow(database: Database, sources: Callable[[], Sequence[Source]], files: Files) -> Followed:
+    """Reads the files, and again if they were rotated meanwhile."""
+    for _ in range(MOST_READINGS):
+        followed = Followed(database, listed := sources(), files)
+        if not any(source.has_moved() for source in listed):
+            break
+        log.info("Files were moved as they were read.")
+    with database.writing() as db:
+        _compare(db, files)
+    return followed
+
+
+def _compare(db: sqlite3.Connection, files: Files) -> None:
+    """Decides which of the followed files' untrained lines wait, and which are the same example as another line."""
+    if files != "append":
+        db.execute(f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE state = {Row.REWRITTEN}")
+    db.execute(
+        f"""UPDATE rows SET state = iif({OF_PRESENT_FILES}, {Row.WAITING}, {Row.AWAY}) WHERE {OF_FILES}
+        AND (state IN ({Row.WAITING}, {Row.AWAY}) AND (state = {Row.WAITING}) != ({OF_PRESENT_FILES})
+            OR state = {Row.TWIN})"""
+    )
+    settle_twins(db, files)
+    if files == "append":
+        db.execute(
+            f"""UPDATE rows SET state = {Row.REWRITTEN}, position = earlier.position FROM (
+                SELECT present.id AS queue, digest, max(position) AS position FROM queues AS present
+                CROSS JOIN queues AS gone ON gone.name IN (present.name, '{UNKNOWN_PATH}') AND gone.id < present.id
+                CROSS JOIN rows ON queue = gone.id
+                WHERE present.kind = {Kind.FILE} AND present.id IN (SELECT queue FROM rows WHERE state = {Row.WAITING})
+                AND gone.kind = {Kind.FILE} AND NOT gone.is_open AND +state >= {Row.REWRITTEN} GROUP BY 1, 2
+            ) AS earlier WHERE state = {Row.WAITING} AND rows.queue = earlier.queue AND rows.digest = earlier.digest"""
+        )
+
+
+def settle_twins(db: sqlite3.Connection, files: Files) -> None:
+    """Of the rows that are one example, only the first waits, and none once any is trained or unsure."""
+    if files == "unique":
+        same, among = "digest", f"kind = {Kind.FILE}"
+    else:
+        same = "(chain + (SELECT family FROM queues WHERE id = queue))"
+        among = "family IN (SELECT family FROM queues GROUP BY family HAVING count(*) > 1)"
+    of_those, is_open = f"queue IN (SELECT id FROM queues WHERE {among})", f"state IN ({Row.WAITING}, {Row.TWIN})"
+    db.execute(
+        f"""UPDATE rows SET position = alike.position, state = CASE
+            WHEN furthest > {Row.DROPPED} THEN {Row.COPY}
+            WHEN furthest > {Row.SKIPPED} THEN furthest ELSE {Row.TWIN} END
+        FROM (
+            SELECT {same} AS example, max(state) AS furthest, min(id) FILTER (WHERE {is_open}) AS first,
+                max(position) FILTER (WHERE state > {Row.SKIPPED}) AS position
+            FROM rows WHERE {of_those} AND {same} IN (SELECT {same} FROM rows WHERE {is_open} AND {of_those})
+            GROUP BY 1 HAVING count(*) > 1
+        ) AS alike
+        WHERE {is_open} AND {of_those} AND {same} = example AND (furthest > {Row.SKIPPED} OR id != first)"""
+    )
+
+
+def _lines(source: Source, broken: Findings) -> Iterator[tuple[int, int, int]]:
+    seq = chain = 0
+    for number, record in source.numbered():
+        try:
+            digest = signed(digest_of(parse_example(record)))
+        except Broken as why:
+            broken.add(str(why), source.name, number)
+            continue
+        yield seq, digest, (chain := chained(chain, digest))
+        seq += 1

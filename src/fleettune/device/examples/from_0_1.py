@@ -1,0 +1,196 @@
+"""Reads what release 0.1.0 kept of a device's examples: its inventory, its held-back file, and its bookmark."""
+
+import hashlib
+import itertools
+import json
+import re
+import sqlite3
+import struct
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+
+from fleettune.device.examples import saving
+from fleettune.device.examples.catching_up import settle
+from fleettune.device.examples.database import (
+    OF_PRESENT_FILES,
+    Database,
+    Kind,
+    Row,
+    chained,
+    damaged,
+    one,
+    unknown_format,
+)
+from fleettune.device.examples.following import UNKNOWN_PATH
+from fleettune.device.examples.held_back import hold
+from fleettune.wire.files import erase_file
+
+INVENTORY, HELD_BACK, SKETCHES = "inventory", "held-back.json", "sketches"
+_LINE = np.dtype([("digest", "<i8"), ("position", "<u4"), ("status", "u1")])
+_QUEUED, _SAVED, _HELD_BACK = 2, 3, 6
+_STATES = [Row.AWAY] * 3 + [Row.SAVED, Row.SAVED, Row.PARKED, Row.HELD_BACK, Row.HELD_BACK]
+_LABEL_BYTES, _HEADER, _SPAN = 12, struct.Struct("<BBIIH"), struct.Struct("<5I")
+_MIXERS = np.array([1, 0x9E3779B1, 0x85EBCA6B, 0xC2B2AE35], np.uint32)
+
+
+def convert(database: Database, unsent: tuple[int, str] | None) -> None:
+    """Moves them into the database in one transaction, and only then removes them. `unsent` is the outbox's night and
+    cluster. Raises `UserError`, with nothing changed, if one is damaged."""
+    folder = database.path.parent
+    if (folder / INVENTORY).exists():
+        inventory, nights = _read_inventory(folder / INVENTORY), _read_held_back(folder / HELD_BACK)
+        with database.writing() as db:
+            if not one(db, "SELECT is_converted OR position FROM device"):
+                _import(db, *inventory, nights, unsent)
+    for name in (INVENTORY, HELD_BACK, SKETCHES, "strays"):
+        if (folder / name).exists():
+            erase_file(folder / name)
+
+
+def _read_inventory(path: Path) -> tuple[int, list[np.ndarray], list[np.ndarray], bool]:
+    """Its position, the files that were there and those that had gone, and whether saved lines were still sought."""
+    stored = path.read_bytes()
+    end = 40 + int.from_bytes(stored[:8])
+    if hashlib.sha256(stored[40:end]).digest() != stored[8:40]:
+        raise damaged(path)
+    try:
+        heading, _, body = stored[40:end].partition(b"\n")
+        position, _, present, sizes, _, _, _, _, _, search = json.loads(heading)
+        lines = np.frombuffer(body, _LINE, sum(sizes)).copy()
+        files = [lines[start:stop] for start, stop in itertools.pairwise(np.cumsum([0, *sizes]))]
+        if lines["status"].max(initial=0) >= len(_STATES):
+            raise unknown_format(path)
+    except (ValueError, TypeError):
+        raise unknown_format(path) from None
+    position = max([position, *map(int, re.findall(rb"\n(\d+)\.", stored[end:]))])
+    lines["status"][(lines["status"] == _QUEUED) & (lines["position"] < position)] = _SAVED
+    return position, files[:present], files[present:], bool(search)
+
+
+def _read_held_back(path: Path) -> list[tuple[int, str, int, list[Any]]]:
+    try:
+        nights = json.loads(path.read_bytes()) if path.exists() else []
+        return [(each["number"], each["cluster"], each["position"], each["examples"]) for each in nights]
+    except (ValueError, TypeError, KeyError):
+        raise damaged(path) from None
+
+
+def _import(
+    db: sqlite3.Connection,
+    position: int,
+    present: list[np.ndarray],
+    gone: list[np.ndarray],
+    is_searching: bool,
+    nights: list[tuple[int, str, int, list[Any]]],
+    unsent: tuple[int, str] | None,
+) -> None:
+    """The inventory had no paths, so its files are known by their content alone until they are next read."""
+    queued, to_hold = dict[int, int](), list[int]()
+    for lines, path in [*((each, None) for each in gone[::-1]), *((each, UNKNOWN_PATH) for each in present)]:
+        if not len(lines):
+            continue
+        queue, chain = one(db, f"INSERT INTO queues (kind, name) VALUES ({Kind.FILE}, ?) RETURNING id", path), 0
+        for seq, (digest, its_position, status) in enumerate(map(np.void.item, lines)):
+            is_unconfirmed = status == _HELD_BACK and its_position >= position
+            state, chain = Row.AWAY if is_unconfirmed else _STATES[status], chained(chain, digest)
+            settled_at = None if state == Row.AWAY else its_position + 1
+            since = None if status in (_SAVED, _HELD_BACK) or state == Row.AWAY else 0
+            new = "INSERT INTO rows (queue, seq, digest, chain, state, position, since) VALUES (?, ?, ?, ?, ?, ?, ?)"
+            row = db.execute(new, [queue, seq, digest, chain, state, settled_at, since]).lastrowid or 0
+            if unsent and status == _QUEUED:
+                queued[its_position] = row
+            elif is_unconfirmed:
+                to_hold.append(row)
+        db.execute(
+            "UPDATE queues SET length = ?, chain = ?, family = id, is_open = ? WHERE id = ?",
+            [len(lines), chain, path is not None, queue],
+        )
+    # Saved lines that were still sought are found by the ledger's bookmark, as after any loss.
+    bookmark = None if is_searching and not unsent else saving.bookmark_of_rows(db, position).to_bytes()
+    db.execute(
+        "UPDATE device SET position = ?, bookmark = ?, most_lines = ?, is_converted = 1",
+        [position, bookmark, sum(map(len, present + gone))],
+    )
+    if unsent:
+        saving.commit_leg(
+            db, saving.LegRows(0, *unsent, [queued[each] for each in sorted(queued)], to_hold, "append", position)
+        )
+    for night, cluster, its_position, examples in nights:
+        if cluster or (unsent and its_position == position):
+            hold(db, night, cluster or (unsent or (0, ""))[1], its_position, examples)
+    if bookmark is None:
+        db.execute("UPDATE device SET position = 0")
+
+
+def catch_up(db: sqlite3.Connection, position: int, data: bytes, key: bytes) -> bool:
+    """Takes the ledger's position, and finds the saved lines by that release's sums. False if it is no such bookmark.
+
+    If any of its sums is not found, the followed lines that are left are parked.
+    """
+    try:
+        plain = AESSIV(key).decrypt(data[_LABEL_BYTES:], None)
+        count, samples, older_newest, older_total, _ = _HEADER.unpack_from(plain)
+        end = _HEADER.size + count * _SPAN.size
+        spans, has_older = list(_SPAN.iter_unpack(plain[_HEADER.size : end])), len(plain) > end + 4 * samples
+    except (InvalidTag, ValueError, struct.error):
+        return False
+    since = one(db, "SELECT position FROM device")
+    queues = [
+        queue for (queue,) in db.execute(f"SELECT id FROM queues WHERE kind = {Kind.FILE} ORDER BY id").fetchall()
+    ]
+    files = {queue: _words_of(db, queue) for queue in queues}
+    before_spans, is_accounted_for = {queue: len(words) for queue, (words, _) in files.items()}, True
+
+    def mark(queue: int, start: int, stop: int, newest: int, with_skipped: bool) -> None:
+        rows = f"queue = {queue} AND seq >= {start} AND seq < {stop} AND +state < {Row.SKIPPED + with_skipped}"
+        settle(db, rows, Row.SAVED, newest + 1, since)
+
+    for newest, length, total, head, _ in spans:
+        places = (
+            (queue, start, with_skipped)
+            for queue, sums in files.items()
+            for start in _starts(sums[0], head, length)
+            for with_skipped in (False, True)
+            if int(sums[not with_skipped][start : start + length].sum()) % 2**32 == total
+        )
+        if place := next(places, None):
+            queue, start, with_skipped = place
+            mark(queue, start, start + length, newest, with_skipped)
+            before_spans[queue] = min(before_spans[queue], start)
+        is_accounted_for &= bool(place) or newest < since
+    if has_older and older_newest >= since:
+        totals = np.cumsum([files[queue][1][: before_spans[queue]].sum() for queue in queues], dtype=np.uint32)
+        verified = np.flatnonzero(totals == older_total)
+        for queue in queues[: verified[0] + 1] if len(verified) else ():
+            mark(queue, 0, before_spans[queue], older_newest, with_skipped=False)
+        is_accounted_for &= bool(len(verified))
+    if not is_accounted_for:
+        settle(db, f"{OF_PRESENT_FILES} AND state <= {Row.SKIPPED}", Row.PARKED, position, since)
+    saving.commit_leg(db, None)
+    db.execute(
+        "UPDATE device SET position = ?, bookmark = ?", [position, saving.bookmark_of_rows(db, position).to_bytes()]
+    )
+    return True
+
+
+def _words_of(db: sqlite3.Connection, queue: int) -> tuple[np.ndarray, np.ndarray]:
+    """The low half of each line's digest, and the same with 0 for the skipped ones."""
+    rows = db.execute(
+        f"SELECT digest & 0xFFFFFFFF, state != {Row.SKIPPED} FROM rows WHERE queue = ? ORDER BY seq", [queue]
+    )
+    words, is_usable = np.fromiter(itertools.chain.from_iterable(rows), np.uint32).reshape(-1, 2).T
+    return words, words * is_usable
+
+
+def _starts(words: np.ndarray, head: int, length: int) -> list[int]:
+    """Where a span may begin: at the file's opening, or where one line or a run of four has its head's hash."""
+    starts = {0}
+    for width in {1, min(len(_MIXERS), length)}:
+        count = max(0, len(words) - width + 1)
+        hashes = sum((words[at : at + count] * _MIXERS[at] for at in range(width)), np.zeros(count, np.uint32))
+        starts.update(np.flatnonzero(hashes == head).tolist())
+    return sorted(start for start in starts if start + length <= len(words))

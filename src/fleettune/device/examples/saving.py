@@ -1,0 +1,182 @@
+"""Keeps a device's rows in step with the ledger: it commits each leg's rows, and marks them saved once they are."""
+
+import json
+import sqlite3
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
+from itertools import groupby
+from typing import NamedTuple
+
+from fleettune.device.examples.bookmark import Bookmark, Older, Span, opening_bits
+from fleettune.device.examples.database import Kind, Row, hashed, one
+from fleettune.device.examples.following import Files, settle_twins
+
+GAPS = Row.SKIPPED, Row.REWRITTEN, Row.PARKED
+"""A span runs across these, and counts them."""
+
+
+class LegRows(NamedTuple):
+    """What a leg is to train, in order. It is on the disk before the first pass."""
+
+    number: int
+    night: int
+    cluster: str
+    rows: list[int]
+    held_back: list[int]
+    """Held back once any part of the leg is acknowledged."""
+    files: Files
+    reading: int
+    """The position at which the device read them."""
+
+
+def committed_leg(db: sqlite3.Connection) -> LegRows | None:
+    stored = one(db, "SELECT leg FROM device")
+    return LegRows(**json.loads(stored)) if stored else None
+
+
+def commit_leg(db: sqlite3.Connection, leg: LegRows | None) -> None:
+    """Replaces the leg before, and drops what that was to hold back unless it was acknowledged."""
+    db.execute("UPDATE device SET leg = ?", [leg and json.dumps(leg._asdict())])
+    db.execute("DELETE FROM held_back WHERE position >= (SELECT position FROM device)")
+
+
+def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:
+    """Marks the leg's first examples as saved, and moves the position and the bookmark past them."""
+    position, mark, stored = db.execute("SELECT position + ?, mark, bookmark FROM device", [examples]).fetchone()
+    for state, rows in (Row.SAVED, leg.rows[:examples]), (Row.HELD_BACK, leg.held_back):
+        db.execute(
+            "UPDATE rows SET state = ?, cluster = ?, round = ?, position = ?, since = NULL "
+            "WHERE id IN (SELECT value FROM json_each(?))",
+            [state, leg.cluster, leg.night, position, json.dumps(rows)],
+        )
+    if one(db, f"SELECT 1 FROM rows WHERE state = {Row.TWIN}"):
+        settle_twins(db, leg.files)
+    db.execute(f"UPDATE rows SET position = ? WHERE state = {Row.SKIPPED} AND position IS NULL", [position])
+    db.execute("UPDATE queues SET reported = broken WHERE reported != broken")
+    bookmark = _with_rows(
+        db, Bookmark.from_bytes(stored), [*leg.rows[:examples], *leg.held_back], position, leg.reading
+    )
+    bookmark = replace(bookmark, marks=bookmark.marks | mark)
+    db.execute("UPDATE device SET position = ?, bookmark = ?, leg = NULL", [position, bookmark.to_bytes()])
+
+
+def bookmark_after(db: sqlite3.Connection, leg: LegRows, examples: int) -> Bookmark:
+    """What the update of so many of the leg's examples is to carry. Nothing is changed."""
+    db.execute("SAVEPOINT trial")
+    save(db, leg, examples)
+    bookmark, sought = map(Bookmark.from_bytes, db.execute("SELECT bookmark, sought FROM device").fetchone())
+    if bookmark.forgotten_through:
+        bookmark = replace(bookmark, older=_older(db, bookmark.spans).plus(sought.older))
+    db.execute("ROLLBACK TO trial")
+    return bookmark
+
+
+def rewind(db: sqlite3.Connection, position: int) -> None:
+    """Undoes all that came after that position, as a restored ledger has. Its bookmark must then be asked for."""
+    undone = f"state > {Row.SKIPPED} AND position > {position}"
+    since = one(db, f"SELECT min(since) FROM rows WHERE {undone}")
+    db.execute(f"UPDATE rows SET state = {Row.WAITING}, round = NULL, position = NULL, since = NULL WHERE {undone}")
+    db.execute("UPDATE device SET position = ?", [position])
+    commit_leg(db, None)
+    # A bookmark does not say which of its rows were saved before that position, so they are all looked up again.
+    db.execute(
+        "UPDATE device SET position = min(position, coalesce(?, position)), bookmark = NULL, sought = x''", [since]
+    )
+
+
+def bookmark_of_rows(db: sqlite3.Connection, position: int) -> Bookmark:
+    """One that tells of all the saved rows, for a disk that has had none in this format."""
+    spans = list[Span]()
+    for queue, length in db.execute("SELECT id, length FROM queues ORDER BY is_open, id").fetchall():
+        newest = one(db, f"SELECT max(position) FROM rows WHERE queue = ? AND +state > {Row.DROPPED}", queue)
+        if newest is not None:
+            spans += (span for span, _ in _spans(db, queue, 0, length, max(1, newest), reading=0))
+    return Bookmark(marks=one(db, "SELECT mark FROM device") if position else 0).with_spans(spans)
+
+
+def name_of(kind: int, path: str | None) -> int:
+    return hashed(path) % 2**32 if kind == Kind.FILE else 0
+
+
+def queues_with(db: sqlite3.Connection, seq: int, chain: int) -> list[tuple[int, int, int]]:
+    """The queues that have this row, each with its length and the hash of its path."""
+    found = db.execute(
+        "SELECT queues.id, length, kind, name FROM queues CROSS JOIN rows ON queue = queues.id AND seq = ? "
+        "WHERE rows.chain = ?",
+        [seq, chain],
+    )
+    return [(queue, length, name_of(kind, path)) for queue, length, kind, path in found]
+
+
+def outside(db: sqlite3.Connection, spans: Sequence[Span]) -> Iterator[tuple[int, int, str]]:
+    """For each file that is there: its queue, its opening's bits, and a test for its rows outside the spans."""
+    tests = dict[int, str]()
+    for span in spans:
+        for queue, _, _ in queues_with(db, span.stop - 1, span.tail):
+            tests[queue] = tests.get(queue, "") + f" AND seq NOT BETWEEN {span.start} AND {span.stop - 1}"
+    for queue, first in db.execute(
+        "SELECT queues.id, rows.chain FROM queues CROSS JOIN rows ON queue = queues.id AND seq = 0 "
+        f"WHERE kind = {Kind.FILE} AND is_open ORDER BY queues.id"
+    ).fetchall():
+        yield queue, opening_bits(first), f"queue = {queue}{tests.get(queue, '')}"
+
+
+def _older(db: sqlite3.Connection, spans: Sequence[Span]) -> Older:
+    older = Older()
+    for _, bits, is_outside in outside(db, spans):
+        known, lines, held_back, total = db.execute(
+            f"""SELECT count(*), sum(state >= {Row.DROPPED}), sum(state = {Row.HELD_BACK}),
+            sum((state >= {Row.DROPPED}) * (chain & 0xFFFFFFFF))
+            FROM rows WHERE {is_outside} AND +state > {Row.SKIPPED}"""
+        ).fetchone()
+        if known:
+            older = older.plus(Older(lines, held_back, total, bits))
+    return older
+
+
+def _with_rows(db: sqlite3.Connection, bookmark: Bookmark, rows: list[int], position: int, reading: int) -> Bookmark:
+    ends = db.execute(
+        "SELECT queue, min(seq), max(seq) FROM rows WHERE id IN (SELECT value FROM json_each(?)) GROUP BY queue",
+        [json.dumps(rows)],
+    )
+    kept, new = list(bookmark.spans), list[Span]()
+    is_told_elsewhere = f"+state NOT IN ({', '.join(map(str, (*GAPS, Row.DROPPED, Row.COPY)))})"
+    for queue, first, last in ends.fetchall():
+        beside = f"SELECT seq FROM rows WHERE queue = {queue} AND {is_told_elsewhere}"
+        start = one(db, f"{beside} AND seq < ? ORDER BY seq DESC LIMIT 1", first)
+        stop = one(db, f"{beside} AND seq > ? ORDER BY seq LIMIT 1", last)
+        for span, newest in _spans(db, queue, 0 if start is None else start + 1, stop or 2**32, position, reading):
+            if newest == position:
+                kept = [old for old in kept if not _lies_in(db, old, span, queue)]
+                new.append(span)
+    return replace(bookmark, spans=tuple(kept)).with_spans(new)
+
+
+def _lies_in(db: sqlite3.Connection, old: Span, span: Span, queue: int) -> bool:
+    is_within = span.start <= old.start and old.stop <= span.stop
+    return is_within and _chain(db, queue, old.stop - 1) == old.tail
+
+
+def _spans(
+    db: sqlite3.Connection, queue: int, start: int, stop: int, position: int, reading: int
+) -> Iterable[tuple[Span, int]]:
+    """The stretches of those rows in which none waits, each with the latest position of its rows."""
+    name, spans = name_of(*db.execute("SELECT kind, name FROM queues WHERE id = ?", [queue]).fetchone()), []
+    rows = db.execute(
+        "SELECT seq, state, position FROM rows WHERE queue = ? AND seq >= ? AND seq < ? ORDER BY seq",
+        [queue, start, stop],
+    )
+    for waits, stretch in groupby(rows, key=lambda row: row[1] < Row.SKIPPED):
+        length = gaps = held_back = newest = 0
+        for seq, state, its_position in stretch:  # noqa: B007
+            length, gaps, held_back = length + 1, gaps + (state in GAPS), held_back + (state == Row.HELD_BACK)
+            newest = max(newest, its_position or 0) if state > Row.DROPPED else newest
+        if not waits:
+            before, head, tail = (_chain(db, queue, each) for each in (seq - length, seq - length + 1, seq))
+            counts = seq + 1 - length, seq + 1, position, reading, gaps, held_back
+            spans.append((Span(*counts, name, before % 2**32, head, tail), newest))
+    return spans
+
+
+def _chain(db: sqlite3.Connection, queue: int, seq: int) -> int:
+    return one(db, "SELECT chain FROM rows WHERE queue = ? AND seq = ?", queue, seq) or 0

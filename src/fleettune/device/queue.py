@@ -1,0 +1,261 @@
+"""A device's queue of examples, for its application. Any process may add to it, whether or not the device is running.
+
+Queue("/var/lib/fleettune").add([("Box crushed at one corner.", "crushed"), ...], batch="2027-01-04")
+"""
+
+import json
+import os
+import secrets
+import sqlite3
+import tempfile
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from fnmatch import fnmatch
+from pathlib import Path
+from typing import IO, Any, NamedTuple
+
+from fleettune.device.examples.database import UNSURE, Database, Kind, Row, chained, hashed, one, printable, signed
+from fleettune.device.examples.digest import digest_of
+from fleettune.device.examples.files import MAX_LINE_BYTES, NO_FIELDS, Numbered, read_file, why_unreadable
+from fleettune.device.examples.findings import Findings
+from fleettune.device.examples.retention import erase_oldest_texts, erase_texts
+from fleettune.device.state_folder import adopt, give_to_the_device, require_room
+from fleettune.errors import UserError
+from fleettune.model.fields import Fields
+from fleettune.model.shapes import Broken, parse_example
+
+MOST_MB = 1024
+_ROW_BYTES = 80
+"""What a row takes beside its text."""
+_STATES = {
+    Row.WAITING: "waiting",
+    Row.SAVED: "saved",
+    Row.HELD_BACK: "held_back",
+    Row.SKIPPED: "skipped",
+    Row.REWRITTEN: "unsure",
+    Row.PARKED: "parked",
+    Row.DROPPED: "dropped",
+    Row.TWIN: "copies",
+    Row.COPY: "copies",
+}
+
+_writing = dict[tuple[int, Path, str], tuple[int, int]]()
+"""For each process, database and task: the queue that it adds to, and that queue's chain."""
+
+
+class QueueFull(UserError):
+    """Nothing was added. There is room again once a round has saved some examples."""
+
+
+class NotExamples(UserError):
+    """Nothing was added, since some of the input cannot be read as examples."""
+
+
+class Added(NamedTuple):
+    examples: int
+    broken: Findings
+    """The lines that were left out."""
+    was_there: bool = False
+    """Whether the batch had been added before."""
+
+
+class Queue:
+    def __init__(self, folder: Path | str, most_mb: float = MOST_MB) -> None:
+        """`folder` is the device's state folder. The queue may take `most_mb` of its disk."""
+        self._folder, self._most_bytes = Path(folder).absolute(), int(most_mb * 2**20)
+        self._database = Database(self._folder)
+
+    def add(
+        self,
+        examples: Iterable[tuple[str, str] | Mapping[str, Any]],
+        task: str = "",
+        batch: str | None = None,
+        fields: Mapping[str, str] | None = None,
+    ) -> int:
+        """Adds all of these or none, and returns how many once they are on the disk. Equal examples each count.
+
+        `task` is one that the operator has named; without it, the examples decide. A call that repeats an earlier one's
+        `batch` adds nothing, so it is safe to retry. `fields` says where each has its prompt, label and so on.
+
+        Raises `NotExamples` if one is broken, and `QueueFull` if there is no room. Both are kinds of `UserError`.
+        """
+        if isinstance(examples, str | Mapping):
+            raise NotExamples("Nothing was added: give a list of examples, even if there is only one.")
+        return self._add(enumerate(map(Fields(fields).apply, examples), 1), "example", task, batch).examples
+
+    def add_file(
+        self,
+        path: Path,
+        task: str = "",
+        batch: str | None = None,
+        fields: Fields = NO_FIELDS,
+        skip_broken: bool = False,
+    ) -> Added:
+        """As `add`, for a file of JSON lines, a JSON array or a table."""
+        return self._add(_read(path, fields), path.name, task, batch, skip_broken=skip_broken)
+
+    def add_dropped(self, path: Path, task: str, fields: Fields) -> int:
+        """Adds a file, unless one of that name and content has been added."""
+        return self._add(_read(path, fields), path.name, task, path.name, is_name_unique=False).examples
+
+    def counts(self) -> dict[str, Counter[str]]:
+        """How many examples are in each state, for each followed file and batch. "" has those with no batch."""
+        counts = dict[str, Counter[str]]()
+        with self._using(), self._database.reading() as db:
+            for name, state, count in db.execute(
+                f"""SELECT coalesce(name, ''), state, count(*) FROM queues CROSS JOIN rows ON queue = queues.id
+                WHERE (kind != {Kind.FILE} OR is_open) AND state != {Row.AWAY} GROUP BY 1, 2 ORDER BY min(queue)"""
+            ):
+                counts.setdefault(name, Counter())[_STATES[state]] += count
+        return counts
+
+    def settle(self, train: bool, names: Sequence[str] = ()) -> int:
+        """Has the unsure and parked examples trained, or dropped: those of the files and batches that match `names`,
+        or all. Returns how many. Some that are trained may have been trained before."""
+        state, count = f"{Row.WAITING}, position = NULL" if train else f"{Row.DROPPED}, position = 0", 0
+        with self._using(), self._database.writing() as db:
+            for queue, name, is_there in db.execute(
+                f"SELECT id, name, kind != {Kind.FILE} OR is_open FROM queues "
+                f"WHERE id IN (SELECT queue FROM rows WHERE state IN {UNSURE})"
+            ).fetchall():
+                if not names or any(name == each or fnmatch(name or "", each) for each in names):
+                    change = f"UPDATE rows SET state = {state}, since = NULL WHERE queue = ? AND +state IN {UNSURE}"
+                    count += db.execute(change, [queue]).rowcount * is_there
+                    forget_paths = f"UPDATE queues SET name = NULL WHERE kind = {Kind.FILE} AND NOT is_open"
+                    db.execute(f"{forget_paths} AND name IN (?, '')", [name])
+        return count
+
+    def erase(self, waiting_too: bool = False) -> int:
+        """Erases the text of the added examples that are trained or held back, or of all. Returns how many."""
+        with self._using(), self._database.writing() as db:
+            if waiting_too:
+                db.execute(
+                    f"UPDATE rows SET state = {Row.DROPPED}, position = 0 "
+                    f"WHERE state < {Row.DROPPED} AND id IN (SELECT row FROM texts)"
+                )
+            return erase_texts(db, f"state >= {Row.DROPPED}")
+
+    def _add(
+        self,
+        records: Numbered,
+        source: str,
+        task: str,
+        batch: str | None,
+        *,
+        skip_broken: bool = False,
+        is_name_unique: bool = True,
+    ) -> Added:
+        """The input is first written aside, so that a slow one keeps no other writer waiting."""
+        broken, content, count = Findings(), hashed(), 0
+        with self._using(), tempfile.TemporaryFile(dir=self._folder) as spool:
+            for number, record in records:
+                try:
+                    digest, text = _stored(record)
+                except Broken as why:
+                    broken.add(str(why), source, number)
+                    continue
+                content, count = chained(content, digest), count + 1
+                spool.write(digest.to_bytes(8, signed=True).hex().encode() + text + b"\n")
+                if spool.tell() > self._most_bytes:
+                    raise self._full()
+            if broken.total() and not (skip_broken and count):
+                raise NotExamples(f"Nothing was added: {'; '.join(broken.in_words('broken because'))}.")
+            if not count:
+                return Added(0, broken)
+            name, task, size = batch and printable(batch), printable(task), spool.tell() + count * _ROW_BYTES
+            with self._database.writing() as db:
+                if name is None:
+                    queue, length, chain = self._own_queue(db, task)
+                elif _is_added(db, name, task, content, is_name_unique):
+                    return Added(0, broken, was_there=True)
+                else:  # a batch's rows are the same on every disk that it is added to
+                    new = f"INSERT INTO queues (kind, name, task, salt) VALUES ({Kind.ADDED}, ?, ?, ?) RETURNING id"
+                    queue, length, chain = one(db, new, name, task, content), 0, hashed(name, content)
+                self._make_room(db, size)
+                spool.seek(0)
+                chain = _insert(db, queue, length, chain, spool)
+            if name is None:
+                _writing[os.getpid(), self._database.path, task] = queue, chain
+        return Added(count, broken)
+
+    def _own_queue(self, db: sqlite3.Connection, task: str) -> tuple[int, int, int]:
+        """Each process adds to a queue of its own. Were there one for the database, an old or cloned disk would give
+        new examples the numbers of ones that are saved (journal/example-identity.md)."""
+        queue, chain = _writing.get((os.getpid(), self._database.path, task), (0, 0))
+        if length := one(db, "SELECT length FROM queues WHERE id = ? AND chain = ? AND is_open", queue, chain):
+            return queue, length, chain
+        queue = one(db, f"INSERT INTO queues (kind, task, is_open) VALUES ({Kind.ADDED}, ?, 1) RETURNING id", task)
+        return queue, 0, hashed(secrets.token_bytes())
+
+    def _make_room(self, db: sqlite3.Connection, size: int) -> None:
+        def measure(what: str) -> int:
+            return int(one(db, f"PRAGMA {what}") * one(db, "PRAGMA page_size"))
+
+        while measure("page_count") - measure("freelist_count") + size > self._most_bytes:
+            if not erase_oldest_texts(db):
+                raise self._full()
+        require_room(self._folder, max(0, size - measure("freelist_count")))
+
+    def _full(self) -> QueueFull:
+        return QueueFull(
+            f"Nothing was added, since the queue in {self._folder} would pass {self._most_bytes / 2**20:g} MB of "
+            "unsaved examples: wait for a round, or raise that limit."
+        )
+
+    @contextmanager
+    def _using(self) -> Iterator[None]:
+        try:
+            adopt(self._folder)
+            yield
+        except OSError as error:
+            if error.filename and not Path(os.fsdecode(error.filename)).is_relative_to(self._folder):
+                raise  # the application's own, from its iterable
+            raise QueueFull(
+                f"Cannot use the queue in {self._folder} ({error.strerror}): make room or allow access."
+            ) from error
+        finally:
+            if self._database.path.exists():
+                give_to_the_device(self._folder, self._database.path.name, "fleettune.lock")
+
+
+def _read(path: Path, fields: Fields) -> Numbered:
+    try:
+        yield from read_file(path, fields)
+    except OSError as error:
+        raise NotExamples(f"{why_unreadable(path.name, error)}, so nothing was added.") from None
+
+
+def _stored(record: object) -> tuple[int, bytes]:
+    """A record's digest, and its text. The digest is of what is read back, in which a tuple is a list."""
+    parse_example(record)
+    try:
+        text = json.dumps(dict(record) if isinstance(record, Mapping) else record, default=str, separators=(",", ":"))
+    except (TypeError, ValueError, RecursionError):
+        raise Broken("it cannot be written as JSON") from None
+    if len(text) > 6 * MAX_LINE_BYTES:
+        raise Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB")
+    return signed(digest_of(parse_example(json.loads(text)))), text.encode()
+
+
+def _is_added(db: sqlite3.Connection, name: str, task: str, content: int, is_name_unique: bool) -> bool:
+    earlier = db.execute(f"SELECT salt, task FROM queues WHERE name = ? AND kind = {Kind.ADDED}", [name]).fetchall()
+    if is_name_unique and earlier and (content, task) not in earlier:
+        raise UserError(
+            f"Nothing was added: the batch {name!r} had other examples or another task, so name this one anew."
+        )
+    return content in dict(earlier)
+
+
+def _insert(db: sqlite3.Connection, queue: int, length: int, chain: int, spool: IO[bytes]) -> int:
+    """Returns the queue's new chain."""
+    for line in spool:
+        digest = int.from_bytes(bytes.fromhex(line[:16].decode()), signed=True)
+        row = db.execute(
+            "INSERT INTO rows (queue, seq, digest, chain) VALUES (?, ?, ?, ?)",
+            [queue, length, digest, chain := chained(chain, digest)],
+        )
+        db.execute("INSERT INTO texts VALUES (?, ?)", [row.lastrowid, line[16:-1].decode()])
+        length += 1
+    db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [length, chain, queue])
+    return chain

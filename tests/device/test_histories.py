@@ -1,0 +1,210 @@
+"""Seeded histories of what applications and operators do to devices, and what must hold after any of them."""
+
+import gzip
+import json
+import random
+import shutil
+from collections import Counter
+from itertools import count, islice
+from pathlib import Path
+
+import pytest
+
+from fleettune.device import queue
+from fleettune.device.examples.database import Database, Row
+from tests.support.examples import Ledger, Machine, Numbers, numbered
+
+QUEUE = {"add": 5, "add_a_batch": 3, "retry_a_batch": 1, "restart_the_application": 2}
+FILES = {
+    "append": 5,
+    "new_file": 3,
+    "rotate": 2,
+    "compress": 1,
+    "copy": 1,
+    "delete": 1,
+    "take_away": 1,
+    "bring_back": 1,
+}
+REWRITES = {"sort": 2, "filter": 2, "export_a_shuffled_copy": 1}
+NIGHTS = {"train": 6, "train_and_be_killed": 3}
+RESTORES = {"back_up_the_ledger": 1, "restore_the_ledger": 1}
+DISKS = {"image_the_disk": 1, "put_an_image_back": 1, "clone": 1, "lose_the_state_folder": 1}
+
+
+class History:
+    def __init__(self, folder: Path, seed: int, files: str) -> None:
+        self.random, self.folder, self.ledger, self.numbers = random.Random(seed), folder, Ledger(), count(1)
+        self.names = (f"n{index}" for index in count())
+        machine = Machine(folder / "first", self.ledger, files, self.random.choice([0, 4]), self.random.randint(3, 30))
+        machine.encoder = Numbers(range(7, 5000, 29) if self.random.random() < 0.3 else ())
+        if self.random.random() < 0.5:
+            machine.place = lambda examples, _: [f"c{examples[at][0][0] // 9 % 3}" for at in range(len(examples))]
+        self.machines, self.images, self.backups, self.batches, self.log = [machine], [], [], [], []
+
+    def run(self, weights: dict[str, int], steps: int = 60) -> None:
+        for step in self.random.choices(list(weights), list(weights.values()), k=steps):
+            self.machine = self.random.choice(self.machines)
+            self.log.append(step)
+            getattr(self, step)()
+            seen = Counter(self.ledger.trained + self.ledger.held_back)
+            assert max(seen.values(), default=0) <= 1, f"trained twice, after {self.log}"
+        for machine in self.machines:
+            machine.night()
+            machine.night()
+
+    def examples_on(self, machine: Machine) -> dict[int, int]:
+        """The furthest state of each example that the machine has."""
+        found = dict[int, int]()
+        with Database(machine.state).reading() as db:
+            rows = db.execute(
+                "SELECT json, kind, name, seq, state FROM queues JOIN rows ON queue = queues.id "
+                "LEFT JOIN texts ON row = rows.id WHERE json IS NOT NULL OR (kind = 0 AND is_open)"
+            ).fetchall()
+        files = {path.name: self._read(path) for path in machine.data.iterdir()}
+        for text, _, name, seq, state in rows:
+            number = int(json.loads(text)["prompt"]) if text else files[name][seq]
+            found[number] = max(state, found.get(number, 0))
+        assert found.keys() >= {number for numbers in files.values() for number in numbers}
+        return found
+
+    def _some(self) -> list[int]:
+        return list(islice(self.numbers, self.random.randint(2, 25)))
+
+    def _a_file(self, pattern: str = "*.jsonl") -> Path:
+        if not (paths := sorted(self.machine.data.glob(pattern))):
+            self.machine.write(name := f"{next(self.names)}.jsonl", self._some())
+            return self.machine.data / name
+        return self.random.choice(paths)
+
+    def _read(self, path: Path) -> list[int]:
+        data = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
+        return [int(json.loads(line)["prompt"]) for line in data.splitlines()]
+
+    def add(self) -> None:
+        self.machine.queue.add(numbered(self._some()))
+
+    def add_a_batch(self) -> None:
+        self.batches.append((self.machine, next(self.names), self._some()))
+        self.retry_a_batch(self.batches[-1])
+
+    def retry_a_batch(self, batch: tuple | None = None) -> None:
+        if self.batches:
+            machine, name, numbers = batch or self.random.choice(self.batches)
+            machine.queue.add(numbered(numbers), batch=name)
+
+    def restart_the_application(self) -> None:
+        queue._writing.clear()
+
+    def append(self) -> None:
+        self.machine.append(self._a_file().name, self._some())
+
+    def new_file(self) -> None:
+        self.machine.write(f"{next(self.names)}.jsonl", self._some())
+
+    def rotate(self) -> None:
+        (path := self._a_file()).rename(path.with_name(f"{path.name}.{next(self.names)[1:]}"))
+        self.machine.write(path.name, self._some())
+
+    def compress(self) -> None:
+        path = self._a_file()
+        path.with_name(f"{next(self.names)}.jsonl.gz").write_bytes(gzip.compress(path.read_bytes()))
+        path.unlink()
+
+    def copy(self) -> None:
+        shutil.copy2(self._a_file(), self.machine.data / f"{next(self.names)}.jsonl.1")
+
+    def delete(self) -> None:
+        self._a_file().unlink()
+
+    def take_away(self) -> None:
+        (path := self._a_file()).rename(self.machine.folder / f"{next(self.names)}-{path.name}")
+
+    def bring_back(self) -> None:
+        for path in self.machine.folder.glob("*.jsonl"):
+            if not (place := self.machine.data / path.name.partition("-")[2]).exists():
+                path.rename(place)
+
+    def sort(self) -> None:
+        self.machine.write((path := self._a_file()).name, sorted(self._read(path) + self._some(), key=str)[::-1])
+
+    def filter(self) -> None:
+        path = self._a_file()
+        kept = [number for number in self._read(path) if self.random.random() < 0.7]
+        self.machine.write(path.name, kept + self._some())
+
+    def export_a_shuffled_copy(self) -> None:
+        if self.machine.files == "unique":
+            self.random.shuffle(numbers := self._read(self._a_file()) + self._some())
+            self.machine.write(f"{next(self.names)}.jsonl", numbers)
+
+    def train(self) -> None:
+        self.machine.night(self.random.choice([1, 2, 100]))
+
+    def train_and_be_killed(self) -> None:
+        killed = self.random.choice(["in mid-leg", "before sending", "before the answer"])
+        self.machine.night(self.random.randint(1, 3), killed)
+
+    def back_up_the_ledger(self) -> None:
+        self.backups.append(self.ledger.backup())
+
+    def restore_the_ledger(self) -> None:
+        if self.backups:
+            self.ledger.restore(self.random.choice(self.backups))
+
+    def image_the_disk(self) -> None:
+        self.images.append(self.machine.clone(self.folder / next(self.names)))
+
+    def put_an_image_back(self) -> None:
+        if self.images:
+            shutil.rmtree(self.machine.folder)
+            shutil.copytree(self.random.choice(self.images).folder, self.machine.folder)
+            self.restart_the_application()
+
+    def clone(self) -> None:
+        if len(self.machines) < 3:
+            self.machines.append(self.machine.clone(self.folder / next(self.names)))
+
+    def lose_the_state_folder(self) -> None:
+        self.machine.wipe()
+
+
+SCENARIOS = {
+    "queue": (QUEUE | NIGHTS | RESTORES, "append", False),
+    "queue_with_old_and_cloned_disks": (QUEUE | NIGHTS | RESTORES | DISKS | {"retry_a_batch": 0}, "append", True),
+    "files": (FILES | QUEUE | NIGHTS | RESTORES, "append", False),
+    "files_with_old_and_cloned_disks": (
+        {"append": 5, "new_file": 3, "add": 2} | NIGHTS | RESTORES | DISKS,
+        "append",
+        True,
+    ),
+    "rotated_files_with_lost_disks": (
+        FILES | NIGHTS | {"copy": 0, "take_away": 0, "lose_the_state_folder": 1},
+        "append",
+        True,
+    ),
+    "rewritten_files": ({"append": 3, "new_file": 1} | REWRITES | NIGHTS | RESTORES, "append", True),
+    "unique_lines": (FILES | REWRITES | NIGHTS | RESTORES, "unique", False),
+}
+
+
+def check(folder: Path, scenario: str, seed: int) -> Counter[int]:
+    weights, files, may_be_unsure = SCENARIOS[scenario]
+    (history := History(folder, seed, files)).run(weights)
+    done, states = Counter(history.ledger.trained + history.ledger.held_back), Counter[int]()
+    assert max(done.values(), default=0) <= 1, "trained twice"
+    for machine in history.machines:
+        for number, state in history.examples_on(machine).items():
+            states[state] += 1
+            if state in (Row.REWRITTEN, Row.PARKED):
+                assert may_be_unsure and machine.counts["unsure"], f"{number} is unsure, after {history.log}"
+            elif number in machine.encoder.too_long:
+                assert state == Row.SKIPPED
+            else:
+                assert number in done, f"{number} is {Row(state).name} and was never trained, after {history.log}"
+    return states
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("scenario", SCENARIOS)
+def test_no_example_is_trained_twice_or_lost_in_silence(tmp_path, scenario, seed):
+    assert check(tmp_path, scenario, seed)[Row.SAVED]
