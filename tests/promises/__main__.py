@@ -17,6 +17,7 @@ from tests.promises.rig import network, nights
 from tests.promises.rig.options import Options
 
 FOLDER = click.Path(exists=True, file_okay=False, path_type=Path, resolve_path=True)
+FEEDS = "files,queue,files,inbox,unique,files,files"
 SHOWN = 8
 """Of a row's breaches. `verdict.json` has them all."""
 
@@ -37,9 +38,10 @@ def main() -> None:
     "--old-python", type=click.Path(exists=True), help="An earlier release's, for the nights before `upgrade`."
 )
 @click.option("--set", "settings", multiple=True, metavar="SECTION.KEY=VALUE", help="For `fleettune init`.")
+@click.option("--feeds", default=FEEDS, show_default=True, help="How devices get examples. 0.1.0 has only files.")
 @click.option("--links/--no-links", "has_links", default=True, help="Delay devices' calls, and make 15% of them slow.")
 @click.option("--judge/--no-judge", "is_judged", default=True)
-def run(folder, seed, kinds, devices, usual, model, old_python, settings, has_links, is_judged) -> None:
+def run(folder, seed, kinds, devices, usual, model, old_python, settings, feeds, has_links, is_judged) -> None:
     """Take a real deployment through nights of seeded faults in a new FOLDER, and judge what its devices saw."""
     kinds = tuple(kinds.split(","))
     if unknown := set(kinds) - nights.KINDS.keys():
@@ -55,6 +57,7 @@ def run(folder, seed, kinds, devices, usual, model, old_python, settings, has_li
         examples=usual,
         model=model and _model_folder(model),
         old_python=old_python and Path(old_python).absolute(),
+        feeds=("files",) if old_python else tuple(feeds.split(",")),
         has_links=has_links,
         settings=settings,
     )

@@ -31,11 +31,19 @@ class Release(NamedTuple):
 
 
 def releases(run: Run) -> Iterator[Release]:
+    """One that the operator has rolled back to is compared with itself."""
+    rollbacks = [line["t"] for line in run.lines("version") if line["cause"] == "rollback"]
+    after_rollbacks = {
+        (e["cluster"], e["version"]) for e in run.lines("released") if any(t <= e["t"] for t in rollbacks)
+    }
     for cluster, task in task_of_each_cluster(run).items():
         before = base = _loss(run.run, run.model, BASE, task)
+        rolled_back = [e["command"][2] for e in run.commands["rollback"] if e["command"][1] == cluster]
+        chosen = {_contents(run).get((cluster, int(version))) for version in rolled_back}
         for (its, version), sha in sorted(_contents(run).items()):
             if its == cluster:
                 name, loss = f"version {version} of {cluster} ({task})", _loss(run.run, run.model, sha, task)
+                before = loss if sha in chosen and (cluster, version) in after_rollbacks else before
                 yield Release(name=name, sha=sha, loss=loss, loss_before=before, base_loss=base)
                 before = loss
 

@@ -2,7 +2,8 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import pairwise, takewhile
+from math import inf
 
 from tests.promises.calls.run import Cases, Run, grouped, unless
 
@@ -14,14 +15,14 @@ FIELDS = {"stamp", "ticket", "receipt", "round", "version", "hidden", "columns",
 
 def acknowledged_once(run: Run) -> Cases:
     """D1."""
-    seen = set()
+    seen = Counter[str]()
     for line in run.updates():
         what = (
             f"{line['device']} had examples counted twice, the second time in {line['update']}, night {line['night']}"
         )
         for example in run.examples_in(line):
-            yield unless(example not in seen, what)
-            seen.add(example)
+            yield unless(seen[example] <= (example in run.ordered_again), what)
+            seen[example] += 1
             if example not in run.written or run.written[example].device != line["device"]:
                 yield f"{line['update']} has an example that {line['device']} was never given"
 
@@ -38,8 +39,34 @@ def lost_disks_lose_nothing(run: Run) -> Cases:
     """D3."""
     for device, examples, missing, unsure in _accounts(run):
         if run.disks_lost(device):
-            is_once = all(run.trained[example] < 2 for example in examples)
+            is_once = all(run.trained[example] < 2 + (example in run.ordered_again) for example in examples)
             yield unless(len(missing) <= unsure and is_once, f"{device} lost a disk: see D1 and D2")
+
+
+def orders_are_carried_out(run: Run) -> Cases:
+    """D8. D1 shows that nothing else is trained again. A lost disk forgets what it trained in which round."""
+    for device, examples in grouped(run.ordered_again, lambda example: run.written[example].device).items():
+        if not run.disks_lost(device) and device not in run.revoked:
+            left = [example for example in examples if run.trained[example] < 2]
+            yield unless(not left, f"{device} never trained {len(left)} of {len(examples)} examples again")
+
+
+def repeats_are_as_ordered(run: Run) -> Cases:
+    """U20."""
+    saved = {}
+    for line in run.updates():
+        for example in run.examples_in(line):
+            saved.setdefault(example, line["t"])
+    for leg, ticket in run.tickets.items():
+        passes = list(takewhile(bool, run.passes(leg, len(run.legs[leg]))))
+        counts = Counter(example for call in passes for example in call["examples"])
+        if run.is_rehearsal(leg):
+            is_saved = run.gaps or all(saved.get(example, inf) < ticket["t"] for example in counts)
+            yield unless(is_saved and not run.saved[leg], f"leg {leg} rehearsed unsaved examples, or was handed in")
+        elif counts:
+            new = {example for call in passes if not call["sent"].get("is_repeat") for example in call["examples"]}
+            is_kept = new == counts.keys() and max(counts.values()) <= ticket.get("epochs", 1)
+            yield unless(is_kept, f"leg {leg} passed over its examples up to {max(counts.values())} times")
 
 
 def held_back_are_not_trained(run: Run) -> Cases:
@@ -74,7 +101,7 @@ def in_one_fingerprint(run: Run) -> Cases:
                 entered.clear()
             is_known = own in made or own == before["sent"]["fingerprint"] or is_wiped
             is_fresh = all(entered.setdefault(example, own) == own for example in made.get(own, ()))
-            is_kept = is_fresh and (is_known or before["sent"]["backlog"] != call["sent"]["backlog"])
+            is_kept = is_fresh and (is_known or before["sent"].get("backlog") != call["sent"].get("backlog"))
             yield unless(is_kept, f"{device} sent a second fingerprint of some examples at {call['t']:.0f}")
 
 
@@ -133,9 +160,13 @@ def _retired(run: Run) -> set[str]:
 
 
 def _accounts(run: Run) -> Iterator[tuple[str, list[str], list[str], int]]:
-    """Each device with its examples, those that are neither trained nor held back, and how many it calls unsure."""
+    """Each device with its examples, those that are neither trained nor held back, and how many it calls unsure.
+
+    Lines that are unsure because they equal saved ones stand for no example of their own.
+    """
     for device, examples in grouped(run.written, lambda example: run.written[example].device).items():
         if device not in run.revoked:
             held = run.held_back_by(device)
             missing = [example for example in examples if example not in run.trained and example not in held]
-            yield device, examples, missing, run.last_check_in(device)["sent"].get("lines", {}).get("unsure", 0)
+            lines = run.last_check_in(device)["sent"].get("lines", {})
+            yield device, examples, missing, lines.get("unsure", 0) - lines.get("rewritten", 0)

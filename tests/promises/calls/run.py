@@ -109,20 +109,26 @@ class Run(Record):
     def disks_lost(self, device: str, first: float = 0, last: float = float("inf")) -> int:
         return sum(each.get("disk") in ("old", "empty") for each in self.during(first, last, device))
 
-    def passes(self, leg: int, steps: int) -> list[list[str] | None]:
-        """The examples of each of a leg's first steps, from the last Forward of that step that got a prediction."""
-        sent = {c["sent"]["stamp"][2]: c["examples"] for c in self.legs[leg] if "mean_row" in c.get("got", {})}
+    def passes(self, leg: int, steps: int) -> list[Line | None]:
+        """For each of a leg's first steps, the last Forward that got a prediction."""
+        sent = {call["sent"]["stamp"][2]: call for call in self.legs[leg] if "mean_row" in call.get("got", {})}
         return [sent.get(step) for step in range(steps)]
 
     def examples_in(self, update: Line) -> list[str]:
-        """Of an update, or of a receipt."""
-        return [one for each in self.passes(update["leg"], update.get("steps", 0)) for one in each or ()]
+        """Of an update, or of a receipt. Later epochs do not count."""
+        passes = filter(None, self.passes(update["leg"], update.get("steps", 0)))
+        return [one for call in passes if not call["sent"].get("is_repeat") for one in call["examples"]]
+
+    def is_rehearsal(self, leg: int) -> bool:
+        return self.tickets[leg].get("is_rehearsal", False)
 
     def held_back_by(self, device: str) -> set[str]:
         return {one for line in self.records[device] for one in line.get("held", ())}
 
     def last_check_in(self, device: str, before: float = float("inf")) -> Line:
-        return [c for c in self.calls[device] if c["call"] == "CheckIn" and c["t0"] < before][-1]
+        """Of those that say what it has left."""
+        calls = (call for call in self.calls[device] if call["call"] == "CheckIn" and call["t0"] < before)
+        return [call for call in calls if call["sent"].keys().isdisjoint(["rehearses", "wants_bookmark"])][-1]
 
     @cached_property
     def written(self) -> dict[str, Written]:
@@ -138,7 +144,7 @@ class Run(Record):
         tickets = {}
         for call in self.every("CheckIn"):
             if ticket := call.get("got", {}).get("ticket"):
-                asked = {"position": call["sent"]["backlog"].get("position", 0), "night": call["sent"]["round"]}
+                asked = {"position": call["sent"].get("backlog", {}).get("position", 0), "night": call["sent"]["round"]}
                 tickets[ticket["leg"]] = ticket | asked | {"t": call["t"], "t0": call["t0"]}
         return tickets
 
@@ -182,6 +188,18 @@ class Run(Record):
     def trained(self) -> Counter[str]:
         """An update counts if the ledger has it, even if its device died before hearing so."""
         return Counter(example for line in self.updates() for example in self.examples_in(line))
+
+    @cached_property
+    def ordered_again(self) -> set[str]:
+        """The examples that the operator has asked to have trained again."""
+        orders = [each["command"] for each in self.commands["retrain"] if each["code"] == 0]
+        return {
+            example
+            for _, cluster, _, night, _, spared in orders
+            for line in self.updates()
+            if (line["cluster"], line["trained_for"]) == (cluster, int(night)) and line["device"] != spared
+            for example in self.examples_in(line)
+        }
 
     @cached_property
     def revoked(self) -> dict[str, float]:

@@ -13,6 +13,7 @@ PAUSE_S, STALL_S, VERSION_S = 60, 30, 15
 OWN_FAULT_S, SERVER_FAULT_S = 62, 20
 """For how long after its end a fault counts as near."""
 HELD_BACK = 8
+NO_COMPANY = ("no_company", "too_late")
 IN_TURN = ("machines", "clock")
 """The nights whose faults come one at a time, and so excuse nothing."""
 TRACEBACK = re.compile(
@@ -32,6 +33,7 @@ def stalls(run: Run) -> Iterator[Stall]:
     """From one answered gradient or hand-in to the next, for a device with work left and no fault of its own."""
     for device, calls in run.calls.items():
         steps = [c for c in calls if c["call"] in ("Backward", "HandIn") and "got" in c and "probe" not in c]
+        steps = [c for c in steps if c["call"] == "HandIn" or not run.is_rehearsal(c["sent"]["stamp"][0])]
         check_ins = (call for call in calls if call["call"] == "CheckIn")
         rests = [c["t"] for c in check_ins if "finished" in c.get("got", {}) or "pause" in c["sent"]]
         for start, end in pairwise(call["t"] for call in steps):
@@ -109,7 +111,7 @@ def restarts_lose_no_leg(run: Run) -> Cases:
     }
     for fault in (each for each in run.strikes if each["fault"] == "restart"):
         for leg, ticket in run.tickets.items():
-            is_under_way = fault["t0"] < ticket["t"] < fault["t"] and run.legs[leg]
+            is_under_way = fault["t0"] < ticket["t"] < fault["t"] and run.legs[leg] and not run.is_rehearsal(leg)
             if is_under_way and not run.during(ticket["t"], fault["t"] + PAUSE_S, ticket["device"]):
                 what = f"leg {leg} of {ticket['device']} was lost in the restart of {fault['on'][0]}"
                 yield unless(leg in run.acknowledged or leg in poisoned, what)
@@ -119,13 +121,13 @@ def rounds_close_when_all_are_done(run: Run) -> Cases:
     """F13."""
     for close, device, saved in _at_each_close(run):
         said = run.last_check_in(device, before=close["t"])
-        is_done = saved >= said["sent"]["backlog"].get("total", 0) or "refused" in said
+        is_done = saved >= said["sent"].get("backlog", {}).get("total", 0) or "refused" in said
         is_kept = said["sent"]["round"] == close["night"] and is_done
         yield unless(is_kept, f"night {close['night']} closed before {device} was done or refused")
 
 
 def devices_are_merged_in_full(run: Run) -> Cases:
-    """F4. A device holds examples back each night, and again after each lost disk."""
+    """F4. A device holds examples back for each cluster and night, and again after each lost disk."""
     yield from _overdue(run, "close")
     written = grouped(run.written.values(), lambda each: each.device)
     for close, device, saved in _at_each_close(run):
@@ -134,7 +136,9 @@ def devices_are_merged_in_full(run: Run) -> Cases:
             had = sum(each.night <= night for each in written[device])
             why = run.last_check_in(device, before=close["t"]).get("refused", "not refused")
             what = f"{device} had {saved} of {had} saved when night {night} closed ({why})"
-            yield unless(saved >= had - HELD_BACK * (night + disks_lost), what)
+            turns = {(e["trained_for"], e["cluster"]) for e in run.updates() if e["device"] == device}
+            more = len(turns := {each for each in turns if each[0] <= night}) - len({each[0] for each in turns})
+            yield unless(saved >= had - HELD_BACK * (night + more + disks_lost) or why in NO_COMPANY, what)
 
 
 def verdicts_come(run: Run) -> Cases:

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import random
+from itertools import cycle
 from pathlib import Path
 from statistics import mode
 
@@ -10,7 +11,7 @@ import numpy as np
 from tokenizers import Tokenizer
 
 from tests.promises.record import Example
-from tests.promises.rig import habits
+from tests.promises.rig import feeds, habits
 from tests.promises.rig.options import Options
 from tests.promises.rig.shell import Operator
 
@@ -45,21 +46,13 @@ class Data:
         self._written: list[Example] = []
         self._public: set[str] = set()
         operator.run("workload", POOL.parent, "--easy", "--devices", 1, "--heldout", 4000, "--seed", options.seed)
-        operator.note(devices=names, slow=sorted(slow), model=str(model))
+        operator.note(devices=names, feeds=options.feeds, slow=sorted(slow), model=str(model))
         self._pool = {task: pool_of(task)[UNSEEN:] for task in TASKS}
-        for name in names:
-            self.folder_of(name).mkdir(parents=True)
-
-    def folder_of(self, name: str) -> Path:
-        return Path("data", name)
-
-    def options_of(self, name: str) -> list:
-        """For `fleettune device`."""
-        return ["--data", self.folder_of(name)]
+        self.feeds = {name: feeds.KINDS[kind](name, operator) for name, kind in zip(names, cycle(options.feeds))}
 
     def switch_of(self, name: str) -> Path:
         """While this file exists, the device is told "not now"."""
-        return self.folder_of(name) / ".off"
+        return self.feeds[name].folder / ".off"
 
     def tokens_of(self, text: str) -> list[int]:
         return self._tokenizer.encode(text, add_special_tokens=False).ids
@@ -81,7 +74,7 @@ class Data:
             for task in tasks:
                 lines = self._lines(name, task, round(size / len(tasks)), dice, task == shuffled)
                 file = f"{task}.jsonl" if dice.random() < 0.5 else f"{task}-{night}.jsonl"
-                habits.append(self.folder_of(name), lines, file)
+                self.feeds[name].give(lines, file, random.Random(file + name))
 
     def write_even(self, names: list[str], finished: list[str]) -> None:
         """With a broken line, and by any of an application's habits. Only a `finished` device's lines are erased."""
@@ -89,7 +82,10 @@ class Data:
             dice = random.Random(f"{self._options.seed} {name} {self._operator.night}")
             lines = self._lines(name, self._task[name], round(self._options.examples * self._share_of(name)), dice)
             habit = dice.choice(habits.KEEPING + habits.ERASING * (name in finished))
-            habit(self.folder_of(name), BROKEN_LINE + lines)
+            if type(feed := self.feeds[name]) is feeds.Files:
+                habit(feed.folder, BROKEN_LINE + lines)
+            else:
+                feed.give(lines, habits.LIVE, dice)
 
     def write_evaluation_set(self, devices: list[str]) -> Path:
         """Of the task that most of those devices do. The store may hold it, and so examples that begin like it."""

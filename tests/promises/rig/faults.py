@@ -9,7 +9,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from tests.promises.rig import clocks, disks, habits
+from tests.promises.rig import clocks, disks, feeds, habits
 from tests.promises.rig.fleet import Fleet
 from tests.promises.rig.network import DEPOTS, HOSTS, HUBS, OPERATOR, PORTS, address_set
 from tests.promises.rig.processes import paused, send
@@ -144,6 +144,7 @@ def device_kill(fleet: Fleet, blow: Blow) -> dict:
     fleet.processes.kill(blow.target)
     if (disk := blow.dice.choice(["same", "empty", "old"])) != "same":
         disks.replace(disks.of_device(blow.target), disk)
+        fleet.data.feeds[blow.target].give_again()
     restarted = {"t": time.time(), "night": fleet.operator.night, "event": "injected", "what": "restart", "disk": disk}
     with Path("histories", f"{blow.target}.jsonl").open("a") as history:
         print(json.dumps(restarted), file=history)
@@ -171,8 +172,8 @@ def device_full(fleet: Fleet, blow: Blow) -> None:
 
 def rotate(fleet: Fleet, blow: Blow) -> None:
     """As logrotate does: a rename, or a compression."""
-    folder = fleet.data.folder_of(blow.target)
-    if files := sorted(folder.glob("*.jsonl")):
+    folder = (feed := fleet.data.feeds[blow.target]).folder
+    if not isinstance(feed, feeds.Queue) and (files := sorted(folder.glob("*.jsonl"))):
         path = blow.dice.choice(files)
         path = path.rename(f"{path}.{len(list(folder.iterdir())) + 100 * fleet.operator.night}")
         if blow.dice.random() < 0.5:

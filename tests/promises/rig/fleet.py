@@ -83,7 +83,7 @@ class Fleet:
     def start_device(self, name: str) -> None:
         n, self._starts = self.names.index(name), self._starts + 1
         memory_mb = MEMORY_MB[n % len(MEMORY_MB)] + REAL_MODEL_MB * bool(self.options.model)
-        options = [*self._joining(name), *self.data.options_of(name), "--state", disks.of_device(name)]
+        options = [*self._joining(name), *self.data.feeds[name].options, "--state", disks.of_device(name)]
         options += ["--not-now", self.data.switch_of(name), "--memory-mb", memory_mb]
         tap = self.tap(name, **TROUBLES if n % 3 == 1 else {})
         self.processes.start(name, self.depot_of(name), [*self.tapped, "device", *options], tap)

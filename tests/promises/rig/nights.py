@@ -103,6 +103,17 @@ def operator(night: Night) -> None:
         night.operator.run("rollback", *night.dice.choice(released), "--json")
 
 
+def retrain(night: Night) -> None:
+    """After two nights. The second is rolled back in one cluster and ordered again, twice; then a storm."""
+    ledger, again = Files.read(Path()).ledger, night.operator.night - 1
+    release = night.dice.choice([line for line in ledger if line["kind"] == "released" and line["night"] < again])
+    night.operator.run("rollback", release["cluster"], release["version"], "--json")
+    spared = night.dice.choice(night.fleet.enrolled)
+    for _ in range(2):
+        night.operator.run("retrain", release["cluster"], "--round", again, "--except", spared)
+    storm(night)
+
+
 def wrong(night: Night) -> None:
     """A storm, and one task's labels are shuffled."""
     night.write_data(shuffled=SHUFFLED)
@@ -226,7 +237,22 @@ def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
 KINDS = {
     kind.__name__: kind
     for kind in (
-        *(calm, early, census, single, storm, closed, window, retire, operator, wrong, damage, examined, devices),
+        *(
+            calm,
+            early,
+            census,
+            single,
+            storm,
+            closed,
+            window,
+            retire,
+            operator,
+            retrain,
+            wrong,
+            damage,
+            examined,
+            devices,
+        ),
         *(marooned, blackout, rolling, machines, clock, restore, upgrade, last),
     )
 }

@@ -16,6 +16,8 @@ class Options:
     """None for the small model that ships."""
     old_python: Path | None
     """An earlier release's. It runs the deployment until the night `upgrade`."""
+    feeds: tuple[str, ...]
+    """Of `feeds.KINDS`. The devices take them in turn."""
     has_links: bool
     """Whether calls to split servers are delayed, and some devices' ten times as much."""
     settings: tuple[str, ...]

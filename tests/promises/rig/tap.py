@@ -10,9 +10,10 @@ import hashlib
 import json
 import os
 import random
+import sqlite3
 import sys
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import numpy as np
@@ -50,10 +51,14 @@ def examples_of(batch) -> list[str]:
 
 
 def held_back_in(state: Path) -> list[str]:
+    """Release 0.1.0 keeps them in a file, and later ones in the queue's database."""
+    examples = []
     with suppress(FileNotFoundError):
         nights = json.loads((state / "held-back.json").read_bytes() or "[]")
-        return [example_id(each[0]) for night in nights for each in night["examples"]]
-    return []
+        examples += [each for night in nights for each in night["examples"]]
+    with suppress(sqlite3.Error), closing(sqlite3.connect(f"file:{state}/examples.db?mode=ro", uri=True)) as database:
+        examples += [json.loads(tokens) for [tokens] in database.execute("SELECT tokens FROM held_back")]
+    return [example_id(each[0]) for each in examples]
 
 
 def plain(message) -> dict:
@@ -149,7 +154,7 @@ class Tap:
     def __init__(self, settings: dict, recorder: Recorder) -> None:
         self._settings, self._recorder, self._dice = settings, recorder, random.Random(settings["seed"])
         self._name, self._moments = settings["name"], Path(settings["run"], "moments")
-        self._is_troubled = bool(settings["chances"])
+        self._state, self._is_troubled = Path(settings["state"]), bool(settings["chances"])
         self._round, self._aggregators, self._held, self._forwards, self._answered = 0, [], [], [], []
 
     def call(self, link, address, call, request, timeout_s):
@@ -159,7 +164,7 @@ class Tap:
 
         if call.role == "split":
             time.sleep(self._settings["delay_s"] * self._dice.uniform(0.5, 1.5))
-        if call is calls.CHECK_IN and (held := held_back_in(Path(self._settings["state"]))) != self._held:
+        if call in (calls.CHECK_IN, calls.HAND_IN) and (held := held_back_in(self._state)) != self._held:
             self._recorder.write(held=held)
             self._held = held
         self._trouble_before(call, request, probe)

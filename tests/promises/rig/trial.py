@@ -23,7 +23,7 @@ class RigTrial:
         skip_if_quick()
         sizes = f"--seed={self.seed}", f"--devices={self.devices}", f"--examples={self.examples}"
         settings = "--set=coordinator.idle_call_s=1", f"--set=coordinator.held_back={self.held_back}"
-        options = *sizes, *settings, f"--nights={','.join(self.nights)}", "--no-links", "--no-judge"
+        options = *sizes, *settings, f"--nights={','.join(self.nights)}", "--feeds=files", "--no-links", "--no-judge"
         subprocess.run([sys.executable, "-m", "tests.promises", "run", folder, *options], cwd=ROOT, check=True)
 
     def read(self, folder: Path) -> Run:
