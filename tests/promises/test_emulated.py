@@ -315,7 +315,14 @@ def merge_an_ancient_slow_replica(record):
     record.replica_updates()[0]["slow_steps"].append({"step": 0, "began_after": 0, "merged_after": 2049})
 
 
+def step_alone(record):
+    update = next(line for line in record.replica_updates() if not line["slow_steps"])
+    del update["legs"][1:]
+    record.by("leg", "leg")[update["legs"][0]["leg"]]["quorum"] = 2
+
+
 FALSEHOODS = {
+    step_alone: "for a quorum of 2",
     keep_steps_out_of_the_mean: "hardly enters its version",
     drop_a_replicas_lead: "has dropped what its replica was ahead by",
     step_as_if_for_one_token: "less than its updates are worth",

@@ -3,13 +3,12 @@
 A stamp is [leg, version, step, replica, the replica's step].
 """
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
-from statistics import median_high
 
-from tests.promises.calls.run import Cases, Run, unless
+from tests.promises.calls.run import Cases, Run, grouped, unless
 from tests.promises.calls.updates import merged
-from tests.promises.histories.passes import ALLOWANCE_TIMES, FEWEST_USUAL
+from tests.promises.histories.passes import allowances
 from tests.promises.record import Line
 
 
@@ -80,20 +79,26 @@ def forgeries_are_refused(run: Run) -> Cases:
 
 
 def pulls_are_within_the_allowance(run: Run) -> Cases:
-    """G6. A usual night is the upper median of what the cluster's devices had to train."""
-    had, members, pulls = Counter(), defaultdict(set), Counter()
-    for call in run.every("CheckIn"):
-        backlog, key = call["sent"].get("backlog", {}), (call["device"], call["sent"]["round"])
-        had[key] = max(had[key], backlog.get("total", 0) - backlog.get("position", 0))
+    """G6, by the weights on the tickets."""
+    allowed, pulls = allowances(run), Counter()
     for ticket in run.tickets.values():
-        device, cluster, night = ticket["device"], ticket["cluster"], ticket["night"]
-        members[cluster, night].add(device)
         examples = sum(part["examples"] for _, part in run.stored[ticket["leg"]])
-        pulls[device, cluster, night] += ticket.get("weight", 0) * examples
-    for (device, cluster, night), pull in pulls.items():
-        usual = max(FEWEST_USUAL, median_high(had[each, night] for each in members[cluster, night]))
-        what = f"{device} counted for {pull:.0f} examples in {cluster} in night {night}, where {usual} are usual"
-        yield unless(pull <= ALLOWANCE_TIMES * usual, what)
+        pulls[ticket["device"], ticket["night"], ticket["cluster"]] += ticket.get("weight", 0) * examples
+    for (device, night, cluster), pull in pulls.items():
+        allowance = allowed.get((night, cluster), 0)
+        yield unless(pull <= allowance, f"{device} counted for {pull:.0f} in {cluster}, night {night}, of {allowance}")
+
+
+def nobody_trains_alone(run: Run) -> Cases:
+    """U21, in nights with no fault: a cluster of three or more that are not slow has a quorum."""
+    legs = (leg for leg in run.lines("leg") if run.nights[leg["night"]] in ("calm", "early") and "quorum" in leg)
+    for its in grouped(legs, lambda leg: (leg["night"], leg["cluster"])).values():
+        if len({leg["device"] for leg in its if not run.is_slow(leg["device"]) and run.saved[leg["leg"]]}) >= 3:
+            for leg in (each for each in its if run.saved[each["leg"]]):
+                what = (
+                    f"leg {leg['leg']} of {leg['device']} trained {leg['cluster']} with no quorum, night {leg['night']}"
+                )
+                yield unless(leg["quorum"] > 1, what)
 
 
 def _own_calls(run: Run, leg: int) -> Iterator[Line]:

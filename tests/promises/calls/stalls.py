@@ -141,6 +141,14 @@ def devices_are_merged_in_full(run: Run) -> Cases:
             yield unless(saved >= had - HELD_BACK * (night + more + disks_lost) or why in NO_COMPANY, what)
 
 
+def nobody_is_left_out_twice(run: Run) -> Cases:
+    """F22."""
+    refusals = (call for call in run.every("CheckIn") if call.get("refused") in NO_COMPANY)
+    nights = {(call["device"], call["sent"]["round"]) for call in refusals}
+    for device, night in sorted(nights):
+        yield unless((device, night + 1) not in nights, f"{device} found no company in nights {night} and {night + 1}")
+
+
 def verdicts_come(run: Run) -> Cases:
     """R3."""
     return _overdue(run, "verdict")

@@ -35,7 +35,7 @@ def updates_have_their_share(record: Record) -> Breaches:
             if (line := saved.get(update)) is None:
                 continue
             share, noise = weight or 0, 1 + ROUNDING
-            if line["device"] and (parts := stored[line["leg"]]):
+            if line["device"] and (parts := [each for each in stored[line["leg"]] if each[1]["examples"]]):
                 if (leg_weight := min(part["pull"] / part["examples"] for _, part in parts)) * noise < LEAST_WEIGHT:
                     yield f"{update} was saved at a weight of {leg_weight:.1e}"
                 due = leg_weight * np.sqrt(min(line["examples"], MOST_EXAMPLES))

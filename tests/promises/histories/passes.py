@@ -58,7 +58,7 @@ def retraining_is_bounded(record: Record) -> Breaches:
     stored, saved = record.stored_steps(), {line["leg"] for line in record.updates()}
     struck = {node for fault in record.faults for node in fault["nodes"]}
     in_a_row = Counter[tuple[str, int]]()
-    for leg in record.lines("leg"):
+    for leg in (each for each in record.lines("leg") if not each.get("is_rehearsal")):
         key = leg["device"], leg["night"]
         if leg["leg"] in saved:
             in_a_row[key] = 0
@@ -68,29 +68,65 @@ def retraining_is_bounded(record: Record) -> Breaches:
                 yield f"{leg['device']} moved the server half with the same examples again and again"
 
 
+def allowances(record: Record) -> dict[tuple[int, str], int]:
+    """By night and cluster: four times the median of its devices' examples.
+
+    That is of all that they had in the night, or of what was known at its first leg, when one that had yet to call
+    counted as what it last had.
+    """
+    sizes, last, at_first_leg, members = Counter[tuple[str, int]](), Counter[str](), {}, defaultdict(set)
+    for line in record.ledger:
+        if line["kind"] == "backlog" and (size := line["total"] - line["position"]):
+            key = line["device"], line["night"]
+            last[line["device"]] = sizes[key] = max(sizes[key], size)
+        elif line["kind"] == "leg":
+            members[key := (line["night"], line["cluster"])].add(line["device"])
+            if key not in at_first_leg:
+                at_first_leg[key] = last.copy()
+    return {
+        (night, cluster): ALLOWANCE_TIMES
+        * max(
+            median_high(sizes[each, night] for each in devices),
+            median_high(at_first_leg[night, cluster][each] for each in devices),
+            FEWEST_USUAL,
+        )
+        for (night, cluster), devices in members.items()
+    }
+
+
 def pull_is_bounded(record: Record) -> Breaches:
-    """G6. A usual night is the median of what the cluster's devices said that they had."""
-    sizes, members = Counter[tuple[str, int]](), defaultdict(set)
-    for line in record.lines("backlog"):
-        key = line["device"], line["night"]
-        sizes[key] = max(sizes[key], line["total"] - line["position"])
-    for leg in record.lines("leg"):
-        members[leg["night"], leg["cluster"]].add((leg["device"], leg["night"]))
-    usual = {cluster: median_high(sizes[each] for each in devices) for cluster, devices in members.items()}
-    pulls = Counter[tuple[str, int, str]]()
+    """G6. A part with no examples has only later epochs."""
+    pulls, allowed, fixed = Counter[tuple[str, int, str]](), allowances(record), {}
     for update in record.replica_updates():
         for part in update["legs"]:
             pulls[part["device"], update["night"], update["cluster"]] += part["pull"]
-            if not 0 < part["pull"] <= part["examples"]:
+            if not (0 < part["pull"] <= part["examples"] or part["pull"] == part["examples"] == 0):
                 yield f"leg {part['leg']} pulls {part['pull']} with {part['examples']} examples"
     for (device, night, cluster), pull in pulls.items():
-        if pull > (allowance := ALLOWANCE_TIMES * max(usual.get((night, cluster), 0), FEWEST_USUAL)):
+        if pull > (allowance := allowed.get((night, cluster), ALLOWANCE_TIMES * FEWEST_USUAL)):
             yield f"{device} pulled {pull:.0f} on {cluster} in night {night}, over its allowance of {allowance}"
+    for leg in (each for each in record.lines("leg") if each.get("allowance")):
+        if leg["allowance"] > fixed.setdefault((leg["night"], leg["cluster"]), leg["allowance"]):
+            yield f"the allowance of {leg['cluster']} rose in night {leg['night']}"
+
+
+def steps_have_company(record: Record) -> Breaches:
+    """U21. A slow lane's step counts those that stepped beside it, which no record shows."""
+    legs = record.by("leg", "leg")
+    for update in record.replica_updates():
+        steps, slow = defaultdict(list), {each["step"] for each in update.get("slow_steps", [])}
+        for part in update["legs"]:
+            for step in part["steps"]:
+                steps[step].append(legs.get(part["leg"], part))
+        for step, its in steps.items():
+            devices, quorum = {leg["device"] for leg in its}, max(leg.get("quorum", 1) for leg in its)
+            if len(devices) < quorum and step not in slow:
+                yield f"step {step} of {update['update']} has only {sorted(devices)}, for a quorum of {quorum}"
 
 
 def stamps(record: Record) -> Breaches:
     """G2, G4. Old tensors that were taken, with the reply lost, would show in G1."""
-    legs, trained = record.by("leg", "leg"), {line["leg"]: line for line in record.events("trained")}
+    legs, trained = record.by("leg", "leg"), {line["leg"]: line for line in record.events("trained", "rehearsed")}
     for leg, line in trained.items():
         due, is_in_turn = 0, sum(count for *_, count in line["applied"]) == line["steps"]
         for *ticket, first, count in line["applied"]:
@@ -114,7 +150,7 @@ def gradients_meet_their_weights(record: Record) -> Breaches:
     So no batch is stored twice or passed over, however often the device was sent back.
     """
     stored, saved = record.stored_passes(), {line["leg"]: line["steps"] for line in record.updates()}
-    for line in record.events("trained"):
+    for line in record.events("trained", "rehearsed"):
         batches = [batch for *_, first, count in line["applied"] for batch in range(first, first + count)]
         heard = {(batch, *step) for batch, step in zip(batches, line["replica_steps"], strict=False)}
         passes = stored[line["leg"]]

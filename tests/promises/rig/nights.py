@@ -45,6 +45,25 @@ def early(night: Night) -> None:
         switch.unlink()
 
 
+def late(night: Night) -> None:
+    """Two devices come on once the rest have finished, and a storm begins as others rehearse for them."""
+    night.write_data()
+    fleet, latecomers = night.fleet, night.dice.sample(night.fleet.enrolled, 2)
+    for name in latecomers:
+        fleet.data.switch_of(name).touch()
+    night.open()
+    wait(lambda: fleet.has_finished(*set(fleet.enrolled) - set(latecomers)), 120)
+    for name in latecomers:
+        fleet.data.switch_of(name).unlink()
+    night.storm(OF_A_STORM)
+
+
+def epochs(night: Night) -> None:
+    """After another night. One cluster gets two epochs from now on; then a storm."""
+    night.operator.run("epochs", night.dice.choice(sorted(night.operator.releases())), 2)
+    storm(night)
+
+
 def census(night: Night) -> None:
     """As a first night: the leading coordinator and a device are killed just after the opening."""
     night.write_data()
@@ -234,25 +253,7 @@ def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
     return None
 
 
-KINDS = {
-    kind.__name__: kind
-    for kind in (
-        *(
-            calm,
-            early,
-            census,
-            single,
-            storm,
-            closed,
-            window,
-            retire,
-            operator,
-            retrain,
-            wrong,
-            damage,
-            examined,
-            devices,
-        ),
-        *(marooned, blackout, rolling, machines, clock, restore, upgrade, last),
-    )
-}
+WITHOUT_FAULTS = (calm, early, last)
+STORMS = (storm, closed, window, retire, operator, retrain, wrong, damage, late, epochs, devices)
+DIRECTED = (single, census, examined, marooned, blackout, rolling, machines, clock, restore, upgrade)
+KINDS = {kind.__name__: kind for kind in (*WITHOUT_FAULTS, *STORMS, *DIRECTED)}
