@@ -111,16 +111,17 @@ def pull_is_bounded(record: Record) -> Breaches:
 
 
 def steps_have_company(record: Record) -> Breaches:
-    """U21. A slow lane's step counts those that stepped beside it, which no record shows."""
+    """U21. A step may take several turns. A slow lane's counts those that stepped beside it, which no record shows."""
     legs = record.by("leg", "leg")
     for update in record.replica_updates():
-        steps, slow = defaultdict(list), {each["step"] for each in update.get("slow_steps", [])}
+        turns, slow = defaultdict(list), {each["step"] for each in update.get("slow_steps", [])}
         for part in update["legs"]:
-            for step in part["steps"]:
-                steps[step].append(legs.get(part["leg"], part))
-        for step, its in steps.items():
-            devices, quorum = {leg["device"] for leg in its}, max(leg.get("quorum", 1) for leg in its)
-            if len(devices) < quorum and step not in slow:
+            for turn in part["steps"]:
+                turns[turn].append(legs.get(part["leg"], part))
+        for step in update.get("turns", []):
+            its = [leg for turn in step for leg in turns[turn]]
+            devices, quorum = {leg["device"] for leg in its}, max((leg.get("quorum", 1) for leg in its), default=0)
+            if len(devices) < quorum and slow.isdisjoint(step):
                 yield f"step {step} of {update['update']} has only {sorted(devices)}, for a quorum of {quorum}"
 
 
