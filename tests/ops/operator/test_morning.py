@@ -106,7 +106,7 @@ def test_wrong_labels_are_held_on_every_night_until_the_operator_releases_them(t
         assert "waits to be released" in site.run("release", task, code=1)
 
 
-def test_with_manual_approval_a_version_waits_for_the_operator(tmp_path):
+def test_a_version_waits_for_approval_and_then_reaches_a_new_device_in_the_middle_of_its_first_night(tmp_path):
     with running_site(tmp_path, SHIPPED, "releases.approval=manual") as site:
         passed = day(site, 1, shift=0)
         assert passed["outcome"] == "passed" and "waiting for your approval" in site.run("status")
@@ -115,6 +115,14 @@ def test_with_manual_approval_a_version_waits_for_the_operator(tmp_path):
             assert "share" in site.run("release", "c1", "--share", share, code=1 if share == "nan" else 2)
         assert site.json("release", "c1")["version"] == passed["version"]
         until(lambda: "is on 2 of 2 devices" in site.run("status"))
+
+        site.stop("b")  # which keeps the round open
+        site.write("a/2.jsonl", sums(100, seed=6000)), site.write("c/2.jsonl", sums(100, seed=7000))
+        site.run("open"), until(lambda: 2 in [each["night"] for each in site.history("a", "finished")])
+        site.device("c"), until(lambda: site.history("c", "finished"))
+        trained = max(each["version"] for each in site.history("c", "handed"))
+        assert site.json("fetch", "--state", "c/.fleettune")["version"] >= trained > passed["version"]
+        assert json.loads((tmp_path / "c/.fleettune/adapter/release.json").read_text())["sha256"] in passed["weights"]
 
 
 def test_the_operators_evaluation_set_decides(tmp_path):

@@ -8,7 +8,7 @@ from collections.abc import Collection, Sequence
 
 import numpy as np
 
-from fleettune.coordinator.releases.verdict import OUTCOMES, UNCLEAR, Verdict
+from fleettune.coordinator.releases.verdict import OUTCOMES, Verdict
 from fleettune.ledger.release_records import Measurement
 from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.review import UNIT, Loss, Review
@@ -19,6 +19,8 @@ LEAST_HEARD, ALWAYS_ENOUGH = 0.25, 8
 """The share of the drawn devices that must vote, of those that are switched off or shut out too; or else so many."""
 STRAGGLERS_S = 10.0
 MOST_KINDS = 8
+BY_VOTES = ", and by the devices' votes it is a little worse than the best release, which may be chance"
+"""Votes discount the answers that both versions get wrong, so the mean loss may have fallen."""
 
 
 class Poll:
@@ -113,7 +115,7 @@ def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, losses: dict[str
     found += [(tonight.rise(), on("tonight", "examples held back tonight"))] if tonight.reports else []
     worst, why = max(found, key=lambda each: each[0])
     if worst != Rise.NONE:
-        return Verdict(OUTCOMES[worst], why + UNCLEAR * (worst == Rise.UNCLEAR))
+        return Verdict(OUTCOMES[worst], why + BY_VOTES * (worst == Rise.UNCLEAR))
     drift = max(0.0, drift + consensus(earlier.rises())) if earlier.reports else 0.0
     return Verdict("released", on("all", "held-back examples"), drift=drift)
 
