@@ -13,6 +13,7 @@ from contextlib import contextmanager, suppress
 from nats.aio.client import Client
 from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
+from nats.protocol.parser import AWAITING_MSG_PAYLOAD, Parser
 
 from fleettune.store.layout import Address
 from fleettune.store.loyalty import History, Loyalty
@@ -32,6 +33,7 @@ _WATCH_S = 0.25
 _NO_RESPONDER = "503"
 _LONGEST_LAG_S = 8.0
 _LAG_HALF_LIFE_S = 5.0
+_LARGE_BYTES = 64 << 10
 
 
 class NoAnswer(Exception):
@@ -50,7 +52,7 @@ class Link:
         self.reaches_another_store = False
         self._loyalty = loyalty
         self._tls = tls
-        self._client: Client | None = None
+        self._client: _PromptClient | None = None
         self._listeners: list[tuple[str, Listener]] = []
         self._inbox = f"_INBOX.{secrets.token_hex(8)}"
         self._tokens = itertools.count()
@@ -117,7 +119,17 @@ class Link:
 
     async def _next_reply(self, replies: asyncio.Queue[Msg | None], timeout: float) -> Msg:
         """A node that is slow gets more time, or every answer would come too late. One that is silent gets none."""
-        timer = asyncio.get_running_loop().call_later(max(timeout, 2 * self._lag_s), replies.put_nowait, None)
+        loop, wait_s = asyncio.get_running_loop(), max(timeout, 2 * self._lag_s)
+        timer: asyncio.TimerHandle
+
+        def give_up() -> None:
+            nonlocal timer
+            if self._client and time.monotonic() < self._client.large_message_moved_at + wait_s:
+                timer = loop.call_later(wait_s, give_up)
+            else:
+                replies.put_nowait(None)
+
+        timer = loop.call_later(wait_s, give_up)
         try:
             reply = await replies.get()
         finally:
@@ -157,7 +169,7 @@ class Link:
             await asyncio.sleep(_REDIAL_S[min(failures, len(_REDIAL_S) - 1)])
             failures += 1
 
-    async def _dial(self, client: Client) -> None:
+    async def _dial(self, client: "_PromptClient") -> None:
         await client.connect(
             f"tls://{self.address}",
             tls=self._tls,
@@ -184,8 +196,21 @@ class Link:
         logger.debug("store node %s: %s", self.address, self.trouble)
 
 
+class _WatchfulParser(Parser):
+    async def parse(self, data: bytes = b"") -> None:
+        await super().parse(data)
+        if self.state == AWAITING_MSG_PAYLOAD and self.needed >= _LARGE_BYTES:
+            self.nc.large_message_moved_at, self.nc._pings_outstanding = time.monotonic(), 0
+
+
 class _PromptClient(Client):
     """The stock client waits for its socket to drain before it closes, which hangs or fails if the node is gone."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.large_message_moved_at = -math.inf
+        """Replies and pongs wait behind such a message, so while it arrives the node is not silent."""
+        self._ps = _WatchfulParser(self)
 
     async def _close(self, status: int, do_cbs: bool = True) -> None:
         writer = getattr(self._transport, "_io_writer", None)
