@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from fleettune.store.blobs import folder, quorum, replica
+from fleettune.store.blobs.node import blobs_health
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.server import BLOBS_VOUCHED_FILE
 from tests.support.blob_nodes import running_blob_nodes, until
@@ -29,13 +30,10 @@ async def nodes(tmp_path, monkeypatch):
 
 
 async def until_sure(nodes, *indices):
-    """A node that answers for all three says that a blob is missing only once it is sure of its disk."""
-    for index in indices:
-        peer = (blobs := nodes.client(addresses=[nodes.addresses[index]] * 3))._groups[0][0]
-        async with asyncio.timeout(60):
-            while (await peer.call(replica.Request("list", "nodes", "none/"))).status is not replica.Status.OK:
+    async with asyncio.timeout(60):
+        for index in indices:
+            while "heard" in (await blobs_health(nodes.nodes[index])).text:
                 await asyncio.sleep(0.02)
-        await blobs.close()
 
 
 async def is_unavailable(call) -> bool:
@@ -124,9 +122,14 @@ async def test_one_full_disk_is_caught_up_later_and_two_refuse(nodes, monkeypatc
     full.add(nodes.nodes[B].folder)
     with pytest.raises(StoreFull, match="is full"):
         await blobs.put("half.2", b"on one")
-    assert not nodes.files(C)
-    full.clear()
-    await until(lambda: nodes.files(C, key))
+    async with asyncio.timeout(60):
+        while "fetching" not in (await blobs_health(nodes.nodes[C])).text:
+            await asyncio.sleep(0.02)
+        assert not nodes.files(C)
+        full.clear()
+        while (health := await blobs_health(nodes.nodes[C])).text:
+            await asyncio.sleep(0.02)
+    assert nodes.files(C, key) and health.used >= len(b"on two")
 
 
 async def test_a_disk_that_is_vouched_for_answers_without_the_lost_peer(nodes):

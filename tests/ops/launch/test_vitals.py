@@ -9,8 +9,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fleettune.ops.console.watch import Watch
-from fleettune.ops.launch import health
+from fleettune.ops.launch import health, vitals
 from fleettune.ops.launch.vitals import _level_servers, examine_store_node
+from fleettune.store.blobs.calls import Reply
 from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.link import NoAnswer
 from tests.support.site import until
@@ -38,8 +39,13 @@ async def test_a_follower_is_level_if_it_soon_is(first, then, is_level):
     assert await _level_servers(SimpleNamespace(call=call)) == ({0, 1} if is_level else {0})
 
 
+@pytest.fixture
+def sound_blobs(monkeypatch):
+    monkeypatch.setattr(vitals, "blobs_health", AsyncMock(return_value=Reply()))
+
+
 @pytest.mark.parametrize(("free", "said"), [(0, "its disk is full"), (1 << 30, "its disk takes no writes")])
-async def test_a_node_names_its_own_disk(tmp_path, monkeypatch, free, said):
+async def test_a_node_names_its_own_disk(tmp_path, monkeypatch, free, said, sound_blobs):
     monkeypatch.setattr(shutil, "disk_usage", lambda _: Mock(free=free))
     if free:
         (tmp_path / "probe").symlink_to("/dev/full")
@@ -48,7 +54,7 @@ async def test_a_node_names_its_own_disk(tmp_path, monkeypatch, free, said):
         assert said in ((await examine_store_node(Mock(group=1), Mock(), disk)).trouble or "")
 
 
-async def test_it_does_so_without_waiting_for_the_server_that_the_disk_has_stopped():
+async def test_it_does_so_without_waiting_for_the_server_that_the_disk_has_stopped(sound_blobs):
     link = Mock(is_up=False, request=AsyncMock(side_effect=NoAnswer), reaches_another_store=False)
     disk = Mock(trouble="its disk is full", quickest_s=0)
     assert (await examine_store_node(Mock(group=0, folder="."), link, disk)).trouble == disk.trouble

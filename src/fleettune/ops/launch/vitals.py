@@ -12,6 +12,7 @@ from prometheus_client.core import CounterMetricFamily
 from fleettune.ledger.records import LineCounts
 from fleettune.ledger.state import Device
 from fleettune.ops.launch.monitor import Reading
+from fleettune.store.blobs.node import blobs_health
 from fleettune.store.context import Context
 from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.errors import StoreUnavailable
@@ -59,10 +60,11 @@ async def examine_server(context: Context) -> Reading:
 
 
 async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Reading:
-    """It is well if both its server and its copy of the log are up to date, and its disk is quick."""
-    reading, sync_s = Reading(), disk.quickest_s
-    used: dict[str, float] = {}
-    quota: dict[str, float] = {}
+    """It is well if its server, its copy of the log and its blobs are up to date, and its disk is quick."""
+    reading, sync_s, blobs = Reading(), disk.quickest_s, await blobs_health(node)
+    reading.trouble = blobs.text or reading.trouble
+    used: dict[str, float] = {"BLOBS": blobs.used} if blobs.quota else {}
+    quota: dict[str, float] = {"BLOBS": blobs.quota} if blobs.quota else {}
     current = {} if node.group else {LOG_STREAM: 0.0}
     try:
         async with asyncio.timeout(0 if disk.trouble and not link.is_up else 2 * _PATIENCE_S):  # `status` will not wait
@@ -79,8 +81,8 @@ async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Re
         reading.trouble = f"its disk is slow, at {sync_s:.1f} s for a sync"
     reading.trouble = disk.trouble or reading.trouble
     reading.gauge("store_sync_seconds", "The quickest sync on this node's disk in the last few seconds.", sync_s)
-    reading.gauges("store_bytes", "Held in each stream.", "stream", used)
-    reading.gauges("store_quota_bytes", "A stream refuses writes beyond this.", "stream", quota)
+    reading.gauges("store_bytes", "Held in the log, and in blobs.", "stream", used)
+    reading.gauges("store_quota_bytes", "Each refuses writes beyond this.", "stream", quota)
     reading.gauges("store_copies", "Of three, those that are up to date.", "stream", current)
     with suppress(OSError):
         reading.gauge("store_disk_free_bytes", "On this node's disk.", shutil.disk_usage(node.folder).free)

@@ -11,12 +11,13 @@ import struct
 import time
 from collections.abc import AsyncIterator, Callable
 from enum import Enum
+from pathlib import Path
 from typing import Literal, TypeVar
 
 import msgspec
 
 from fleettune.store.layout import Address
-from fleettune.store.tls import STORE_NAME
+from fleettune.store.tls import STORE_NAME, tls_context
 
 T = TypeVar("T")
 
@@ -43,7 +44,7 @@ _IDLE_CONNECTIONS = 16
 class Request(msgspec.Struct, frozen=True):
     """A blob's name is STORE/KEY. Each put of it on replicas makes a copy named STORE/KEY@ID."""
 
-    verb: Literal["place", "put", "has", "get", "check", "list", "deleted", "delete"]
+    verb: Literal["place", "health", "put", "has", "get", "check", "list", "deleted", "delete"]
     place: str = ""
     """Where the caller believes the blobs to be. A node that keeps them elsewhere refuses."""
     name: str = ""
@@ -66,11 +67,17 @@ class Reply(msgspec.Struct):
     text: str = ""
     sizes: dict[str, int] = {}
     quota: int = 0
+    used: int = 0
     stores: list[str] = []
     """Those whose blobs clients have asked for."""
     size: int = 0
     data: bytes = b""
     """Travels after the reply."""
+
+
+def tls_for(credentials_folder: Path) -> ssl.SSLContext:
+    (tls := tls_context(credentials_folder)).set_alpn_protocols([PROTOCOL])
+    return tls
 
 
 def frame(message: Request | Reply) -> bytes:

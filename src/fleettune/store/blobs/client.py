@@ -16,16 +16,15 @@ from fleettune.store.blobs.calls import (
     NODES,
     OWED,
     PIECE_BYTES,
-    PROTOCOL,
     Peer,
     Reply,
     Request,
     Status,
+    tls_for,
 )
 from fleettune.store.blobs.quorum import Poll
 from fleettune.store.errors import BlobMissing, StoreFull
 from fleettune.store.layout import NODES_PER_GROUP, Address
-from fleettune.store.tls import tls_context
 
 logger = logging.getLogger(__name__)
 
@@ -49,7 +48,7 @@ class Blobs:
     ) -> None:
         """`identity` gives the name of the store whose blobs these are. `confirm` must raise if that store has been
         replaced or has gone back."""
-        (tls := tls_context(credentials_folder)).set_alpn_protocols([PROTOCOL])
+        tls = tls_for(credentials_folder)
         self._groups = [[Peer(address, tls) for address in random.sample(group, len(group))] for group in groups]
         self._identity, self._confirm = identity, confirm
         self._place = ""

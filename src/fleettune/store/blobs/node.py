@@ -21,7 +21,6 @@ from fleettune.store.blobs.quorum import PATIENCE_S
 from fleettune.store.blobs.replica import Replica, has_hash
 from fleettune.store.identity import identity_of
 from fleettune.store.server import BLOBS_FOLDER, BLOBS_VOUCHED_FILE, StoreNode
-from fleettune.store.tls import tls_context
 from fleettune.wire.files import replace_file
 
 logger = logging.getLogger(__name__)
@@ -29,12 +28,13 @@ logger = logging.getLogger(__name__)
 _PLACE_FILE = "blobs-place"
 _SHARE_OF_QUOTA = 0.75
 """The rest of a node's quota is the ledger's."""
-_BEAT_S, _RECOUNT_S = 0.4, 5.0
+_BEAT_S, _HEALTH_S, _RECOUNT_S = 0.4, 2.0, 5.0
 _IDLE_S = 600.0
 """For a caller's next call, for its reading one piece, and for hashing a blob."""
 _SLOWEST_BYTES_PER_S = 1e6
 """A disk or a bucket that is slower than this, after `PATIENCE_S`, is taken to have hung."""
 _UNSURE = "it has not heard both of its peers since it started"
+_BEHIND = "it is fetching blobs from its peers"
 _MOST_PUTS = 128
 """Each holds about 2 MB. Beyond these, a node with a slow disk falls behind, and catches up by repair."""
 
@@ -124,6 +124,8 @@ class BlobNode:
     ) -> tuple[Reply, AsyncGenerator[bytes, None] | None]:
         if request.verb == "place":
             return Reply(text=self._place), None
+        if request.verb == "health":
+            return await self._health(request.name), None
         if request.place != self._place:
             raise OSError(f"its store.blobs is {self._place!r}, and others' is {request.place!r}: make them the same")
         is_valid = calls.is_copy if self._replica and request.verb not in ("get", "check") else calls.is_blob
@@ -163,6 +165,11 @@ class BlobNode:
                 return reply
         return Reply()
 
+    async def _health(self, start: str) -> Reply:
+        replica, sizes = self._replica, await self._shelf.sizes(start)
+        trouble = "" if not replica else _UNSURE if not replica.is_sure else _BEHIND if replica.is_behind else ""
+        return Reply(text=trouble, quota=self._quota, used=sum(size for size in sizes.values() if size != OWED))
+
     def _lack_of(self, name: str) -> Reply:
         if self._replica and self._replica.knows_of(name):
             return Reply(Status.UNSURE, "it has yet to fetch a sound copy")
@@ -198,7 +205,7 @@ async def running_blob_node(node: StoreNode) -> AsyncIterator[BlobNode]:
         _note_place(node)
         yield BlobNode(node.blobs, shelf, node.max_bytes)
         return
-    (tls := tls_context(node.credentials_folder)).set_alpn_protocols([calls.PROTOCOL])
+    tls = calls.tls_for(node.credentials_folder)
     folder, peers = Folder(node.folder / BLOBS_FOLDER, node.name), [Peer(address, tls) for address in node.peers]
     await (replica := Replica(folder, peers, node.folder / BLOBS_VOUCHED_FILE)).load()
     with suppress(OSError):  # the node reports a disk that takes no writes, and waits
@@ -212,6 +219,18 @@ async def running_blob_node(node: StoreNode) -> AsyncIterator[BlobNode]:
     finally:
         for peer in peers:
             peer.hang_up()
+
+
+async def blobs_health(node: StoreNode) -> Reply:
+    """Of a node on this machine. The reply's text is its trouble, if it has any."""
+    peer, store = Peer(node.local_address, calls.tls_for(node.credentials_folder)), identity_of(node.data_folder)
+    try:
+        async with asyncio.timeout(_HEALTH_S):
+            return await peer.call(Request("health", name=store and f"{store}/"))
+    except TimeoutError:
+        return Reply(Status.FAILED, f"it is slow to list its blobs, in {node.blobs!r}")
+    finally:
+        peer.hang_up()
 
 
 def check_blobs_place(node: StoreNode) -> None:

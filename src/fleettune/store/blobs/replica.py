@@ -32,6 +32,8 @@ class Replica:
         self.is_sure = False
         """Whether it knows of all that it has ever confirmed. A node cannot tell that its disk is old, so at each start
         it must first hear both peers' lists, unless the operator has left the file `vouched`."""
+        self.is_behind = False
+        """Whether it has lacked a peer's copy since it started, or at two comparisons in a row."""
         self.stores_in_use: set[str] = set()
         """Those that clients have named, here or to a peer. It fetches no other's blobs, or an old disk would bring
         back a store that has been replaced."""
@@ -39,6 +41,8 @@ class Replica:
         self._copies: dict[str, dict[str, int]] = {}
         """The size of each copy of each blob, or `OWED`."""
         self._arriving: set[str] = set()
+        self._lacked: set[str] = set()
+        """The copies that a peer had at the last comparison, and this node had not."""
         self._deleted: dict[bytes, None] = {}
         self._deletions_file, self._noting = folder.root / "deleted", asyncio.Lock()
 
@@ -135,6 +139,9 @@ class Replica:
                 await self.delete(deleted)
         for copy in disputed:
             self._note(copy, self._size_of(copy))
+        held = {copy for reply in listings for copy, size in reply.sizes.items() if size != OWED}
+        lacked = {copy for copy in held if not self.has(copy) and self._is_wanted(copy)} - self._arriving
+        self.is_behind, self._lacked = bool(lacked & self._lacked if self.is_sure else lacked), lacked
         if len(listings) == len(self._peers) and (len(answers) == len(self._peers) or not disputed):
             self.is_sure = True
 
@@ -145,7 +152,7 @@ class Replica:
                 held = [copy for copy, size in self._sizes("").items() if size != OWED]
                 for copy in set(held).difference(await self._folder.sizes("")):
                     self._note(copy, OWED)
-            owed = (copy for copy in self._sizes("") if copy.partition("/")[0] in self.stores_in_use)
+            owed = filter(self._is_wanted, self._sizes(""))
             await asyncio.gather(*(self._fetch(owed) for _ in range(_FETCHES)))
             await asyncio.sleep(_COMPARE_S / 2)
 
@@ -162,6 +169,9 @@ class Replica:
                         return
                 elif reply.status is Status.OK:
                     await peer.call(Request("check", NODES, name))
+
+    def _is_wanted(self, copy: str) -> bool:
+        return copy.partition("/")[0] in self.stores_in_use
 
     def _sizes(self, start: str) -> dict[str, int]:
         return {
