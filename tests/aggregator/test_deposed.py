@@ -58,13 +58,13 @@ async def test_an_owner_ends_with_its_term_even_if_nothing_cancels_it(monkeypatc
     async def load(_):
         await loaded.wait()
         parent = script.state.clusters["c1"].head.generation
-        return SimpleNamespace(parent=parent, weights={}, stepper=Mock(run=step, has_unstored_steps=False))
+        return SimpleNamespace(parent=parent, weights={}, stepper=Mock(run=step, unstored_legs=0))
 
     monkeypatch.setattr(Owner, "_load", load)
     monkeypatch.setattr(Owner, "_stack_pending", AsyncMock())
     context = Mock(recipe=Recipe(), base=Mock(config=CONFIG))
     ledger = Mock(state=script.state, propose=AsyncMock())
-    owner = asyncio.create_task(Owner(context, ledger, Mock(), Mock(), Mock(), "c1", 1).run())
+    owner = asyncio.create_task(Owner(context, ledger, Mock(), Mock(), Mock(), "c1", 1, Mock(), Mock()).run())
     if not is_loading:
         loaded.set()
     await asyncio.sleep(0.05)

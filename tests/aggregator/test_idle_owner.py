@@ -24,7 +24,9 @@ async def test_an_idle_owner_has_let_go_of_its_last_snapshot(monkeypatch):
 
     monkeypatch.setattr(Stepper, "snapshot", watched)
     monkeypatch.setattr(Stepper, "run", lambda _: asyncio.Event().wait())
-    monkeypatch.setattr(Stepper, "has_unstored_steps", property(lambda _: turns.put_nowait(None)))
+    monkeypatch.setattr(
+        Stepper, "unstored_legs", property(lambda _: 0 if bench.cluster.pending else turns.put_nowait(None))
+    )
     async with asyncio.timeout(60), running(bench.new_owner().run()):
         await turns.get()
         assert not bench.cluster.pending and [lead() for lead in leads] == [None]

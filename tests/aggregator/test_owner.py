@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from fleettune.aggregator import owner, saved_replica
+from fleettune.aggregator.cadence import Cadence
 from fleettune.aggregator.intake import MAX_WAITING, Intake
 from fleettune.aggregator.stepper import Gathered
 from fleettune.aggregator.sweep import garbage
@@ -21,6 +22,7 @@ from fleettune.model.config import ModelConfig
 from fleettune.model.muon import flatten
 from fleettune.model.recipe import Recipe
 from fleettune.store.blobs import key_of
+from fleettune.store.receipts import Wait
 from fleettune.wire.calls import HAND_IN
 from fleettune.wire.steps import CountedPass
 from tests.support.models import random_adapter
@@ -42,7 +44,7 @@ class Bench:
     def new_owner(self) -> owner.Owner:
         context = Mock(recipe=Recipe(version_rank=4), base=Mock(config=CONFIG), store=SimpleNamespace(blobs=self))
         ledger = Mock(state=self.state, propose=self.propose, now=lambda: 1.0)
-        return owner.Owner(context, ledger, self.cache, self.intake, Mock(), "c1", 0)
+        return owner.Owner(context, ledger, self.cache, self.intake, Mock(), "c1", 0, Cadence(2e6), {})
 
     async def put(self, label, data):
         self.blobs[key := await key_of(label, data)] = data
@@ -156,6 +158,21 @@ def test_a_lead_of_release_0_1_0_is_read_and_a_later_format_is_refused():
     assert (night, checkpoint[:3]) == (("c1", 4), (9, 3, 1)) and checkpoint.lead == pytest.approx(lead, rel=0.01)
     with pytest.raises(UserError, match="format 3"):
         saved_replica.unpack(msgspec.msgpack.encode([3, "anything"]))
+
+
+async def test_a_leg_that_closes_hastens_a_version_only_once_its_last_pass_has_come_or_is_lost():
+    bench = Bench()
+    await bench.train(draft := await bench.new_owner()._load(), 1)
+    stepper, lane = draft.stepper, draft.stepper._lanes[0]
+    ((number, leg),) = lane.legs.items()
+    leg.counted, leg.called_at, asking = 1, 5.0, {number: Wait(steps=2, since=6.0)}
+    assert (stepper.unstored_legs, stepper.count_waiting({}), stepper.count_waiting(asking)) == (1, 0, 0)
+    leg.counted, lane.gathered = 2, Gathered(None, [(leg, CountedPass(number, 1), 2)])
+    assert stepper.count_waiting(asking) == 0
+    lane.gathered = Gathered()
+    assert stepper.count_waiting(asking) == 1
+    leg.counted, leg.called_at = 1, 7.0
+    assert stepper.count_waiting(asking) == 1
 
 
 async def test_steps_that_were_never_published_are_not_in_the_next_replica():

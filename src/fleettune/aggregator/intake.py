@@ -5,6 +5,7 @@ Any aggregator can do this for any cluster, since the answer comes from the ledg
 
 import asyncio
 import math
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Iterator
 from contextlib import asynccontextmanager, contextmanager
@@ -19,6 +20,7 @@ from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import HALF, Label
+from fleettune.store.receipts import ask_for_version
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.caller import caller_key
 from fleettune.wire.calls import Call
@@ -27,6 +29,8 @@ from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
 MAX_BOOKMARK_BYTES = 1536
+RECOUNT_HOLD_S = 2.0
+"""A device waits 3 s for its answer."""
 MAX_WAITING = 96
 """About two seconds of work. Any more go on to the next aggregator, which is how intake spreads."""
 READERS_A_SLOT = 8
@@ -87,6 +91,12 @@ class Intake:
         leg = self._ledger.state.legs.get(request.stamp.leg)
         if leg is None or leg.assignment.device != device:
             raise Refused(Reason.LEG_VOID, "the leg has expired, or a later one has replaced it")
+        if leg.stored_steps < request.stamp.step:
+            sure_steps = request.stamp.step - 1  # the last pass may have been lost with its server
+            await ask_for_version(self._context.store.bus, leg.number, sure_steps)
+            give_up_at = time.monotonic() + RECOUNT_HOLD_S
+            while leg.stored_steps < sure_steps and (left_s := give_up_at - time.monotonic()) > 0:
+                await self._ledger.changed(self._ledger.state.sequence, left_s)
         if leg.stored_steps > request.stamp.step:
             raise Refused(Reason.STALE_STAMP, "a pass is stored whose gradient the device has not had")
         receipt = pb.Receipt(

@@ -7,13 +7,14 @@ import asyncio
 import logging
 import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from fleettune.aggregator import saved_replica
+from fleettune.aggregator.cadence import Cadence
 from fleettune.aggregator.intake import MAX_WAITING, Intake
 from fleettune.aggregator.merge import Merge
 from fleettune.aggregator.stepper import Snapshot, Stepper, Workers
@@ -29,21 +30,17 @@ from fleettune.store.context import Context, running
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import VERSION, Label
+from fleettune.store.receipts import Wait
 from fleettune.store.versions import read_version, write_version
 
 log = logging.getLogger(__name__)
 
 MISSING_RETRY_S = 10
 RETRY_S = 0.2
-SHORTEST_CYCLE_S, LONGEST_REST_S = 0.5, 5.0
 STACKING_S = 1.0
 """The longest that a backlog of updates holds up a version."""
 SPARE_PLACES = 8
 """Intake keeps these however far behind the owner is, since it may have no peer to send updates on to."""
-REST_TIMES = 8
-"""An owner's rest between two versions, as a multiple of the time that the last took. So a loaded store gets fewer."""
-LEGS_A_SECOND = 5000
-"""A version's record names each leg that has stepped, and every reader replays it. So a vast cluster rests longer."""
 
 
 def choose_owners(state: State, aggregators: Sequence[str]) -> dict[str, str]:
@@ -85,7 +82,10 @@ class Owner:
         workers: Workers,
         name: str,
         term: int,
+        cadence: Cadence,
+        waiting: Mapping[int, Wait],
     ) -> None:
+        self._cadence, self._waiting = cadence, waiting
         self._context, self._ledger, self._cache, self._intake, self._workers = context, ledger, cache, intake, workers
         self._name, self._cluster, self._term = name, ledger.state.clusters[name], term
         self._upper = range(context.recipe.cut, context.base.config.layers)
@@ -116,18 +116,13 @@ class Owner:
             is_same_round = (state.round.number, state.round.open, cluster.ended, cluster.term) == began_in
             return is_same_round and cluster.head.generation == draft.parent
 
-        is_training, publish_at = state.round.open and not cluster.ended, 0.0
+        is_training = state.round.open and not cluster.ended
         async with running(draft.stepper.run()) if is_training else nullcontext():
             while is_current() and (is_training or state.is_unfinished(cluster)):
-                await self._stack_pending(draft)
-                is_due = not is_training or time.monotonic() > publish_at
-                if is_due and (draft.weights or draft.stepper.has_unstored_steps) and is_current():
-                    snapshot, started = await draft.stepper.snapshot(), time.monotonic()
-                    if not await self._publish(draft, snapshot):
+                has_stacked_all = await self._stack_pending(draft)
+                if self._is_due(draft, is_training, has_stacked_all) and is_current():
+                    if not await self._publish(draft, await draft.stepper.snapshot()):
                         break
-                    rest_s = max(REST_TIMES * (time.monotonic() - started), len(snapshot.legs) / LEGS_A_SECOND)
-                    publish_at = time.monotonic() + min(max(rest_s, SHORTEST_CYCLE_S), LONGEST_REST_S)
-                    del snapshot  # several copies of the weights, which an idle owner would keep all night
                     return_freed_memory()
                 await asyncio.sleep(0.05)
         if is_training and state.round.merging_in > night:
@@ -150,9 +145,20 @@ class Owner:
             upper_probe = probe(of_layers(version, self._upper))
             return Draft(head.generation, merge, replica, stepper, upper_probe, night)
 
+        self._cadence.begin(time.monotonic(), replica.parameters.nbytes)  # weights and lead have half as many bits
         return await asyncio.to_thread(prepare)
 
-    async def _stack_pending(self, draft: Draft) -> None:
+    def _is_due(self, draft: Draft, is_training: bool, has_stacked_all: bool) -> bool:
+        """Once nothing trains, the night's last version comes as soon as it can have every update."""
+        now, stepper = time.monotonic(), draft.stepper
+        if not (stepper.unstored_legs or draft.weights):
+            return False
+        if not is_training:
+            return has_stacked_all or self._cadence.is_overdue(now)
+        return self._cadence.is_due(now, stepper.unstored_legs, stepper.count_waiting(self._waiting))
+
+    async def _stack_pending(self, draft: Draft) -> bool:
+        """Returns whether it has got through them all."""
         now, at_once = self._ledger.now(), self._cache.capacity
         waiting = [
             saved
@@ -165,7 +171,8 @@ class Owner:
             for first in range(0, len(waiting), at_once):
                 await self._stack(draft, waiting[first : first + at_once])
                 if time.monotonic() > until:
-                    break
+                    return first + at_once >= len(waiting)
+        return True
 
     async def _stack(self, draft: Draft, updates: list[Saved]) -> None:
         """An update that cannot be read now waits for a later version. Meanwhile the replica goes on."""
@@ -190,13 +197,15 @@ class Owner:
 
     async def _publish(self, draft: Draft, snapshot: Snapshot) -> bool:
         """Insists until the ledger has judged this very version, so that no step is stored and then taken again."""
+        began_at = time.monotonic()
         halves, arithmetic, replica = await asyncio.to_thread(self._assemble, draft, snapshot)
+        packed_lead = await asyncio.to_thread(saved_replica.pack, draft.night, snapshot.checkpoint)
         label, rank = Label(VERSION + self._name, draft.parent + 1), self._context.recipe.version_rank
         weights, lead, verdict = "", "", None
         while self._cluster.head.generation == draft.parent and verdict is None:
             try:
                 if not weights:
-                    weights, lead = await self._write(label, halves, draft, snapshot)
+                    weights, lead = await self._write(label, halves, packed_lead)
                 parts = self._name, self._term, draft.parent, weights, rank, draft.weights, arithmetic, replica
                 verdict = await self._ledger.propose(records.Publish(*parts, lead))
             except StoreUnavailable as error:
@@ -210,13 +219,13 @@ class Owner:
             log.info("cluster %s: a version was not published: %s", self._name, verdict or "the head has changed")
             return False
         draft.parent, draft.weights = draft.parent + 1, {}
+        size = 2 * len(halves[0]) + len(halves[1]) + len(packed_lead)
+        self._cadence.note_version(began_at, time.monotonic(), size, len(snapshot.legs))
         return True
 
-    async def _write(
-        self, label: Label, halves: tuple[bytes, bytes], draft: Draft, snapshot: Snapshot
-    ) -> tuple[str, str]:
+    async def _write(self, label: Label, halves: tuple[bytes, bytes], lead: bytes) -> tuple[str, str]:
         """The keys of the weights and of the lead."""
-        store, lead = self._context.store, await asyncio.to_thread(saved_replica.pack, draft.night, snapshot.checkpoint)
+        store = self._context.store
         return await asyncio.gather(write_version(store, label, *halves), store.blobs.put(str(label), lead))
 
     def _assemble(

@@ -6,6 +6,7 @@ import time
 from contextlib import suppress
 from typing import NoReturn
 
+from fleettune.aggregator.cadence import Cadence
 from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES, Intake
 from fleettune.aggregator.owner import Owner
 from fleettune.aggregator.settings import Settings
@@ -24,6 +25,7 @@ from fleettune.store.follower import Ledger
 from fleettune.store.pins import Pins
 from fleettune.store.presence import LATE_AFTER_S, Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
+from fleettune.store.receipts import waiting_legs
 from fleettune.wire import calls
 from fleettune.wire.serving import Handlers, Limits, serving
 from fleettune.wire.tree import Tree
@@ -67,7 +69,7 @@ async def run(context: Context, settings: Settings) -> None:
             running(reach.watch(), updates_thread.fail_if_stuck(context.longest_piece_s)),
             running(
                 announce(context.store, describe),
-                _own_clusters(context, ledger, peers, cache, intake, workers),
+                _own_clusters(context, ledger, peers, cache, intake, workers, settings),
                 _sweep_if_first(context, ledger, peers),
                 _compact_if_first(context, ledger, peers, settings),
             ),
@@ -77,8 +79,15 @@ async def run(context: Context, settings: Settings) -> None:
 
 
 async def _own_clusters(
-    context: Context, ledger: Ledger, peers: Roster, cache: UpdateCache, intake: Intake, workers: Workers
+    context: Context,
+    ledger: Ledger,
+    peers: Roster,
+    cache: UpdateCache,
+    intake: Intake,
+    workers: Workers,
+    settings: Settings,
 ) -> None:
+    waiting = await waiting_legs(context.store.bus)
     await asyncio.sleep(LATE_AFTER_S)  # to hear who else is alive, and could own a new cluster
     owning: dict[tuple[str, int], asyncio.Task[None]] = {}
     standby = Standby(context, ledger, peers)
@@ -94,7 +103,10 @@ async def _own_clusters(
             for lost in owning.keys() - terms:
                 owning.pop(lost).cancel()
             for name, term in terms - owning.keys():
-                owner = Owner(context, ledger, cache, intake, workers, name, term)
+                cadence = Cadence(1e6 * settings.version_mb_s)
+                owner = Owner(
+                    context, ledger, cache, intake, workers, name=name, term=term, cadence=cadence, waiting=waiting
+                )
                 owning[name, term] = start_duty(tasks, owner.run())
             await asyncio.sleep(0.1)
 

@@ -11,7 +11,7 @@ import math
 import time
 import zlib
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -31,6 +31,7 @@ from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.model.replica import Checkpoint, Replica
 from fleettune.store.context import running
 from fleettune.store.presence import Roster
+from fleettune.store.receipts import Wait
 from fleettune.wire import steps
 from fleettune.wire.steps import CountedPass, LegProgress, Step
 from fleettune.wire.tree import Tree
@@ -144,8 +145,20 @@ class Stepper:
         self._straggling_s, self._strikes, self._judge_at = math.inf, Counter[str](), 0.0
 
     @property
-    def has_unstored_steps(self) -> bool:
-        return bool(self._unstored)
+    def unstored_legs(self) -> int:
+        """How many have passes that are in no snapshot yet."""
+        return len(self._unstored)
+
+    def count_waiting(self, asking: Mapping[int, Wait]) -> int:
+        """How many of those a snapshot would free now: they have found no company, or want a receipt and have no pass
+        still on its way. A pass that has not come by the leg's next call is lost."""
+        in_open_steps = {each for lane in self._lanes for each in lane.gathered.legs}
+
+        def is_waiting(each: SteppingLeg) -> bool:
+            wait = asking.get(each.leg.number)
+            return bool(wait and (each.counted >= wait.steps or each.called_at > wait.since))
+
+        return len({*filter(is_waiting, self._unstored), *self._unstored.keys() & self._dismissed} - in_open_steps)
 
     async def run(self) -> None:
         """A bare task group, once cancelled, would leave the replica in a cycle of references (Python 3.11)."""

@@ -11,7 +11,7 @@ from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 STORED_WITHIN_S = 6.0
-"""By then a pass is in a version, unless it was lost: an owner rests for less between two."""
+"""By then a pass is in a version, unless it was lost or the budget for versions is spent: asking hastens one."""
 TIMEOUT_S = 3.0
 MOST_ASKED = 3
 """The leg's update is not on the disk yet, so the device soon makes do with the receipt that it has."""

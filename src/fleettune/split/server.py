@@ -31,6 +31,7 @@ from fleettune.store.context import Context, check_terms, running
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
+from fleettune.store.receipts import ask_for_version
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
@@ -251,6 +252,8 @@ class SplitServer:
         return pb.BackwardReply(stamp=request.stamp, gradient=result, receipt=receipt)
 
     async def _close(self, slot: Slot) -> pb.CloseReply:
+        if slot.receipt.steps < slot.steps:
+            await ask_for_version(self._context.store.bus, slot.ticket.leg, slot.steps)
         if not slot.steps or not (await slot.all_stored()).steps:
             self.pool.release(slot, Reason.LEG_VOID)
             raise Refused(Reason.LEG_VOID, "none of this leg's steps is in a version")

@@ -9,6 +9,8 @@ from msgspec import Struct
 from fleettune.model.arrays import Floats
 from fleettune.model.codec import decode_flat, encode_flat
 
+LONGEST_UNSTORED_S = 40.0
+"""The longest from one version's snapshot to the next, so that a failover repeats under a minute of steps."""
 FEW_ONE_IN = 8
 """Up to this share of a step's devices are too few to be waited for long."""
 

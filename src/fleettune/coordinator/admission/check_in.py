@@ -22,10 +22,11 @@ from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S, PROTOCOL
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
+from fleettune.wire.steps import LONGEST_UNSTORED_S
 
 RATE_LIMITED_S = 2 * REPORT_EVERY_S
 WAITS_FOR_COMPANY = "too few of its cluster's devices are present to train with"
-CLONE_SILENT_S = 20.0
+CLONE_SILENT_S = LONGEST_UNSTORED_S + 20.0
 """A clone's leg that has stored no step for so long may be replaced."""
 
 

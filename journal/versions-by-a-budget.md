@@ -1,0 +1,1 @@
+# Versions by a budget

@@ -1,0 +1,47 @@
+"""When a cluster's next version is due. Pure: the caller gives the time.
+
+Versions are paid for from a budget of bytes a second. Some of it is always saved up, for the moments when a device is
+waiting for its receipt. The figures are in journal/versions-by-a-budget.md.
+"""
+
+from fleettune.wire.steps import FEW_ONE_IN, LONGEST_UNSTORED_S
+
+SAVED_VERSIONS = 3
+SHORTEST_REST_S, LONGEST_REST_S = 0.5, 5.0
+REST_TIMES = 8
+"""An owner's rest between two versions, as a multiple of the time that the last took. So a loaded store gets fewer."""
+LEGS_A_SECOND = 5000
+"""A version's record names each leg that has stepped, and every reader replays it. So a vast cluster rests longer."""
+
+
+class Cadence:
+    def __init__(self, bytes_per_s: float) -> None:
+        self._bytes_per_s = bytes_per_s
+        self._began_at = self._ended_at = 0.0
+        self._version_bytes, self._saved_bytes, self._rest_s = 0, 0.0, 0.0
+
+    def begin(self, now: float, size: int) -> None:
+        """A replica has begun from the head, and its versions will have about that size."""
+        self._began_at = self._ended_at = now
+        self._version_bytes, self._saved_bytes, self._rest_s = size, (SAVED_VERSIONS - 1) * size, 0.0
+
+    def is_due(self, now: float, stepped: int, waiting: int) -> bool:
+        """`stepped` legs have passes that are in no version, and `waiting` of those can do nothing until they are."""
+        rested_s = now - self._ended_at
+        if self.is_overdue(now):
+            return True
+        if waiting and waiting * FEW_ONE_IN >= stepped:
+            return rested_s >= self._ended_at - self._began_at
+        return rested_s >= self._rest_s and self._saved(now) >= self._version_bytes * (1 if waiting else SAVED_VERSIONS)
+
+    def is_overdue(self, now: float) -> bool:
+        return now >= self._began_at + LONGEST_UNSTORED_S
+
+    def note_version(self, began_at: float, now: float, size: int, legs: int) -> None:
+        """A version that came before its budget leaves no debt."""
+        self._saved_bytes = max(min(self._saved(now), SAVED_VERSIONS * size) - size, 0)
+        self._began_at, self._ended_at, self._version_bytes = began_at, now, size
+        self._rest_s = min(max(REST_TIMES * (now - began_at), legs / LEGS_A_SECOND, SHORTEST_REST_S), LONGEST_REST_S)
+
+    def _saved(self, now: float) -> float:
+        return self._saved_bytes + self._bytes_per_s * (now - self._ended_at)
