@@ -1,6 +1,7 @@
 """A disk that takes seconds for each sync."""
 
 import asyncio
+import os
 
 import pytest
 
@@ -18,8 +19,8 @@ async def test_no_append_waits_for_the_leaders_disk(tmp_path):
         store = await trio.connect()
         await trio.wait_until_level()
         trio.slow_disk(1, 3600)
-        for number in range(200):
-            await store.log.append(b"%d" % number)
+        for _ in range(200):
+            await store.log.append(os.urandom(150_000))  # enough for NATS to write snapshots of its Raft log
         assert await store.log.last_sequence() == 200
 
 

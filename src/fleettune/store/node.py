@@ -64,7 +64,7 @@ async def _serve(node: StoreNode, gate: Gate, disk: Disk, lock: IO[bytes]) -> No
     """Runs in one generation, from the gate's leave until there is a reason to stop."""
     generation, is_founder = await gate.wait_for_leave_to_start()
     gate.routes.changed.clear()
-    write_configuration(node, generation, gate.routes.write(node.folder.resolve()))
+    await asyncio.to_thread(_configure, node, generation, gate.routes)
     async with running_server(node, lock) as server:
         link = Link(node.local_address, tls_context(node.credentials_folder))
         replica = Replica(node, disk, generation, link)
@@ -98,11 +98,15 @@ async def _follow_peers(
     while await routes.changed.wait():
         routes.changed.clear()
         try:
-            write_configuration(node, generation, routes.write(node.folder.resolve()))
+            await asyncio.to_thread(_configure, node, generation, routes)
             server.send_signal(signal.SIGHUP)
         except OSError:
             routes.changed.set()
         await asyncio.sleep(_RELOAD_S)
+
+
+def _configure(node: StoreNode, generation: Generation, routes: Routes) -> None:
+    write_configuration(node, generation, routes.write(node.folder.resolve()))
 
 
 async def _wait_for_room(node: StoreNode) -> None:

@@ -182,17 +182,19 @@ class Gate:
         """Returns once the log has stood still for long, if every member is there to begin a new generation."""
         generation = self._report.generation if self._report else None
         assert generation is not None
-        moved_at, progress = time.monotonic(), replica.progress
+        stuck_s, progress = 0.0, replica.progress
         async with open_stream([self._node.local_address, *self._node.peers], self._tls, _LEAST_PATIENCE_S) as stream:
-            while not has_stalled(time.monotonic() - moved_at, self._stalls):
+            while not has_stalled(stuck_s, self._stalls):
+                began, is_level = time.monotonic(), False
                 await asyncio.sleep(_SLOWEST_POLL_S)
-                is_level = False
                 with suppress(StoreUnavailable):
-                    is_level = await stream.end(_MOST_PATIENCE_S) == replica.confirmed
+                    is_level = await stream.end(_LEAST_PATIENCE_S) == replica.confirmed
                 if is_level or replica.progress != progress:
-                    moved_at, progress, self._stalls = time.monotonic(), replica.progress, 0
+                    stuck_s, progress, self._stalls = 0.0, replica.progress, 0
                 elif sum(peer is not None for peer in await self._ask_peers()) < len(generation.members) - 1:
-                    moved_at = time.monotonic()
+                    stuck_s = 0.0
+                else:  # for any longer, it was this process that stood still
+                    stuck_s += min(time.monotonic() - began, _MOST_PATIENCE_S)
         self._stalls += 1
         self._may_pair = len(generation.members) < NODES_PER_GROUP and self._marks.level == generation.number
         return "nothing is confirmed"
