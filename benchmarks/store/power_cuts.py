@@ -13,6 +13,7 @@ import shutil
 import struct
 import subprocess
 import sys
+import time
 from collections import Counter
 from contextlib import aclosing, suppress
 from dataclasses import replace
@@ -59,6 +60,7 @@ async def cut_at_random(trio: Trio, traffic: Traffic, draw: random.Random) -> st
     victim, other, third = draw.sample(NODES, 3)
     cut = draw.choice([[victim], [victim, other], *[[victim, other, third]] * 3])
     disk, lag = draw.choice(["same", "old", "empty", "damaged"]), draw.choice(["none", "cut off", "cut first"])
+    print(f"{time.strftime('%X')} cut {cut}; disk of {victim}: {disk}; lag of {other}: {lag}", flush=True)
     trio.pause(victim)
     old = trio.copy_disk(victim, trio.folder / "old")
     trio.resume(victim)

@@ -6,7 +6,7 @@ import pytest
 
 from fleettune.store.generation import STREAM_BYTES
 from fleettune.store.node import StoreNode, check_place
-from fleettune.store.segments import Segments
+from fleettune.store.segments import MARKS_FILE, Segments
 from fleettune.store.startup.gate import vouch_for_disk
 from tests.support.store import NODES, running_trio
 from tests.support.store_disks import (
@@ -36,6 +36,18 @@ async def test_damaged_files_on_the_leader_erase_nothing_from_the_peers_that_cat
             entries += await fill(trio, 30, 900_000)
             trio.start(index)
             await trio.wait_until_level()
+        await assert_every_node_holds(trio, entries)
+
+
+async def test_a_follower_that_is_damaged_while_it_runs_mends_itself_unasked(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        await trio.make_leader(1)
+        entries, node = await fill(trio, 3 * len(HARMS)), trio.nodes[0]
+        for harm, path in [(harm, file_with(node, entries[3 * n])) for n, harm in enumerate(HARMS.values())]:
+            harm(path)
+        async with asyncio.timeout(60):
+            while [each.data for each in entries_on(Segments(node.data_folder))] != entries:
+                await asyncio.sleep(0.2)
         await assert_every_node_holds(trio, entries)
 
 
@@ -117,6 +129,23 @@ async def test_an_entry_that_is_on_no_disk_stops_the_store_until_the_operator_go
         await store.log.trim(11)
         await trio.wait_until_level()
         assert await store.log.scrub() == [] and await store.log.last_sequence() == 21
+
+
+async def test_the_store_waits_if_both_nodes_that_had_the_last_entries_have_lost_their_newest_file(tmp_path, capfd):
+    async with running_trio(tmp_path) as trio:
+        await trio.make_leader(0)
+        await fill(trio, 3)
+        trio.kill(2)
+        [entry] = await fill(trio, 1)
+        paths = [file_with(node, entry) for node in trio.nodes[:2]]
+        async with asyncio.timeout(60):
+            while any((path.parent / MARKS_FILE).stat().st_mtime <= path.stat().st_mtime for path in paths):
+                await asyncio.sleep(0.1)
+        trio.kill(0, 1)
+        for path in paths:
+            path.unlink()
+        trio.start(*NODES)
+        await wait_until_said(capfd, *(f"{node.name}: wait: more than one disk is bad" for node in trio.nodes))
 
 
 async def test_a_scrub_finds_a_flipped_bit_that_nothing_else_has_read_and_the_node_mends_it(tmp_path):

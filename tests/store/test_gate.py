@@ -21,18 +21,33 @@ async def assert_that_it_waits(trio: Trio) -> None:
         await asyncio.wait_for(trio.connect(), 15)
 
 
+async def forget_confirmed_entries(trio: Trio, disk: str) -> list[bytes]:
+    """Two nodes confirm all entries but the first. All stop, and one of the two has a disk without them."""
+    await trio.make_leader(KEEPER)
+    entries = await fill(trio, 1, 10)
+    trio.pause(FORGETFUL)
+    old = trio.copy_disk(FORGETFUL, trio.folder / "old")
+    trio.resume(FORGETFUL)
+    trio.kill(LAGGARD)
+    entries += await fill(trio, 100, 10)
+    trio.kill(KEEPER, FORGETFUL)
+    trio.swap_disk(FORGETFUL, old if disk == "old" else None)
+    return entries
+
+
+async def test_an_old_disk_loses_confirmed_entries_if_the_operator_lets_it_past_the_gate(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        entries = await forget_confirmed_entries(trio, "old")
+        for index in (FORGETFUL, LAGGARD):
+            vouch_for_disk(trio.nodes[index].folder)
+        trio.start(FORGETFUL, LAGGARD)
+        assert [entry.data for entry in await read_log(await trio.connect())] == entries[:1]
+
+
 @pytest.mark.parametrize("disk", ["old", "empty"])
 async def test_a_node_that_forgot_confirmed_entries_makes_no_majority_with_one_that_missed_them(tmp_path, disk):
     async with running_trio(tmp_path) as trio:
-        await trio.make_leader(KEEPER)
-        entries = await fill(trio, 1, 10)
-        trio.pause(FORGETFUL)
-        old = trio.copy_disk(FORGETFUL, tmp_path / "old")
-        trio.resume(FORGETFUL)
-        trio.kill(LAGGARD)
-        entries += await fill(trio, 100, 10)
-        trio.kill(KEEPER, FORGETFUL)
-        trio.swap_disk(FORGETFUL, old if disk == "old" else None)
+        entries = await forget_confirmed_entries(trio, disk)
         trio.start(FORGETFUL, LAGGARD)
         await assert_that_it_waits(trio)
         trio.start(KEEPER)

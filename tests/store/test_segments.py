@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from fleettune.store.entries import Stored, room_for
 from fleettune.store.identity import join_store
-from fleettune.store.segments import Marks, Segments, files_in, gaps
+from fleettune.store.segments import MARKS_FILE, Marks, Segments, files_in, gaps
 from tests.support.store_disks import HARMS, change, entries_on, flip
 
 
@@ -78,6 +78,20 @@ def test_a_file_that_is_harmed_in_use_leaves_a_hole_that_can_be_filled(tmp_path,
     assert (restarted := Segments(folder)).holes == segments.holes and restarted.marks == segments.marks
     segments.write(written[first - 1 : last])
     assert not segments.holes and entries_on(segments) == entries_on(Segments(folder)) == written
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_harm_to_the_newest_file_of_a_stopped_node_is_a_hole_and_no_shorter_log(tmp_path, harm):
+    disk_with(folder := tmp_path / "data", entries(1, 7, 400_000)).inspect()
+    HARMS[harm](files_in(folder)[-1])
+    assert Segments(folder).holes == ((7, 7),)
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_harm_to_the_copy_of_the_marks_costs_nothing(tmp_path, harm):
+    (segments := disk_with(folder := tmp_path / "data", entries(1, 3))).inspect()
+    HARMS[harm](folder / MARKS_FILE)
+    assert Segments(folder).marks == segments.marks and not Segments(folder).holes
 
 
 def test_damage_that_leaves_no_trace_is_found_by_a_read(tmp_path):

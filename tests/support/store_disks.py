@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fleettune.store.entries import Stored
-from fleettune.store.segments import Marks, Segments, files_in
+from fleettune.store.segments import MARKS_FILE, Marks, Segments, files_in
 from fleettune.store.server import StoreNode
 from tests.support.store import NODES, Trio
 from tests.support.store_traffic import read_log
@@ -55,7 +55,7 @@ def entries_on(segments: Segments) -> list[Stored]:
 def rewrite_disk(node: StoreNode, kept: slice) -> None:
     """Leaves a stopped node only those entries. With none, it has joined the store and fetched nothing yet."""
     entries = entries_on(segments := Segments(node.data_folder))[kept]
-    for path in files_in(node.data_folder):
+    for path in [*files_in(node.data_folder), *node.data_folder.glob(MARKS_FILE)]:
         path.unlink()
     Segments(node.data_folder).write(
         entries, Marks(joined=segments.marks.joined, level=segments.marks.level if entries else 0)

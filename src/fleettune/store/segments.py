@@ -2,6 +2,7 @@
 
 A file is a row of frames, each one synced write with a checksum. Every frame repeats the disk's marks, which say what
 the files should hold. So a torn last write is as if it had never been made, and any other absence is a hole.
+A file of its own has a recent copy of the marks, so that the loss of the newest segment is a hole too.
 """
 
 import errno
@@ -21,6 +22,7 @@ from fleettune.store.identity import identity_of
 from fleettune.wire.files import sync_folder_of
 
 SEGMENT_BYTES = 1 << 20
+MARKS_FILE = "marks"
 
 Span = tuple[int, int]
 """A first and a last entry."""
@@ -88,14 +90,15 @@ class Segments:
 
     def __init__(self, data_folder: Path) -> None:
         """Reads and checks every file."""
-        self.marks, self.holes, self.room = Marks(), tuple[Span, ...](), 0
+        self.holes, self.room = tuple[Span, ...](), 0
         self._folder = data_folder
         self._signature = hashlib.sha256(identity_of(data_folder).encode()).digest()[:8]
         self._files: dict[Path, _File] = {}
         self._suspects: set[Path] = set()
         self._current: Path | None = None
+        self.marks = self._copied = self._scan(data_folder / MARKS_FILE, 0)[1]
         for path in reversed(paths := files_in(data_folder)):  # the newest first, since it knows of the trim
-            self._files[path], marks = self._scan(path)
+            self._files[path], marks = self._scan(path, self.marks.trimmed)
             self.marks = self.marks.merged(marks)
         for path in paths[-1:]:  # a killed process may have left a write that is not synced
             with path.open("rb") as file:
@@ -110,7 +113,7 @@ class Segments:
         room = sum(room_for(each.data) for each in entries)
         frame = _Frame(marks, first, len(entries), room, msgspec.Raw(encode(entries)))
         is_trim = marks.trimmed > before.trimmed
-        self._append(encode(frame), in_a_new_file=is_trim).add(frame, marks.trimmed)
+        self._append(self._framed(frame), in_a_new_file=is_trim).add(frame, marks.trimmed)
         self.marks, self.room = marks, self.room + room
         if is_trim:
             self._drop_trimmed()
@@ -129,15 +132,22 @@ class Segments:
         return []
 
     def inspect(self) -> None:
-        """Finds the holes in each file that has gone, been changed by another, or failed a read."""
+        """Finds the holes in each file that has gone, been changed by another, or failed a read. Copies the marks."""
         suspects, self._suspects = self._suspects, set()
         if harmed := [path for path, file in self._files.items() if path in suspects or _is_changed(path, file)]:
-            self._files |= {path: self._scan(path)[0] for path in harmed}
+            self._files |= {path: self._scan(path, self.marks.trimmed)[0] for path in harmed}
             self._current = None
             self.write()  # the marks may have been in one of them
             self._count()
+        if self._copied != self.marks:  # not synced: a copy that is old or torn only says less
+            (self._folder / MARKS_FILE).write_bytes(self._framed(_Frame(self.marks, 0, 0, 0, msgspec.Raw(encode([])))))
+            self._copied = self.marks
 
-    def _append(self, payload: bytes, in_a_new_file: bool) -> _File:
+    def _framed(self, frame: _Frame) -> bytes:
+        payload = encode(frame)
+        return _HEADER.pack(self._signature, len(payload), zlib.crc32(payload)) + payload
+
+    def _append(self, data: bytes, in_a_new_file: bool) -> _File:
         path, self._current = self._current, None  # nothing is written after a write that has failed
         if (
             path is None
@@ -150,7 +160,7 @@ class Segments:
             path.touch(0o600)
             sync_folder_of(path)
         with path.open("ab") as file:
-            file.write(_HEADER.pack(self._signature, len(payload), zlib.crc32(payload)) + payload)
+            file.write(data)
             file.flush()
             os.fdatasync(file.fileno())
             status = os.fstat(file.fileno())
@@ -164,19 +174,19 @@ class Segments:
                 del self._files[path]
                 path.unlink(missing_ok=True)
             elif any(first <= self.marks.trimmed for first, _ in file.spans):
-                self._files[path], _ = self._scan(path)
+                self._files[path], _ = self._scan(path, self.marks.trimmed)
 
     def _count(self) -> None:
         spans = [span for file in self._files.values() for span in file.spans]
         self.holes = gaps(spans, (self.marks.trimmed + 1, self.marks.last))
         self.room = sum(file.room for file in self._files.values())
 
-    def _scan(self, path: Path) -> tuple[_File, Marks]:
+    def _scan(self, path: Path, trimmed: int) -> tuple[_File, Marks]:
         file = _File(*_version(path))
         frames = list(self._frames(_contents(path)))
         marks = frames[-1].marks if frames else Marks()
         for frame in frames:
-            file.add(frame, max(self.marks.trimmed, marks.trimmed))
+            file.add(frame, max(trimmed, marks.trimmed))
         return file, marks
 
     def _frames(self, data: bytes) -> Iterator[_Frame]:

@@ -27,7 +27,7 @@ from fleettune.store.segments import Marks, files_in
 from fleettune.store.server import BLOBS_VOUCHED_FILE, DATA_FOLDER, StoreNode
 from fleettune.store.startup.routes import Routes
 from fleettune.store.startup.rules import Decision, Report, Step, decide, has_stalled, is_called_to_pair, must_stop
-from fleettune.store.stream import open_stream
+from fleettune.store.stream import Stream, open_stream
 from fleettune.store.tls import STORE_NAME, tls_context
 from fleettune.wire.door import Door
 
@@ -175,7 +175,7 @@ class Gate:
                 self._may_pair = is_of_a_pair and self._marks.level == me.generation.number
                 return reason
             self._vouched.unlink(missing_ok=True)  # a word given now says nothing of a later start
-            await asyncio.sleep(_SLOWEST_POLL_S / 2)
+            await asyncio.sleep(_SLOWEST_POLL_S)
         return _REPLACED
 
     async def _watch_log(self, replica: Replica) -> str:
@@ -185,16 +185,16 @@ class Gate:
         stuck_s, progress = 0.0, replica.progress
         async with open_stream([self._node.local_address, *self._node.peers], self._tls, _LEAST_PATIENCE_S) as stream:
             while not has_stalled(stuck_s, self._stalls):
-                began, is_level = time.monotonic(), False
                 await asyncio.sleep(_SLOWEST_POLL_S)
-                with suppress(StoreUnavailable):
-                    is_level = await stream.end(_LEAST_PATIENCE_S) == replica.confirmed
-                if is_level or replica.progress != progress:
+                began = time.monotonic()
+                if replica.progress != progress:
                     stuck_s, progress, self._stalls = 0.0, replica.progress, 0
                 elif sum(peer is not None for peer in await self._ask_peers()) < len(generation.members) - 1:
-                    stuck_s = 0.0
-                else:  # for any longer, it was this process that stood still
-                    stuck_s += min(time.monotonic() - began, _MOST_PATIENCE_S)
+                    stuck_s = 0.0  # and it writes nothing: a cut-off leader takes seconds to undo each write
+                elif await _is_idle(stream, replica):
+                    stuck_s, self._stalls = 0.0, 0
+                else:  # if the look took longer, it was this process that stood still
+                    stuck_s += _SLOWEST_POLL_S + min(time.monotonic() - began, _MOST_PATIENCE_S)
         self._stalls += 1
         self._may_pair = len(generation.members) < NODES_PER_GROUP and self._marks.level == generation.number
         return "nothing is confirmed"
@@ -253,3 +253,10 @@ class Gate:
                 index = int(await asyncio.wait_for(reader.readline(), _REQUEST_S))
                 heard = await self._ask(Address.parse(self._node.addresses[index]))
                 writer.write(f"{heard.spell if heard else ''}\n".encode())
+
+
+async def _is_idle(stream: Stream, replica: Replica) -> bool:
+    """Whether the stream commits, and all that it holds is confirmed."""
+    with suppress(StoreUnavailable):
+        return await stream.end(_LEAST_PATIENCE_S) == replica.confirmed
+    return False
