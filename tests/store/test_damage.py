@@ -125,7 +125,9 @@ async def test_an_entry_that_is_on_no_disk_stops_the_store_until_the_operator_go
         for node in trio.nodes:
             vouch_for_disk(node.folder)
         await (store := await trio.connect()).log.append(b"last")
-        assert await store.log.scrub() == [f"{each} cannot supply entry 11 of the log" for each in trio.addresses]
+        async with asyncio.timeout(90):  # a node that is still on its way back supplies nothing at all
+            while await store.log.scrub() != [f"{each} cannot supply entry 11 of the log" for each in trio.addresses]:
+                await asyncio.sleep(0.5)
         await store.log.trim(11)
         await trio.wait_until_level()
         assert await store.log.scrub() == [] and await store.log.last_sequence() == 21

@@ -17,7 +17,7 @@ from fleettune.store.segments import Marks, Segments
 from fleettune.store.startup.gate import Gate
 from fleettune.store.startup.rules import Report, Step, decide, must_stop
 from tests.support.store import NODES, Trio, running_trio
-from tests.support.store_traffic import read_log
+from tests.support.store_traffic import get_when_served, read_log
 
 
 def begin_anew(trio: Trio) -> None:
@@ -54,7 +54,7 @@ async def test_a_disk_of_an_earlier_store_is_kept_aside_and_overwrites_nothing(t
         for index in NODES:
             alone = await trio.connect(only=index)
             assert [entry.data for entry in await read_log(alone)] == [b"acknowledged since"]
-            assert await alone.blobs.get(key) == b"released since"
+            assert await get_when_served(alone, key) == b"released since"
         kept = trio.nodes[1].folder.glob("aside-*/*.log")
         assert any(b"of the earlier store" in path.read_bytes() for path in kept)
 

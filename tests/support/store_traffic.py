@@ -52,7 +52,7 @@ class Traffic:
             alone = await trio.connect(only=index)
             assert await read_log(alone, len(log)) == log, f"node {index} holds another log"
             for key, data in self.blobs.items():
-                assert await _get_when_served(alone, key) == data
+                assert await get_when_served(alone, key) == data
 
     async def _append(self, writer: int) -> None:
         for number in itertools.count():
@@ -145,7 +145,8 @@ async def crash_at_random(trio: Trio, traffic: Traffic, seed: int, crashes: int)
     return tally
 
 
-async def _get_when_served(store: Store, key: str) -> bytes:
+async def get_when_served(store: Store, key: str) -> bytes:
+    """From a node that may still be fetching it."""
     async with asyncio.timeout(60):
         while True:
             with suppress(BlobMissing):
