@@ -10,9 +10,10 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Examples by their content](examples-by-content.md): each trained once, with 250 bytes in the ledger and no way to test a guess.
 - [Versions of the rules](rules-versions.md): how releases are kept apart, and the upgrade that was removed.
 - [Upgrades](upgrades.md): a frozen release replays its own log, and how three machines change stores without a channel between them.
-- [The store's gate](store-gate.md): what an old or empty disk does to NATS, and how a node is held back.
+- [The store's gate](store-gate.md): what an old or empty disk does to NATS, and how a node was held back while NATS kept the log.
+- [The log in segments of our own](log-segments.md): why NATS only orders it, and what that made of the gate.
 - [The store's client](store-client.md): reading by number, and when to send again.
-- [A slow disk](slow-disk.md): why a store node that leads on one restarts itself.
+- [A slow disk](slow-disk.md): why a store node that led on one restarted itself, while NATS kept the log.
 - [The audit](audit.md): where its evidence comes from, and how it was made to fail.
 - [Injecting faults](injecting-faults.md): from outside the product, without root.
 - [Bugs](bugs/README.md): one short file for each, mended or open.

@@ -113,7 +113,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 106 | [Status hid why a night stood still, and believed any device's count](106-status-hid-why-a-night-stood-still.md) | mended |
 | 107 | [Tasks that look alike were wrongly joined](107-tasks-were-wrongly-joined.md) | open in part |
 | 108 | [The same wrong labels on two nights pass as a change](108-the-same-wrong-labels-on-two-nights.md) | mended |
-| 109 | [The start gate waits when it cannot tell](109-the-start-gate-waits-when-it-cannot-tell.md) | open in part |
+| 109 | [The start gate waits when it cannot tell](109-the-start-gate-waits-when-it-cannot-tell.md) | a limit |
 | 110 | [Undoing a rebase left examples untrained, and called them saved](110-undoing-a-rebase-skipped-examples.md) | mended |
 | 111 | [An outage of the whole store moves clusters](111-an-outage-of-the-store-moves-clusters.md) | mended |
 | 112 | [A barge raises a split server's memory by over a quarter](112-a-barge-raises-a-split-servers-memory.md) | open in part |
@@ -183,7 +183,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 176 | [A pair of devices had no tail](176-a-pair-of-devices-had-no-tail.md) | open in part |
 | 177 | [Part of a saved file, mixed with new lines beside it, is trained again](177-a-part-of-a-file-among-new-lines-is-trained-again.md) | open |
 | 178 | [A pause that began just before a check-in was never reported](178-a-pause-went-unreported.md) | mended |
-| 179 | [A power cut just after a deletion leaves a sound store unable to start](179-a-power-cut-after-a-deletion-stops-the-store.md) | open in part |
+| 179 | [A power cut just after a deletion leaves a sound store unable to start](179-a-power-cut-after-a-deletion-stops-the-store.md) | mended |
 | 180 | [A restore repeated a rollback that had been taken back](180-a-restore-repeated-a-rollback-that-was-taken-back.md) | mended |
 | 181 | [After a retirement with no heir, every sound night was held](181-a-retired-clusters-successor-was-held-for-good.md) | mended |
 | 182 | [A retirement moved a fleet to a far worse adapter with no comparison](182-a-retirement-moved-a-fleet-with-no-comparison.md) | mended |
@@ -206,7 +206,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 199 | [Honest repeats were called saved on a device that also had free text](199-honest-repeats-beside-notes-were-called-saved.md) | mended |
 | 200 | [Honest repeats were taken for a near copy, and a true one was missed](200-honest-repeats-were-taken-for-a-copy.md) | mended |
 | 201 | [Saved lines that were skipped on the night of a loss were trained again](201-lines-skipped-on-the-night-of-a-loss-were-trained-again.md) | mended |
-| 202 | [One damaged file on one disk erased confirmed blobs from the two sound disks](202-one-damaged-file-erased-the-sound-copies.md) | open in part |
+| 202 | [One damaged file on one disk erased confirmed blobs from the two sound disks](202-one-damaged-file-erased-the-sound-copies.md) | mended |
 | 203 | [One device of two, stepping alone, undid what both had taught](203-one-of-two-devices-undid-the-lesson.md) | mended |
 | 204 | [One repeated line hid all of a bookmark's samples](204-one-repeated-line-hid-every-sample.md) | mended |
 | 205 | [Lines that had been put off moved a device's `adapter`](205-put-off-lines-moved-a-refused-device.md) | mended |
@@ -263,8 +263,8 @@ The rest were found while those were mended, or were known limits. What is open 
 | 256 | [A rollback's download waited behind another task's release that had no room](256-a-rollbacks-download-waited-behind-another-release.md) | mended |
 | 257 | [A server that missed a rebase went on with the old model](257-a-server-missed-a-rebase.md) | mended |
 | 258 | [A tail was put down to the night before it](258-a-tail-was-put-down-to-the-night-before.md) | mended |
-| 259 | [A power cut in mid-fetch can get a sound disk called damaged](259-a-torn-fetch-is-taken-for-damage.md) | open |
-| 260 | [A vouched pair needs a third node if one of them has no log yet](260-a-vouched-pair-needs-a-third-node.md) | open |
+| 259 | [A power cut in mid-fetch can get a sound disk called damaged](259-a-torn-fetch-is-taken-for-damage.md) | mended |
+| 260 | [A vouched pair needs a third node if one of them has no log yet](260-a-vouched-pair-needs-a-third-node.md) | mended |
 | 261 | [After a retirement, a wiped device lacked its other task's adapter](261-a-wiped-device-lacked-a-tasks-adapter-after-a-retirement.md) | mended |
 | 262 | [Many short examples took a device past its memory](262-many-short-examples-passed-the-memory-limit.md) | mended |
 | 263 | [New lines that came in bursts, or sorted, were called saved and never trained](263-repeats-in-bursts-were-called-saved.md) | open in part |

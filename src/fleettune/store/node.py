@@ -11,10 +11,11 @@ import subprocess
 from typing import IO
 
 from fleettune.errors import UserError
-from fleettune.store.blobs.node import check_blobs_place, running_blob_node
+from fleettune.store.blobs.node import BlobNode, check_blobs_place, running_blob_node
 from fleettune.store.disk_probe import LEAST_ROOM, DiskProbe
 from fleettune.store.folder_format import check_format, note_format
 from fleettune.store.generation import Generation, create_stream
+from fleettune.store.identity import identity_of
 from fleettune.store.link import Link
 from fleettune.store.replica import Disk, Replica
 from fleettune.store.server import StoreNode, running_server, wait_for_exit, write_configuration
@@ -51,7 +52,7 @@ async def run_store_node(node: StoreNode, probe: DiskProbe | None = None) -> Non
                     await asyncio.Event().wait()
                 while True:
                     try:
-                        await _serve(node, gate, disk, lock)
+                        await _serve(node, gate, disk, blobs, lock)
                     except* OSError as errors:
                         logger.error("%s: its disk has failed (%s); mend %s", node.name, _first(errors), node.folder)
                         gate.fall_silent()
@@ -60,9 +61,10 @@ async def run_store_node(node: StoreNode, probe: DiskProbe | None = None) -> Non
                     await _wait_for_room(node)
 
 
-async def _serve(node: StoreNode, gate: Gate, disk: Disk, lock: IO[bytes]) -> None:
+async def _serve(node: StoreNode, gate: Gate, disk: Disk, blobs: BlobNode, lock: IO[bytes]) -> None:
     """Runs in one generation, from the gate's leave until there is a reason to stop."""
     generation, is_founder = await gate.wait_for_leave_to_start()
+    blobs.use(identity_of(node.data_folder))
     gate.routes.changed.clear()
     await asyncio.to_thread(_configure, node, generation, gate.routes)
     async with running_server(node, lock) as server:

@@ -62,6 +62,11 @@ class BlobNode:
         self._arriving: Counter[str] = Counter()
         self._puts = 0
 
+    def use(self, store: str) -> None:
+        """Repairs that store's copies from now on, without waiting for a client to name it."""
+        if self._replica:
+            self._replica.stores_in_use.add(store)
+
     async def serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Answers one connection's calls, until it ends or falls silent."""
         loop = asyncio.get_running_loop()
