@@ -83,7 +83,26 @@ async def test_a_slow_device_takes_turns_with_those_that_rehearse():
     async with running(cluster.stepper.run()):
         await cluster.until(lambda: cluster.steps.count(["slow"]) > 10)
     slow, rehearsed = cluster.steps.count(["slow"]), cluster.steps.count(["ann", "bob"])
-    assert slow + rehearsed == len(cluster.steps) and slow <= 2 * (rehearsed + 1)
+    assert slow + rehearsed == len(cluster.steps) and abs(slow - rehearsed) <= 1
+
+
+async def test_a_slow_step_that_is_long_in_ending_lets_no_quick_device_step_alone_meanwhile():
+    cluster = Cluster("eve", "ann", "bob", "cat", "dan", slow=("ann", "bob"))
+    gather, is_stuck = cluster._gather, asyncio.Event()
+
+    async def first_only(step, workers):
+        if step.lane and cluster.stepper._lanes[step.lane].gathered.passes:
+            is_stuck.set()
+            await asyncio.Future()
+        return await gather(step, workers)
+
+    cluster.stepper._workers.tree.gather, cluster.silent = first_only, {"bob"}
+    cluster.assign("eve", quorum=2), cluster.assign("ann", quorum=3), cluster.assign("bob", quorum=3)
+    async with running(cluster.stepper.run()):
+        await is_stuck.wait()
+        calls = cluster.calls
+        await cluster.until(lambda: cluster.calls > calls + 5)
+    assert not cluster.steps
 
 
 async def test_a_device_gains_no_lone_step_by_being_slow(monkeypatch):

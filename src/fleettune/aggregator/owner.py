@@ -239,6 +239,6 @@ class Owner:
         whole, tolerances = sums.version + draft.upper_probe, (float(sums.sum_tolerance), float(sums.state_tolerance))
         probes = sums.sum.tolist(), sums.step.tolist(), whole.tolist()
         arithmetic = records.Arithmetic(*probes, *tolerances, snapshot.rate, sums.distance, sums.along)
-        steps = snapshot.legs, snapshot.tokens, change, snapshot.lead, snapshot.slow_steps
+        steps = snapshot.legs, snapshot.tokens, change, snapshot.lead, snapshot.slow_steps, snapshot.turns
         replica = records.ReplicaUpdate(draft.stepper.id, *steps)
         return (merged.version, upper), arithmetic, replica if snapshot.legs else None

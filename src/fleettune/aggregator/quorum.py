@@ -12,7 +12,7 @@ HOLD_S = 10.0
 def is_mixed(own: Collection[Assignment], beside: Collection[Assignment] = ()) -> bool:
     """Whether a step of these legs' passes may be taken: it has each leg's quorum, and is more than rehearsal.
 
-    `beside` are those of the other lanes' steps that wait to be taken, or were taken since this lane's last.
+    `beside` are those of other lanes' passes that go into the replica just before or after this step.
     """
     devices = {each.device for each in chain(own, beside)}
     has_new_work = not all(each.is_rehearsal for each in chain(own, beside))

@@ -99,7 +99,7 @@ class Lane:
     gathered: Gathered = field(default_factory=Gathered)
     """Its open step."""
     beside: dict[str, Assignment] = field(default_factory=dict)
-    """The devices in the steps that other lanes have taken since its last."""
+    """The devices whose passes on other lanes are company for its next step. Each such pass serves it once."""
     delivered: tuple[int, set[str]] = field(default_factory=lambda: (0, set()))
     """Its latest weights, and the workers that are known to have them."""
     fork: Fork | None = None
@@ -116,6 +116,7 @@ class Snapshot(NamedTuple):
     checkpoint: Checkpoint
     lead: Lead
     slow_steps: list[SlowStep]
+    turns: list[list[int]]
 
 
 class Stepper:
@@ -136,6 +137,7 @@ class Stepper:
         self._is_exact, self._weights, self._parameters = False, 0, b""
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
         self._slow_steps: list[SlowStep] = []
+        self._turns: list[list[int]] = []
         self._had_gradient = False
         self._lead = _lead_probe(replica, replica.published())
         self._pulls: dict[str, float] = {}
@@ -184,6 +186,7 @@ class Stepper:
         lead = Lead(self._lead, _lead_probe(replica, published), *moves)
         self._unstored, self._slow_steps, self._lead, self._had_gradient = defaultdict(list), [], lead.after, False
         replica.faded = replica.travelled = 0.0
+        turns, self._turns = self._turns, []
         return Snapshot(
             upper_layers=published,
             legs=legs,
@@ -192,6 +195,7 @@ class Stepper:
             checkpoint=replica.checkpoint(),
             lead=lead,
             slow_steps=slow_steps,
+            turns=turns,
         )
 
     async def _run_usual_lane(self) -> NoReturn:
@@ -216,6 +220,9 @@ class Stepper:
             self._sort_again(lane)
             before, waited_s = len(gathered.passes), waited_s + await self._gather(lane, gathered)
             self._judge_pace()
+            for other in self._lanes[1:]:
+                if other.legs and other is not lane:
+                    other.beside |= {each.device: each for each in gathered.assignments[before:]}
             if not (count := len(gathered.passes)):
                 return waited_s
             opened_at = opened_at or time.monotonic()
@@ -235,8 +242,7 @@ class Stepper:
                 return waited_s
 
     def _beside(self, lane: Lane) -> list[Assignment]:
-        waiting = (each for other in self._lanes if other is not lane for each in other.gathered.assignments)
-        return [*lane.beside.values(), *waiting]
+        return [*lane.beside.values(), *(self._lanes[0].gathered.assignments if lane.number else ())]
 
     def _longest_turn_s(self, lane: Lane) -> float:
         """Of the lane, or if its step is only rehearsal, of the slowest that this may be for."""
@@ -253,12 +259,10 @@ class Stepper:
 
     async def _take_step(self, lane: Lane, step: Callable[[Floats, float], None]) -> None:
         async with self._fixed:
+            self._turns.append(turns := sorted({number for _, _, number in lane.gathered.passes}))
             if lane.fork:
-                self._slow_steps.append(SlowStep(lane.gathered.passes[0][2], lane.fork.weights, self._weights))
+                self._slow_steps += [SlowStep(number, lane.fork.weights, self._weights) for number in turns]
             await self._move(step, lane.gathered)
-        for other in self._lanes:
-            if other.legs:
-                other.beside |= {each.device: each for each in lane.gathered.assignments}
         lane.gathered, lane.beside = Gathered(), {}
 
     async def _run_slow_lane(self, lane: Lane) -> NoReturn:
@@ -280,6 +284,7 @@ class Stepper:
         await self._fill_step(lane)
         if not lane.gathered.passes:
             return await asyncio.sleep(IDLE_S)
+        self._lanes[0].beside |= {each.device: each for each in lane.gathered.assignments}
         async with self._open:
             if self._weights - lane.fork.weights > lanes.MOST_AGE:
                 return lane.gathered.drop()

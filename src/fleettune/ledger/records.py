@@ -308,6 +308,8 @@ class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
     """The probe of what they changed in the layers above the cut."""
     lead: Lead | None = None
     slow_steps: list[SlowStep] = []
+    turns: list[list[int]] = []
+    """For each step in order, the calls of its workers that gave it passes. Legs and slow steps name those calls."""
 
 
 class Refusal(Record, frozen=True):

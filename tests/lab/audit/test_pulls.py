@@ -42,3 +42,15 @@ def test_a_device_may_lose_nine_legs_in_a_row_and_no_more(tmp_path):
     assert not breaches(night(100, lost_legs=9), tmp_path)
     [breach] = breaches(night(100, lost_legs=10), tmp_path)
     assert "again and again" in breach
+
+
+def test_steps_that_are_short_of_their_quorum_are_a_breach(tmp_path):
+    script = night(100, lost_legs=4)
+    for line in script.lines:
+        if isinstance(line, lines.ReplicaUpdate):
+            line.turns = [[turn] for each in line.legs for turn in each.steps]
+    assert not breaches(script, tmp_path)
+    for line in script.lines:
+        if isinstance(line, lines.Leg):
+            line.quorum = 2
+    assert "fewer devices than their quorum" in breaches(script, tmp_path)[0]

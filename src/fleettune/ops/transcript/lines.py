@@ -146,6 +146,8 @@ class ReplicaUpdate(Line, tag="update"):
     probe: bytes
     lead: Lead | None = None
     slow_steps: list[SlowStep] = []
+    turns: list[list[int]] = []
+    """For each step in order, the calls of its workers that gave it passes. Legs and slow steps name those calls."""
 
 
 class Refusal(Line):

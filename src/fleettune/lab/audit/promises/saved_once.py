@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from itertools import pairwise
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
-from fleettune.lab.audit.promises import arithmetic, muting, pulls, server_halves, set_aside, shares
+from fleettune.lab.audit.promises import arithmetic, muting, pulls, quorums, server_halves, set_aside, shares
 from fleettune.lab.runs.history import Event
 from fleettune.ops.transcript import lines
 
@@ -39,6 +39,7 @@ def check_run(evidence: Evidence) -> Findings:
     yield from muting.check_run(evidence)
     yield from set_aside.check_run(evidence)
     yield from pulls.check_run(evidence)
+    yield from quorums.check_run(evidence)
     yield from arithmetic.check_run(evidence)
     yield from shares.check_run(evidence)
 
