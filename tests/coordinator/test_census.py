@@ -68,14 +68,16 @@ def test_the_first_census_waits_for_an_absent_device_only_so_long(called, called
     assert awaits_callers(fleet.state, census, Settings(), now) == waits
 
 
-def test_a_census_waits_to_hear_a_stray_but_not_for_one_that_has_gone():
+def test_a_census_waits_to_hear_a_stray_but_only_once_for_one_that_has_gone():
     (fleet := Fleet()).begin_night(["here", "gone"])
     stray(fleet, "here"), stray(fleet, "gone")
     state, regrouper = fleet.state, fleet.regrouper
     reports = {"here": Report(noised(tokens(day_of("damage", 200)), 0))}
-    for now in (0, HEARING_S), (HEARING_S, 2 * HEARING_S):
-        assert not regrouper.next_record(state, reports, now[0]) and awaits_census(state, state.devices["here"])
-        fleet.write(regrouper.next_record(state, reports, now[1]))
+    assert not regrouper.next_record(state, reports, 0) and awaits_census(state, state.devices["here"])
+    fleet.write(regrouper.next_record(state, reports, HEARING_S))
+    assert not regrouper.next_record(state, reports, HEARING_S)
+    reports["here"] = reports["here"]._replace(grouping=state.grouping)
+    fleet.write(regrouper.next_record(state, reports, HEARING_S))
     assert len(state.centres) == 1 and not awaits_census(state, state.devices["here"])
 
 

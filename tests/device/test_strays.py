@@ -80,7 +80,7 @@ async def test_its_patience_is_not_spent_while_the_store_can_found_nothing(tmp_p
         with monkeypatch.context() as outage:
             outage.setattr(Ledger, "propose", failing)
             nights = start(servers, "one", chats(200)), start(servers, "other", chats(200, 500))
-            await servers.until(lambda: refused[records.Assignment] or refused[records.Regroup] > 3)
+            await servers.until(lambda: refused[records.Assignment] or refused[records.Regroup] > 12)
         assert not refused[records.Assignment]
         await asyncio.gather(*nights)
         assert trained(servers) == {"c1": 0, "c2": 400}

@@ -63,20 +63,24 @@ class Regrouper:
 
     def __init__(self, discovers: bool = True) -> None:
         self._discovers, self._night, self._foundings = discovers, 0, Counter[str]()
+        self._silent: dict[str, int] = {}
+        """The strays that missed a hearing, each with its `stray_since`. No later one waits for them."""
         self.census: _Census | None = None
 
     def next_record(self, state: State, reports: Mapping[str, Report], now: float) -> Regroup | Retire | None:
         """Takes a census one step further, or begins one. Set `census` to None if the record does not land."""
         if state.round.number != self._night:
-            self._night, self._foundings, self.census = state.round.number, Counter(), None
+            self._night, self._foundings, self._silent, self.census = state.round.number, Counter(), {}, None
         if not self.census:
             if retirement := _retirement(state):
                 return retirement
             strays = [name for name, each in state.devices.items() if each.stray_since > state.round.opened_in]
             self.census = _Census(state.number, strays, now + HEARING_S)
         census, heard = self.census, {name: each for name, each in reports.items() if each.grouping == state.grouping}
-        if now < census.deadline and any(name not in heard for name in census.strays):
+        since = {name: state.devices[name].stray_since for name in census.strays if name not in heard}
+        if now < census.deadline and not since.items() <= self._silent.items():
             return None
+        self._silent |= since
         placed = sum(bool(each.cluster) and not each.revoked for each in state.devices.values())
         fleet_size = max(len(reports), placed)
         quorum = proposing.quorum(fleet_size) if _needs_company(state) else 1
