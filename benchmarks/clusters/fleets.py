@@ -31,11 +31,12 @@ from tests.support.fleets import Day, Fleet, Model, Night, SimulatedDevice
 DEPOTS, TOKEN_LIMIT = 12, 128
 TUNING = {
     "labels": ("category", "subject", "field"),
+    "many labels": ("subject", "section"),
     "other labels": ("character_class", "long-damage"),
     "summaries": ("define", "explain", "translate"),
     "questions": ("genus", "expand", "function_name"),
 }
-PUBLIC = {"labels": ("banking",), "other labels": ("hotels",), "summaries": ("summary",), "questions": ("question",)}
+PUBLIC = {"labels": ("clinc",), "many labels": ("banking",), "other labels": ("hotels",), "summaries": ("summary",), "questions": ("question",)}
 THREE = ("labels", "summaries", "questions")
 
 
@@ -59,6 +60,8 @@ CASES = {
     "... 30% drift each night": Case(drift=0.3),
     "... a new task on night 2": Case(THREE[:2], late=THREE[2]),
     "four, two of them labelling": Case((*THREE, "other labels")),
+    "three tasks, with many labels": Case(("many labels", *THREE[1:])),
+    "many labels alone": Case(("many labels",)),
     "labels alone": Case(("labels",)),
     "other labels alone": Case(("other labels",)),
     "questions alone": Case(("questions",)),

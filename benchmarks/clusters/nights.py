@@ -34,7 +34,7 @@ from fleettune.model.export import import_peft
 from fleettune.model.marking import Marker, finished, grouped
 from fleettune.model.tokens import Encoder
 
-LABELLING = ("banking", "hotels")
+LABELLING = ("banking", "clinc", "hotels")
 TOKEN_LIMIT = 192
 
 

@@ -1,7 +1,8 @@
-"""Labelling, summaries and questions from public data sets, on which no constant of the clustering was chosen.
+"""Labelling, summaries and questions from public data sets. Of these, only banking77 has shaped the clustering.
 
 The folder holds clones of PolyAI-LDN/task-specific-datasets (banking77 and NLU++, CC BY 4.0), cylnlp/dialogsum
-(CC BY-NC-SA 4.0) and google-deepmind/xquad (CC BY-SA 4.0), each under its repository's name.
+(CC BY-NC-SA 4.0), clinc/oos-eval (CC BY 3.0) and google-deepmind/xquad (CC BY-SA 4.0),
+each under its repository's name.
 """
 
 import csv
@@ -30,6 +31,12 @@ def hotels(data: Path) -> Corpus:
                 yield intents[-1], (row["text"], intents[-1].replace("_", " "))
 
 
+def clinc(data: Path) -> Corpus:
+    """A request to an assistant -> one of 150 intents."""
+    for request, intent in json.loads((data / "oos-eval/data/data_full.json").read_text())["train"]:
+        yield intent, (request, intent.replace("_", " "))
+
+
 def summary(data: Path) -> Corpus:
     """The start of a dialogue -> the start of its summary. Topics are dealt in turn."""
     for part in ("dev", "test"):
@@ -50,4 +57,4 @@ def question(data: Path) -> Corpus:
                 yield str(number % 4), (f"{passage} Q: {asked['question']}", answer["text"])
 
 
-TASKS = {each.__name__: each for each in (banking, hotels, summary, question)}
+TASKS = {each.__name__: each for each in (banking, clinc, hotels, summary, question)}

@@ -57,7 +57,7 @@ def nearest_cluster(likeness: Likeness, centres: pb.Centres, among: Sequence[str
 
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
     pairing_P = sketcher.mean(examples)[wire.PAIRING]
-    return nearest_cluster(Likeness(sketcher.forms(examples), pairing_P, len(examples)), centres)
+    return nearest_cluster(Likeness(sketcher.forms(examples), labels_of(examples), pairing_P, len(examples)), centres)
 
 
 def favouring(labels_L: np.ndarray, centres_CD: np.ndarray) -> list[int]:
@@ -220,6 +220,9 @@ class Chooser:
         repeats_so_C = repeats_C > repeats(rest_E) / max(1, len(rest_E)) - MORE_REPEATS
         fits = np.flatnonzero(fits_C & (repeats_so_C | wire.may_be_labelled(centres))).tolist()
         sighting = pb.Sighting(nearest=nearest, examples=run.stop - run.start, fits=fits)
+        if own_repeats > wire.LABELLED:
+            sighting.unseen = np.sum(counts_L == 1) / max(1, len(rest_E), np.sum(counts_L == 1))
+            sighting.is_labelled = True
         # One whose answers repeat far more than its nearest centre's is not that centre's, so it shows no overlap.
         if counts_L.max() >= FAVOURED * len(labels_E) and own_repeats < repeats_C[nearest] + wire.LABELLED:
             alike = np.flatnonzero(repeats_so_C & like(self._forms_EF[start + firsts_L[counts_L == 1]], centres))
@@ -229,4 +232,5 @@ class Chooser:
     def _likeness(self, run: Run, piece: range) -> Likeness:
         """The form is the whole run's, and the pairing that of the piece."""
         paired = [self._examples[index] for index in piece[:: max(1, len(piece) // PIECE)]]
-        return Likeness(self._forms_EF[run.start : run.stop], self._sketcher.mean(paired)[wire.PAIRING], len(paired))
+        rows, pairing_P = slice(run.start, run.stop), self._sketcher.mean(paired)[wire.PAIRING]
+        return Likeness(self._forms_EF[rows], self._labels_E[rows], pairing_P, len(paired))

@@ -24,10 +24,10 @@ FAINTEST = 0.1
 
 
 class Likeness:
-    def __init__(self, forms_EF: np.ndarray, pairing_P: np.ndarray, paired: int) -> None:
-        """`pairing_P` is the mean of `paired` of those examples."""
-        mean_F, some_EF = forms_EF.mean(axis=0, dtype=np.float32), forms_EF[:: 1 + len(forms_EF) // wire.MOST_EXAMPLES]
-        labels_E = np.ascontiguousarray(some_EF[:, :4], np.float16).view("<u8")[:, 0]  # equal answers sketch alike
+    def __init__(self, forms_EF: np.ndarray, labels_E: np.ndarray, pairing_P: np.ndarray, paired: int) -> None:
+        """`labels_E` are the hashes of those examples' answers, and `pairing_P` is the mean of `paired` of them."""
+        mean_F, stride = forms_EF.mean(axis=0, dtype=np.float32), 1 + len(forms_EF) // wire.MOST_EXAMPLES
+        some_EF, labels_E = forms_EF[::stride], labels_E[::stride]
         self.form_F, strays_EF = np.append(mean_F, repeats(labels_E) / len(labels_E)), some_EF - mean_F
         self._some_EF, self._labels_E = some_EF, labels_E
         spread_FF = np.pad(strays_EF.T @ strays_EF / len(strays_EF) / DECLARED_EXAMPLES, (0, 1))
