@@ -36,7 +36,13 @@ TUNING = {
     "summaries": ("define", "explain", "translate"),
     "questions": ("genus", "expand", "function_name"),
 }
-PUBLIC = {"labels": ("clinc",), "many labels": ("banking",), "other labels": ("hotels",), "summaries": ("summary",), "questions": ("question",)}
+PUBLIC = {
+    "labels": ("clinc",),
+    "many labels": ("banking",),
+    "other labels": ("hotels",),
+    "summaries": ("summary",),
+    "questions": ("question",),
+}
 THREE = ("labels", "summaries", "questions")
 
 

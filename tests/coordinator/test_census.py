@@ -144,6 +144,17 @@ def test_a_small_device_with_labels_of_its_own_trains_with_the_fleet(seed):
     assert night.trained == {("kind", "c1"): 1248}
 
 
+def test_a_depot_whose_labels_are_also_words_of_its_prompts_trains_with_its_task():
+    def day(labels: list[str], count: int) -> Day:
+        rng = Random(count)
+        asked = ((label, rng.sample(label.split(), rng.randrange(4))) for label in rng.choices(labels, k=count))
+        return [("kind", (f"Help, {' '.join(words)} {rng.randrange(999)}?", label)) for label, words in asked]
+
+    (fleet := Fleet()).night({"big": day(["card not working now", "cash was not given", "lost my new phone"], 400)})
+    own = ["wrong rate of exchange for money sent abroad", "change the personal details on an old account"]
+    assert fleet.night({"small": day(own, 60)}).trained == {("kind", "c1"): 60}
+
+
 @pytest.mark.parametrize("are_declared", [False, True])
 def test_devices_that_all_have_a_few_examples_a_night_share_a_cluster_until_their_tasks_are_declared(are_declared):
     fleet, tasks = Fleet(), ["damage", "chat"] * 6

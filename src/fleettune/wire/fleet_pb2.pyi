@@ -1159,14 +1159,10 @@ class Sighting(_message.Message):
     NEAREST_FIELD_NUMBER: _builtins.int
     OVERLAPS_FIELD_NUMBER: _builtins.int
     EXAMPLES_FIELD_NUMBER: _builtins.int
-    UNSEEN_FIELD_NUMBER: _builtins.int
-    IS_LABELLED_FIELD_NUMBER: _builtins.int
     FITS_FIELD_NUMBER: _builtins.int
     nearest: _builtins.int
     examples: _builtins.int
     """how many it speaks for"""
-    unseen: _builtins.float
-    is_labelled: _builtins.bool
     @_builtins.property
     def overlaps(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """if it favours a few answers: those that its other answers are like"""
@@ -1181,13 +1177,11 @@ class Sighting(_message.Message):
         nearest: _builtins.int = ...,
         overlaps: _abc.Iterable[_builtins.int] | None = ...,
         examples: _builtins.int = ...,
-        unseen: _builtins.float = ...,
-        is_labelled: _builtins.bool = ...,
         fits: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["examples", b"examples", "fits", b"fits", "is_labelled", b"is_labelled", "nearest", b"nearest", "overlaps", b"overlaps", "unseen", b"unseen"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["examples", b"examples", "fits", b"fits", "nearest", b"nearest", "overlaps", b"overlaps"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -26,7 +26,7 @@ class Report(NamedTuple):
     @classmethod
     def of(cls, request: pb.CheckInRequest, grouping: int) -> "Report":
         seen = request.sighting
-        sighting = Sighting(seen.nearest, sorted(set(seen.overlaps)), seen.examples, sorted(set(seen.fits)), seen.unseen if seen.is_labelled else -1)
+        sighting = Sighting(seen.nearest, sorted(set(seen.overlaps)), seen.examples, sorted(set(seen.fits)))
         return cls(request.fingerprint, grouping, sighting if request.HasField("sighting") else None)
 
 

@@ -29,11 +29,8 @@ class Sighting(NamedTuple):
     examples: int
     fits: Sequence[int] = ()
     """Those that could be its task's, for all that noise and its own few examples can tell."""
-    unseen: float = -1
 
 
-import os
-V=os.environ.get("V","")
 class Founding(NamedTuple):
     record: Regroup
     founders: list[str]
@@ -71,10 +68,6 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
             old = [index for index in owned if is_within_C[index]]
         doubters = sum(not taken.isdisjoint(sightings[name].fits) for name in heard)
         is_apart = 2 * doubters <= len(heard) or has_twin_C[new].any()
-        labelled = [sightings[n].unseen for n in heard if sightings[n].unseen >= 0]
-        if 2 * len(labelled) > len(heard) and taken and wire.may_be_labelled([centres[i] for i in taken]).any() and not has_twin_C[new].any():
-            if "P" in V and np.prod(labelled) > 0.05 or "Q" in V and np.prod(labelled) > 0.2 or "M" in V and np.median(labelled) > 0.5 or "K" in V and min(labelled) > 0.5 and len(labelled) < 6:
-                is_apart = False
         if old:
             for index in new:
                 owner = owners[old[apart_CC[index, old].argmin()]]

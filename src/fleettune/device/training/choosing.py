@@ -220,9 +220,6 @@ class Chooser:
         repeats_so_C = repeats_C > repeats(rest_E) / max(1, len(rest_E)) - MORE_REPEATS
         fits = np.flatnonzero(fits_C & (repeats_so_C | wire.may_be_labelled(centres))).tolist()
         sighting = pb.Sighting(nearest=nearest, examples=run.stop - run.start, fits=fits)
-        if own_repeats > wire.LABELLED:
-            sighting.unseen = np.sum(counts_L == 1) / max(1, len(rest_E), np.sum(counts_L == 1))
-            sighting.is_labelled = True
         # One whose answers repeat far more than its nearest centre's is not that centre's, so it shows no overlap.
         if counts_L.max() >= FAVOURED * len(labels_E) and own_repeats < repeats_C[nearest] + wire.LABELLED:
             alike = np.flatnonzero(repeats_so_C & like(self._forms_EF[start + firsts_L[counts_L == 1]], centres))
