@@ -15,6 +15,7 @@ from functools import cache
 from multiprocessing import Pool
 from pathlib import Path
 from statistics import fmean
+from typing import Any
 
 import click
 import numpy as np
@@ -116,7 +117,7 @@ def judge(folder: Path, model: Path, cores: int) -> None:
 @click.option("--declare", is_flag=True)
 @click.option("--seed", default=0)
 @click.option("--cores", default=4, show_default=True)
-def main(folder: Path, data: Path, model: Path, tasks: str, faults: int, cores: int, **fleet) -> None:
+def main(folder: Path, data: Path, model: Path, tasks: str, faults: int, cores: int, **fleet: Any) -> None:
     if not (folder / "run").exists():
         scenario = Scenario(tasks=dict.fromkeys(tasks.split(","), 1), links=False, slow=0, silent=0, broken=0, **fleet)
         write_workload(

@@ -82,6 +82,14 @@ async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_follo
         assert min(losses, key=losses.get) == f"c{1 + row % 2}"
 
 
+async def test_a_change_to_other_labels_in_mid_queue_waits_for_a_census_and_founds_their_cluster(tmp_path):
+    desks = [(f"Box {n} arrived wet. Desk?", ("drying room", "claims desk", "spill bay")[n % 3]) for n in range(300)]
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        assert await night(servers, van=sums(300)) == {"c1": 300}
+        assert await night(servers, van=sums(340) + desks) == {"c1": 40, "c2": 300}
+
+
 async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path, monkeypatch):
     def unreachable(*_, **__):
         failures.append(TryAgain("no split server answers"))

@@ -1,7 +1,6 @@
 """Decides which cluster trains each of a device's examples, and tells the coordinator about them."""
 
 import logging
-import sys
 from collections.abc import Sequence
 from statistics import fmean
 
@@ -83,7 +82,9 @@ class Placing:
 
     def leg_stop(self, first: int, cluster: str) -> int:
         """Where a leg in that cluster must end."""
-        return sys.maxsize if cluster == self._cluster else self.chooser.leg_stop(self.centres, first, cluster)
+        if cluster == self._cluster:
+            return self.chooser.next_stray(self.centres, first)
+        return self.chooser.leg_stop(self.centres, first, cluster)
 
     def _losses(self, clusters: Sequence[str], examples: Sequence[Tokens]) -> dict[str, list[float]] | None:
         """Each example's loss under each cluster's release, through a split server. They stay on the device."""

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from fleettune.ledger.records import Declare, Regroup, Retire
-from fleettune.ledger.state import Cluster, Device, State, Version
+from fleettune.ledger.state import Cluster, State, Version
 
 
 def regroup(state: State, record: Regroup) -> str | None:
@@ -42,13 +42,6 @@ def declare(state: State, record: Declare) -> str | None:
         each.centres = [first, *(c for c in others if c not in freed and (c in taken or not each.is_declared))]
     state.grouping += 1
     return None
-
-
-def go_home(state: State, device: Device) -> None:
-    """A few last examples of another task, or put-off ones, do not move a device. It may not call again to say so."""
-    seen = device.backlog_report
-    if seen and seen.home in state.centres and (seen.is_stray or not device.remaining):
-        device.cluster = seen.home
 
 
 def next_name(state: State) -> str:

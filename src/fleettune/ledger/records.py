@@ -125,8 +125,6 @@ class BacklogReport(Record, frozen=True):
     """Whether it holds examples back, and will stay to measure the night's last version."""
     mean_answer: float = 0.0
     """The scored tokens in one of its examples."""
-    home: str = ""
-    """The cluster of its work, if only a few last examples are left, which are another's."""
     is_stray: bool = False
     """Whether it waits for a cluster to be founded."""
 

@@ -201,7 +201,6 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         device.cluster, state.clusters[record.cluster].used_in = record.cluster, record.round
     device.stray_since = state.number if record.is_stray else 0
     state.latest_stray = max(state.latest_stray, device.stray_since)
-    clusters.go_home(state, device)
     return None
 
 
@@ -271,7 +270,6 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes, device.saved_leg, device.heard_at = 0, leg.number, state.time
     allowance.forgive_lost_legs(device)
-    clusters.go_home(state, device)
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)
 
 

@@ -16,7 +16,7 @@ NOT_COPIED = {
     "Cluster": {"served", "withheld", "waiting", "left", "stands_in", "tail", "spare", "measuring"},
     "Device": {"uses"},
     "LineCounts": {"repeated"},
-    "BacklogReport": {"lacks"},
+    "BacklogReport": {"lacks", "home"},
     "Review": {"is_noise", "failed", "strays", "withheld", "is_base_better", "may_be_spoilt", "is_unheard"}
     | {"better_off", "cut_back_to", "latest_rises"},
 }

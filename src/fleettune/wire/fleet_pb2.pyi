@@ -1041,7 +1041,6 @@ class CheckInRequest(_message.Message):
     IS_STRAY_FIELD_NUMBER: _builtins.int
     HAS_WAITED_FIELD_NUMBER: _builtins.int
     IS_SURELY_STRAY_FIELD_NUMBER: _builtins.int
-    HOME_FIELD_NUMBER: _builtins.int
     FOR_OTHER_CLUSTERS_FIELD_NUMBER: _builtins.int
     CAN_PUT_OFF_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
@@ -1078,8 +1077,6 @@ class CheckInRequest(_message.Message):
     """it has asked for that census before"""
     is_surely_stray: _builtins.bool
     """they are further from every cluster than chance explains, so it trains them in none"""
-    home: _builtins.str
-    """if only a few last examples of another task are left: the cluster of its work"""
     for_other_clusters: _builtins.int
     """how many of its later examples have chosen another cluster than `cluster`"""
     can_put_off: _builtins.bool
@@ -1127,7 +1124,6 @@ class CheckInRequest(_message.Message):
         is_stray: _builtins.bool = ...,
         has_waited: _builtins.bool = ...,
         is_surely_stray: _builtins.bool = ...,
-        home: _builtins.str = ...,
         for_other_clusters: _builtins.int = ...,
         can_put_off: _builtins.bool = ...,
         pause: _builtins.str = ...,
@@ -1137,7 +1133,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "round", b"round", "sighting", b"sighting", "stays", b"stays", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "round", b"round", "sighting", b"sighting", "stays", b"stays", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015

@@ -43,7 +43,6 @@ class BacklogReporter:
             request.pause,
             request.measures,
             request.backlog.mean_answer if math.isfinite(request.backlog.mean_answer) else 0.0,
-            request.home if request.home in self._ledger.state.clusters else "",
             request.is_stray,
         )
         try:

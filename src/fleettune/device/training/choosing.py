@@ -110,34 +110,28 @@ class Chooser:
         ]
 
     def run_at(self, first: int) -> Run:
-        """The run of that example. After the last example, the last run that is long enough to be the device's work."""
-        if first >= len(self._examples):
-            return max(self._runs[::-1], key=lambda run: min(run.stop - run.start, wire.TELLING))
-        return next(run for run in self._runs if first < run.stop)
+        """The run of that example. After the last example, the last run."""
+        return next((run for run in self._runs if first < run.stop), self._runs[-1])
 
     def describe(self, request: pb.CheckInRequest, centres: pb.Centres, first: int) -> None:
         """Fills in the cluster for the examples from `first` on, and what the device sees of the centres."""
-        run, last = self.run_at(first), self.run_at(len(self._examples))
-        choice, request.grouping = self._choice(run, centres), centres.grouping
+        run, request.grouping = self.run_at(first), centres.grouping
+        choice = self._choice(run, centres)
         request.cluster = self._clusters_in(run, centres)[min(first, run.stop - 1) - run.start]
-        if run.start > last.start:
-            request.home = self._clusters_in(last, centres)[-1]
         if choice.sighting:
             request.sighting.CopyFrom(choice.sighting)
         if first < run.stop:
             request.is_stray, request.is_surely_stray = choice.is_stray, choice.is_surely_stray
 
+    def next_stray(self, centres: pb.Centres, first: int) -> int:
+        """Where the next run begins that must wait for a census, or else the end."""
+        later = (run for run in self._runs if run.start > first)
+        return next((run.start for run in later if self._choice(run, centres).is_stray), len(self._examples))
+
     def leg_stop(self, centres: pb.Centres, first: int, cluster: str) -> int:
-        """Where a leg in that cluster must end, since the examples from there on are of another task."""
-        run = self.run_at(first)
-
-        def belongs(index: int) -> bool:
-            if index >= run.stop and self._choice(self.run_at(index), centres).is_stray:
-                return False
-            return self._clusters_in(own := self.run_at(index), centres)[index - own.start] == cluster
-
-        ahead = range(first + 1, min(first + 4 * wire.MOST_EXAMPLES, len(self._examples)))
-        return max(takewhile(belongs, ahead), default=first) + 1
+        """Where a leg in that cluster must end, since the examples from there on may be of another task."""
+        ahead = self.clusters(centres)[first + 1 : self.next_stray(centres, first)]
+        return first + 1 + len([*takewhile(cluster.__eq__, ahead)])
 
     def _choice(self, run: Run, centres: pb.Centres) -> Choice:
         if centres.grouping != self._grouping:
