@@ -16,7 +16,7 @@ from fleettune.lab.workloads.fleet import Scenario
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
-from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, days_of, noised
+from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice, days_of, noised
 from tests.support.states import Script
 
 CALM = Scenario(devices=40, examples=100, drift=0, broken=0, tasks=kestrel.SHARES)
@@ -136,6 +136,12 @@ def test_devices_join_the_tasks_that_were_declared_from_a_few_examples():
 def test_without_discovery_no_cluster_is_founded_but_the_first():
     (fleet := Fleet(discovers=False)).night(days())
     assert len(fleet.state.all_centres) == 1
+
+
+def test_without_discovery_work_that_is_like_no_clusters_trains_in_whole_legs():
+    declare(fleet := Fleet(discovers=False), "damage", day_of("damage", 20))
+    device, centres = SimulatedDevice(day_of("chat", 100), 0), centres_message(fleet.state)
+    assert device.check_in(centres).is_surely_stray and device.chooser.leg_stop(centres, 0, "c1") == 100
 
 
 def test_a_retired_cluster_is_not_founded_again_until_it_is_declared():

@@ -130,7 +130,8 @@ class Chooser:
 
     def leg_stop(self, centres: pb.Centres, first: int, cluster: str) -> int:
         """Where a leg in that cluster must end, since the examples from there on may be of another task."""
-        ahead = self.clusters(centres)[first + 1 : self.next_stray(centres, first)]
+        chosen = [name for run in self._runs for name in self._clusters_in(run, centres)]
+        ahead = chosen[first + 1 : self.next_stray(centres, first)]
         return first + 1 + len([*takewhile(cluster.__eq__, ahead)])
 
     def _choice(self, run: Run, centres: pb.Centres) -> Choice:
