@@ -101,6 +101,13 @@ def test_the_operators_own_metric_counts_for_its_task_and_a_faulty_one_is_named(
         verdict(written("a"), written("b"), own=own_metrics(["builtins:len"]))
 
 
+@pytest.mark.parametrize(("new", "outcome"), [([30, 30], "unmeasured"), ([0, 40], "held")])
+async def test_a_faulty_metric_releases_nothing_and_hides_no_collapse(new, outcome):
+    sets = EvaluationSets(None, None, None, ["missing:metric"])
+    found = await sets._with_own_metrics(lambda own: verdict(labelled(new, 0.4), labelled([20, 20]), own=own), "c1")
+    assert found.outcome == outcome and "Cannot load the metric missing:metric" in found.why
+
+
 def test_the_right_answer_is_the_last_scored_turn_and_a_lone_text_has_only_a_loss():
     lines = [
         {"messages": say("Wet?", "No", "Torn?", "Yes", "Thanks.")},

@@ -139,6 +139,11 @@ class Marker:
         self._layers = [_WritingLayer(start, index, self._run) for index in range(base.config.layers)]
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
 
+    @classmethod
+    def for_sets(cls, base: BaseModel, adapter: Adapter) -> "Marker":
+        """As the verdict and `evaluate` both mark, so that they agree. Only a real model is worth rounding."""
+        return cls(base, adapter, exact=base.config.is_small)
+
     def answer(self, prompt: Sequence[int], most_tokens: int, end_ids: Collection[int] = ()) -> list[int]:
         """The likeliest token each time, up to the eos or any of `end_ids`."""
         question = Question([*prompt, self._base.config.eos_id], 1, (), most_tokens)

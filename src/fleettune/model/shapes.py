@@ -33,7 +33,7 @@ _SYSTEM_FIELDS = ("system", "system_prompt", "system_message")
 _INPUT_FIELDS = {
     *_REQUEST_FIELDS, *_SYSTEM_FIELDS, "prompt", "instructions", "inputs", "contexts", "passage", "passages",
     "document", "documents", "history", "choices", "options", "text_pair", "text2", "sentence2", "hypothesis",
-    "premise", "tools", "functions",
+    "premise", "tools", "functions", "completion",
 }  # fmt: skip
 """An answer depends on these, so a line is refused if one of them has text that its example lacks."""
 _MEDIA_FIELD = re.compile(r"(image|video|audio)s?(_(url|path|file)s?)?|pixel_values", re.IGNORECASE)
@@ -231,7 +231,7 @@ def _check_unused(unused: Mapping[Any, Any], example: Example) -> None:
         elif kind == "chosen":
             if list(_strings(value))[-1:] != [texts_of(example)[1]]:
                 raise Broken(_PREFERENCE)
-        elif kind in _INPUT_FIELDS or (kind in (*_REPLY_FIELDS, "completion") and _ends_unanswered(example)):
+        elif kind in _INPUT_FIELDS or (kind in _REPLY_FIELDS and _ends_unanswered(example)):
             trained = "\n".join(_strings(example))
             if not all(text.strip() in trained for text in _strings(value)):
                 raise Broken(_would_be_lost(name))

@@ -1,5 +1,6 @@
 """Turns an example into tokens, and says which of them are scored. `docs/formats.md` has the rules for each shape."""
 
+from contextlib import suppress
 from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
@@ -151,7 +152,9 @@ class Encoder:
     def end_ids(self) -> set[int]:
         """The tokens that end an answer: the eos, and the one with which the template closes a turn."""
         turns = [{"role": "user", "content": "?"}, {"role": "assistant", "content": "!"}]
-        text = self.chat.render(turns, [1], {})[0] if self.chat else ""
+        text = ""
+        with suppress(Exception):  # a template is a program, and one that refuses this has trained no such turn
+            text = self.chat.render(turns, [1], {"tools": None})[0] if self.chat else ""
         added = self._tokenizer.get_added_tokens_decoder()
         return {self._eos_id, *[each for each in self._ids(text.rpartition("!")[2]) if each in added][:1]}
 

@@ -62,7 +62,7 @@ class JobRunner:
             if weights not in self._loaded:
                 self._loaded.clear()
                 adapter = await read_version(context.store, context.base.config, context.recipe, job.version)
-                self._loaded[weights] = await self._compute(partial(Marker, context.base, adapter, exact=False))
+                self._loaded[weights] = await self._compute(partial(Marker.for_sets, context.base, adapter))
             work = self._loaded[weights].marking(job.questions, job.end_ids)
             while (marks := await self._compute(partial(_advance, work))) is None:
                 pass

@@ -44,7 +44,7 @@ async def warning_of(nights, losses, tmp_path, monkeypatch):
 
     monkeypatch.setattr(versions, "base_of", lambda *_: BaseModel(SMALL_MODEL))
     monkeypatch.setattr(versions, "read", read)
-    monkeypatch.setattr(heldout, "Marker", lambda base, weights: np.full(1, losses.get(weights, 9.0)))
+    monkeypatch.setattr(heldout.Marker, "for_sets", lambda base, weights: np.full(1, losses.get(weights, 9.0)))
     monkeypatch.setattr(heldout, "_results", lambda losses_E, *_: Results(losses_E, np.ones(1), [], False))
     (path := tmp_path / "own.jsonl").write_text('{"text": "Wet?", "label": "no"}\n')
     return (await heldout.evaluate(DEPLOYMENT, None, nights.state, path, TASK)).warning

@@ -3,7 +3,8 @@
 import asyncio
 import json
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -42,24 +43,29 @@ class EvaluationSets:
 
     async def judge(self, name: str) -> Verdict | None:
         """The verdict on the cluster's head, or None if it has no evaluation set with a usable example."""
-        cluster = self._state.clusters[name]
-        if not (blob := cluster.evaluation_set):
+        if not (cluster := self._state.clusters.get(name)) or not (blob := cluster.evaluation_set):
             return None
-        head, baseline, trusted = cluster.head, cluster.baseline, cluster.trusted_reviews
+        versions, trusted = [cluster.head, cluster.baseline, Version(0, 0)], cluster.trusted_reviews
         try:
             self.progress[name] = 0, 0
-            new, released, base = await self._results_of(name, blob, [head, baseline, Version(0, 0)])
-            if not len(new.losses_E):
-                return None
-            async with asyncio.timeout(METRICS_S):
-                own = await asyncio.to_thread(own_metrics, self._metrics, name, cluster.label)
-                return await asyncio.to_thread(by_results, blob, new, released, base, trusted, own)
-        except UserError as error:
-            return Verdict("unmeasured", f"its evaluation set could not be used. {str(error).rstrip('.')}")
-        except TimeoutError:
-            return Verdict("unmeasured", f"coordinator.metrics took over {METRICS_S:.0f} s on its evaluation set")
+            new, released, base = await self._results_of(name, blob, versions)
+            decide = partial(by_results, blob, new, released, base, trusted)
+            return await self._with_own_metrics(decide, name, cluster.label) if len(new.losses_E) else None
         finally:
             del self.progress[name]
+
+    async def _with_own_metrics(self, decide: Callable[[Mapping[str, Metric]], Verdict], *task_names: str) -> Verdict:
+        """If the operator's metrics fail, the other figures may still hold the night, and cannot release it."""
+        verdict = await asyncio.to_thread(decide, {})
+        try:
+            async with asyncio.timeout(METRICS_S):
+                own = await asyncio.to_thread(own_metrics, self._metrics, *task_names)
+                return await asyncio.to_thread(decide, own) if own else verdict
+        except (UserError, TimeoutError) as error:
+            cause = str(error).rstrip(".") or f"The operator's metrics took over {METRICS_S:.0f} s"
+            return Verdict(
+                "held" if verdict.outcome == "held" else "unmeasured", f"{verdict.why}. {cause}", verdict.scores
+            )
 
     async def _results_of(self, name: str, blob: str, versions: Sequence[Version]) -> list[Results]:
         """The last version is only the floor that any must pass, so its wrong answers are not written out."""

@@ -94,7 +94,7 @@ async def evaluate(
     own, results = own_metrics(deployment.coordinator.metrics, name, state.title(name)), dict[str, Results]()
     for version in (*reversed(kept), Version(0, 0)):  # the newest first, before a running round replaces it
         if version.weights not in results:
-            marker = Marker(base, await versions.read(deployment, store, base, version))
+            marker = Marker.for_sets(base, await versions.read(deployment, store, base, version))
             results[version.weights] = await asyncio.to_thread(_results, marker, examination, version)
     of, title = {version.number: results[version.weights] for version in kept}, state.title(name)
     by_version = {number: each.losses_E / each.tokens_E for number, each in of.items()}

@@ -7,9 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES
-from fleettune.device.examples.encoding import Examples, encoder
-from fleettune.device.examples.files import why_unreadable
-from fleettune.device.examples.sources import jsonl_source
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.examples.files import NO_FIELDS, read_file, why_unreadable
 from fleettune.device.training.gradient import Sketcher
 from fleettune.errors import UserError
 from fleettune.ledger.clusters import next_name
@@ -18,7 +17,9 @@ from fleettune.ledger.state import State
 from fleettune.model.adapter import VERSION_CODEC, at_rank, pack, unpack
 from fleettune.model.base import BaseModel
 from fleettune.model.export import import_peft
+from fleettune.model.fields import Fields
 from fleettune.model.probe import probe
+from fleettune.model.tokens import Encoder
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import session, versions
 from fleettune.ops.operator.notes import Note
@@ -40,14 +41,20 @@ class Declared(NamedTuple):
 
 
 async def declare(
-    deployment: Deployment, store: Store, ledger: Ledger, label: str, path: Path, adapter: Path | None = None
+    deployment: Deployment,
+    store: Store,
+    ledger: Ledger,
+    label: str,
+    path: Path,
+    adapter: Path | None = None,
+    fields: Fields = NO_FIELDS,
 ) -> Declared:
     """A cluster that has this name, or that has none and already does such work, becomes the task.
 
     An imported adapter takes no cluster's place, since a few examples cannot tell a task from its twin.
     """
     state, base = ledger.state, versions.base_of(deployment, ledger.state)
-    mean_D, count = _mean_of(path, base, deployment.token_limit)
+    mean_D, count = _mean_of(path, fields, base, Encoder(base.folder, deployment.token_limit, state.bare_pairs))
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
     cluster = named or _nearest(mean_D, _unnamed(state), wire.NEAR_DECLARED)
     if adapter and named:
@@ -96,9 +103,9 @@ def _successor(state: State, name: str, mean_D: np.ndarray) -> str | None:
     return _nearest(mean_D, later, wire.NEAR_DECLARED)
 
 
-def _mean_of(path: Path, base: BaseModel, token_limit: int) -> tuple[np.ndarray, int]:
+def _mean_of(path: Path, fields: Fields, base: BaseModel, encoder: Encoder) -> tuple[np.ndarray, int]:
     try:
-        examples = Examples.of(jsonl_source(path).read(), encoder(base.folder, token_limit))
+        examples = Examples.of((record for _, record in read_file(path, fields)), encoder)
     except OSError as error:
         raise UserError(f"{why_unreadable(str(path), error)}: check the path.") from None
     if len(examples) < FEWEST_EXAMPLES:

@@ -7,7 +7,9 @@ from typing import TYPE_CHECKING
 
 import click
 
+from fleettune.device.field_option import field_option
 from fleettune.errors import UserError
+from fleettune.model.fields import Fields
 from fleettune.ops.operator.options import PATH, deployment_option, json_option
 
 if TYPE_CHECKING:
@@ -26,10 +28,13 @@ def check_label(label: str) -> None:
 @click.argument("label", metavar="NAME")
 @click.argument("examples", type=PATH)
 @click.option("--from", "adapter", type=PATH, help="A PEFT adapter of the same base model, to start from.")
+@field_option
 @deployment_option
 @json_option
-def task(label: str, examples: Path, adapter: Path | None, deployment_file: Path, as_json: bool) -> None:
-    """Declare the task NAME, from a JSONL file of twenty or so EXAMPLES.
+def task(
+    label: str, examples: Path, adapter: Path | None, fields: Fields, deployment_file: Path, as_json: bool
+) -> None:
+    """Declare the task NAME, from a file of twenty or so EXAMPLES.
 
     Its name and its adapter then stay, and devices whose examples are like these join it. Declaring it again replaces
     the examples, keeps the adapter, and brings it back if it was retired.
@@ -37,7 +42,7 @@ def task(label: str, examples: Path, adapter: Path | None, deployment_file: Path
     from fleettune.ops.operator import retirements, session, tasks
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> "Declared":
-        declared = await tasks.declare(deployment, store, ledger, label, examples, adapter)
+        declared = await tasks.declare(deployment, store, ledger, label, examples, adapter, fields)
         retirements.note_retirements(deployment, ledger.state)
         return declared
 

@@ -1,0 +1,39 @@
+"""A deployment file as people type and save it."""
+
+import pytest
+
+from fleettune.errors import UserError
+from fleettune.model.base import SMALL_MODEL
+from fleettune.ops.launch.deployment import Deployment
+
+MACHINES = '[[machines]]\nhosts = ["127.0.0.1"]\nstore = 3\ncoordinator = 1\naggregator = 1\nsplit = 1\n'
+
+
+def loaded(folder, text: str) -> Deployment:
+    (folder / "cluster.toml").write_text(text, "utf-8-sig")
+    return Deployment.load(folder / "cluster.toml")
+
+
+@pytest.mark.parametrize(
+    ("setting", "limit"),
+    [
+        ("", 192),
+        (f'model = "{SMALL_MODEL}"', 192),
+        ('model = "real"', 1024),
+        ('model = "real"\ntoken_limit = 192', 192),
+    ],
+)
+def test_the_default_token_limit_follows_the_model(tmp_path, setting, limit):
+    assert loaded(tmp_path, f"{setting}\n{MACHINES}").token_limit == limit
+
+
+@pytest.mark.parametrize("host", ["a.example.com:7400", "10.0.0.1:80", "[::1]:7400"])
+def test_a_host_with_a_port_is_refused(tmp_path, host):
+    with pytest.raises(UserError, match="set port"):
+        loaded(tmp_path, MACHINES.replace("127.0.0.1", host))
+
+
+@pytest.mark.parametrize("rules", ['["e-mail"]', '"phone,e-mail"'])
+def test_a_misspelt_kind_of_secret_is_refused(tmp_path, rules):
+    with pytest.raises(UserError, match="no kind of secret named 'e-mail'"):
+        loaded(tmp_path, f"{MACHINES}[privacy]\nreplace = {rules}\n")
