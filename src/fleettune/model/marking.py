@@ -126,7 +126,8 @@ class _WritingLayer(Layer):
         """With RoPE, as (position, head, value)."""
         angles = rope_angles(self._attention.rope, self._config.head_dim, int(places.max()) + 1)
         cosine, sine = (each[places, None] for each in angles)
-        first, second = np.split(x.reshape(len(x), -1, self._config.head_dim), 2, axis=-1)
+        halves = x.reshape(len(x), -1, 2, self._config.head_dim // 2)
+        first, second = halves[:, :, 0], halves[:, :, 1]
         return np.concatenate([first * cosine - second * sine, second * cosine + first * sine], axis=-1)
 
 
