@@ -72,6 +72,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 - [Real data on a scanner](real-data.md): chat templates without marks, long examples, and a tokenizer that doubled the memory.
 - [Data that trained wrongly](data-read-rightly.md): which lines and files are read, and which are refused.
+- [Reading every field](reading-every-field.md): which fields may be passed over, digests that stay, a pair's start token, and 1,024 tokens.
+- [Evaluation sets](evaluation-sets.md): marking on split servers, and a rule for a collapsed label that holds no sound night.
 - [Enrolment and keys](enrolment-and-keys.md): who holds which key, and how a device gets in.
 - [Hostile devices](hostile-devices.md): what one can do to the servers.
 - [Lineages](lineages.md): poison that outlived a rollback, a deposed aggregator, and squatters.
