@@ -54,7 +54,7 @@ async def declare(
     An imported adapter takes no cluster's place, since a few examples cannot tell a task from its twin.
     """
     state, base = ledger.state, versions.base_of(deployment, ledger.state)
-    mean_D, count = _mean_of(path, fields, base, Encoder(base.folder, deployment.token_limit, state.bare_pairs))
+    mean_D, count = _mean_of(path, fields, base, deployment.token_limit, state.bare_pairs)
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
     cluster = named or _nearest(mean_D, _unnamed(state), wire.NEAR_DECLARED)
     if adapter and named:
@@ -103,7 +103,8 @@ def _successor(state: State, name: str, mean_D: np.ndarray) -> str | None:
     return _nearest(mean_D, later, wire.NEAR_DECLARED)
 
 
-def _mean_of(path: Path, fields: Fields, base: BaseModel, encoder: Encoder) -> tuple[np.ndarray, int]:
+def _mean_of(path: Path, fields: Fields, base: BaseModel, token_limit: int, bare_pairs: bool) -> tuple[np.ndarray, int]:
+    encoder = Encoder(base.folder, token_limit, bare_pairs)
     try:
         examples = Examples.of((record for _, record in read_file(path, fields)), encoder)
     except OSError as error:
