@@ -55,3 +55,18 @@ async def test_a_worker_that_is_cut_off_is_left_out_and_then_dialled_anew(ends):
     relay.heal(dropping=True)
     assert await caller.gather(step(b""), workers) == [Sum(workers=1)]
     await relay.close()
+
+
+@pytest.mark.parametrize("is_arriving", [True, False], ids=["as it arrives", "as its sum goes back"])
+async def test_a_step_whose_caller_is_lost_ends_without_an_error(ends, caplog, is_arriving):
+    caller, near, far = ends
+    workers = [Worker("s", f"127.0.0.1:{near}", [])]
+    for _ in range(3):
+        async with slow_link({near: far}, 2_000_000):
+            while await caller.gather(step(b""), workers) != [Sum(workers=1)]:
+                await asyncio.sleep(0.1)
+            calling = asyncio.create_task(caller.gather(step(bytes(20_000_000 if is_arriving else 1_000_000)), workers))
+            await asyncio.sleep(0.7)
+        await calling
+    await caller.gather(step(b""), [Worker("s", f"127.0.0.1:{far}", [])])
+    assert [each.getMessage() for each in caplog.records if each.levelname == "ERROR"] == []

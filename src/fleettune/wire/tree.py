@@ -176,6 +176,12 @@ async def serving_steps(
         if role not in ("aggregator", "split"):
             await context.abort(grpc.StatusCode.PERMISSION_DENIED, f"a {role} may not call a step")
         door.trust(context.peer())
+        try:
+            await exchange(request, context)
+        except (msgspec.DecodeError, grpc.aio.InternalError):  # its caller is gone, so gRPC is about to cancel it
+            await asyncio.Future()
+
+    async def exchange(request: AsyncIterator[bytes], context: Any) -> None:
         pieces, beat_at = [], time.monotonic() + BEAT_S
         async for piece in request:
             pieces.append(piece)
