@@ -137,6 +137,7 @@ async def test_one_machine_writes_a_blob_once_and_a_missing_folder_is_never_take
             check_blobs_place(replace(nodes.nodes[0], blobs="nodes"))
 
         shutil.rmtree(tmp_path / "blobs")
+        (tmp_path / "blobs").mkdir()  # as a disk that is not mounted leaves it
         for call in (blobs.keys(), blobs.put("half.2", b""), blobs.get(key)):
             with pytest.raises(StoreUnavailable) as failure:
                 await call

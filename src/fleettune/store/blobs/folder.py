@@ -24,6 +24,10 @@ _KEPT_FREE = 2 * LEAST_ROOM
 """The ledger may share the disk, and its node stops at `LEAST_ROOM`."""
 
 
+def holds_blobs(root: Path) -> bool:
+    return any(root.glob(f"{_FORMAT_PREFIX}*"))
+
+
 class Folder:
     def __init__(self, root: Path, writer: str) -> None:
         """`writer` names the node, whose unfinished files no other may touch."""
@@ -73,7 +77,6 @@ class Folder:
         return os.fstat(file.fileno()).st_size, pieces()
 
     async def sizes(self, start: str) -> dict[str, int]:
-        """Raises if the folder itself is gone, since its blobs may only be out of sight."""
         return await self._read(self._scan, start)
 
     async def delete(self, names: Iterable[str]) -> None:
@@ -85,7 +88,13 @@ class Folder:
     async def _read(self, work: Callable[..., T], *arguments: Any) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._readers, work, *arguments)
 
+    def _check_is_there(self) -> None:
+        """By its mark, since a disk that is not mounted leaves an empty folder."""
+        if not self.is_marked:
+            raise OSError(f"{self.root} is gone")
+
     def _begin(self, draft: Path, size: int) -> BinaryIO:
+        self._check_is_there()
         if shutil.disk_usage(self.root).free - size < _KEPT_FREE:
             raise OSError(errno.ENOSPC, f"the disk of {self.root} is full")
         self._drafts.mkdir(parents=True, exist_ok=True)
@@ -104,11 +113,11 @@ class Folder:
         sync_folder_of(path)
 
     def _open(self, name: str) -> BinaryIO:
-        if not self.root.is_dir():
-            raise OSError(f"{self.root} is gone")
+        self._check_is_there()
         return (self.root / name).open("rb")
 
     def _scan(self, start: str) -> dict[str, int]:
+        self._check_is_there()
         sizes = {}
         for store in (each for each in os.scandir(self.root) if each.is_dir() and each.name != _DRAFTS):
             for file in os.scandir(store) if f"{store.name}/".startswith(start[: len(store.name) + 1]) else ():

@@ -16,7 +16,7 @@ import msgspec
 from fleettune.errors import UserError
 from fleettune.store.blobs import calls
 from fleettune.store.blobs.calls import FOLDER, NODES, OWED, Peer, Reply, Request, Status
-from fleettune.store.blobs.folder import Folder
+from fleettune.store.blobs.folder import Folder, holds_blobs
 from fleettune.store.blobs.quorum import PATIENCE_S
 from fleettune.store.blobs.replica import Replica, has_hash
 from fleettune.store.identity import identity_of
@@ -212,9 +212,9 @@ async def running_blob_node(node: StoreNode) -> AsyncIterator[BlobNode]:
         return
     tls = calls.tls_for(node.credentials_folder)
     folder, peers = Folder(node.folder / BLOBS_FOLDER, node.name), [Peer(address, tls) for address in node.peers]
-    await (replica := Replica(folder, peers, node.folder / BLOBS_VOUCHED_FILE)).load()
     with suppress(OSError):  # the node reports a disk that takes no writes, and waits
         folder.create()
+    await (replica := Replica(folder, peers, node.folder / BLOBS_VOUCHED_FILE)).load()
     _note_place(node)
     try:
         async with asyncio.TaskGroup() as tasks:
@@ -249,7 +249,7 @@ def check_blobs_place(node: StoreNode) -> None:
             f"{node.name} has kept its blobs in {place!r}, and the deployment file says {node.blobs!r}: set "
             f'store.blobs = "{place}". To move them, back up, and restore into nodes with empty folders.'
         )
-    if place == FOLDER and not node.shared_blobs_folder.is_dir():
+    if place == FOLDER and not holds_blobs(node.shared_blobs_folder):
         raise UserError(
             f"The store's blobs were in {node.shared_blobs_folder}, which is gone: put it back, or restore a backup "
             "into nodes with empty folders."
