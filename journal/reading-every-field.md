@@ -26,6 +26,8 @@ the parsed example stays as 0.1.0 made it, and `turns_of` gives its meaning when
 `--files unique`, two lines that differ only in `system`, with the same answer, are one. Parsing costs the same: 10.8 against 12.0 µs for a pair, and 30 against 31 for a conversation.
 
 Decoding a call's arguments to a plain mapping mends templates that use `tojson`, and breaks those that print or concatenate the text. `Arguments` is a mapping that prints as JSON.
+Four lines (arguments as text, a ShareGPT call, a turn of weight 0, and Alpaca with a `system`) went through each of the 220 chat templates that TRL ships. 693 were scored rightly,
+187 were skipped with a cause, mostly by templates that write no calls, and none was scored wrongly.
 
 ## The start token of a plain pair
 

@@ -4,9 +4,11 @@ import gguf
 import numpy as np
 import pytest
 import torch
+from click.testing import CliRunner
 from transformers import AutoModelForCausalLM, AutoTokenizer, LlamaConfig
 from transformers.models.llama.modeling_llama import LlamaRotaryEmbedding
 
+from fleettune.cli import main
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.gguf import as_folder
@@ -194,3 +196,15 @@ def test_no_experts_are_no_reason_to_refuse_a_file(tmp_path):
     assert as_folder(
         write_gguf(tmp_path / "a.gguf", more=lambda writer: writer.add_expert_count(0)), tmp_path / "cache"
     )
+
+
+def test_one_part_of_a_split_file_is_told_to_be_joined(tmp_path):
+    path = write_gguf(tmp_path / "small-00001-of-00002.gguf", more=lambda writer: writer.add_uint16("split.count", 2))
+    with pytest.raises(UserError, match="join the parts"):
+        as_folder(path, tmp_path / "cache")
+
+
+def test_check_takes_a_file_as_its_model(tmp_path):
+    (tmp_path / "day.jsonl").write_text('{"text": "Box.", "label": "wet"}\n')
+    words = ["check", str(tmp_path / "day.jsonl"), "--model", str(write_gguf(tmp_path / "small.gguf"))]
+    assert "Box.\n  ⟦wet" in CliRunner().invoke(main, words, catch_exceptions=False).stdout

@@ -4,6 +4,7 @@ import torch
 from peft import PeftModel
 from transformers import AutoModelForCausalLM
 
+from fleettune.errors import UserError
 from fleettune.model.adapter import Factors, initial_adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.export import export_peft, import_peft
@@ -31,3 +32,11 @@ def test_an_exported_adapter_read_back_gives_pefts_loss_and_answer(tmp_path):
     assert Marker(base, changed).answer(prompt, 6) == [
         token for token in greedy.tolist() if token != base.config.eos_id
     ]
+
+
+def test_an_adapter_that_was_pickled_is_told_to_be_saved_as_safetensors(tmp_path):
+    config = BaseModel(SMALL_MODEL).config
+    export_peft(initial_adapter(config, 1), config, tmp_path)
+    (tmp_path / "adapter_model.safetensors").rename(tmp_path / "adapter_model.bin")
+    with pytest.raises(UserError, match="save it as safetensors"):
+        import_peft(tmp_path, config)
