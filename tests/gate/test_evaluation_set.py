@@ -120,6 +120,14 @@ def test_the_right_answer_is_the_last_scored_turn_and_a_lone_text_has_only_a_los
     assert verdict(*(only_text.results([Mark(loss, [])]) for loss in (1.0, 2.0))).outcome == "released"
 
 
+@pytest.mark.parametrize(("each", "is_seen"), [(7, False), (8, True)])
+def test_labels_with_too_few_examples_to_show_a_collapse_are_counted(each, is_seen):
+    examples = [{"prompt": "Box.", "completion": f"l{label}"} for label in range(8) for _ in range(each)]
+    assert Examination(examples, Encoder(SMALL_MODEL)).thin_labels() == (0 if is_seen else 8, 8)
+    found = verdict(labelled([0, *[each] * 7], each=each), labelled([each] * 8, each=each))
+    assert ("collapsed" in found.why) == is_seen
+
+
 STORED_BY_0_1_0 = [
     *({"prompt": prompt, "completion": completion} for prompt, completion in sums(200)),
     {"messages": say("Wet?", "No"), "prompt_turns": 0, "options": {"tools": None}, "id": "7"},

@@ -49,6 +49,12 @@ class Examination:
         shared = (times for answer, times in Counter(self.references).items() if times > 1 and answer is not None)
         return 2 * sum(shared) > len(self.references)
 
+    def thin_labels(self) -> tuple[int, int]:
+        """How many labels have too few examples for `collapsed` to be sure of naming them, and how many are enough."""
+        sizes = Counter(self.references).values() if self.is_labelling else []
+        enough = math.ceil(math.log2(max(len(sizes), 1) / CHANCE))
+        return sum(size < enough for size in sizes), enough
+
     def results(self, marks: Sequence[Mark]) -> "Results":
         losses_E, tokens_E = (
             np.array([each.loss for each in marks]),

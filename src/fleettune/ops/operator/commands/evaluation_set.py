@@ -33,7 +33,7 @@ def evaluation_set(task: str, file: Path | None, remove: bool, fields: Fields, d
     A version that is clearly worse on them, or on one of their labels, is held. The examples are kept in the store.
     When the right answers change, give a new file. Without FILE, this prints the latest figures, with every label's.
     """
-    from fleettune.coordinator.releases.metrics import own_metrics
+    from fleettune.coordinator.releases.metrics import Examination, own_metrics
     from fleettune.ledger.release_records import EvaluationSet
     from fleettune.model.tokens import Encoder
     from fleettune.ops.operator import heldout, session, versions
@@ -57,7 +57,9 @@ def evaluation_set(task: str, file: Path | None, remove: bool, fields: Fields, d
         is_unchanged = present.endswith(hashlib.sha256(data).hexdigest())  # so its earlier scores still count
         label = present.rpartition(".")[0] if is_unchanged else str(Label(EVALUATION, ledger.state.round.number))
         await session.enact(ledger, EvaluationSet(name, await store.blobs.put(label, data)), "see `fleettune status`")
-        return f"These {len(usable):,} examples decide the releases of {task} from now on."
+        thin, enough = Examination(usable, encoder).thin_labels()
+        note = f" A collapse may go unseen in the labels that have under {enough} examples: there are {thin:,}."
+        return f"These {len(usable):,} examples decide the releases of {task} from now on.{note * bool(thin)}"
 
     click.echo(session.on_ledger(deployment_file, work))
 
