@@ -98,9 +98,10 @@ def test_a_lost_queue_doubles_nothing_and_new_examples_are_trained_however_much_
         machine.queue.add(numbered([batch]), batch=str(batch))
     machine.night()
     machine.wipe()
-    machine.queue.add(numbered([59]), batch="59")
+    for batch in range(61):
+        machine.queue.add(numbered([batch]), batch=str(batch))
     machine.queue.add(numbered([100, 101]))
-    assert (machine.night(), machine.counts["unsure"]) == ([100, 101], 0)
+    assert (machine.night(), machine.counts["unsure"]) == ([60, 100, 101], 60 - bookmark.MOST_SPANS)
 
 
 def test_an_old_disk_trains_what_is_new_and_not_what_was_saved_since(tmp_path):

@@ -170,7 +170,7 @@ class History:
 
 SCENARIOS = {
     "queue": (QUEUE | NIGHTS | RESTORES, "append", False),
-    "queue_with_old_and_cloned_disks": (QUEUE | NIGHTS | RESTORES | DISKS | {"retry_a_batch": 0}, "append", True),
+    "queue_with_old_and_cloned_disks": (QUEUE | NIGHTS | RESTORES | DISKS, "append", True),
     "files": (FILES | QUEUE | NIGHTS | RESTORES, "append", False),
     "files_with_old_and_cloned_disks": (
         {"append": 5, "new_file": 3, "add": 2} | NIGHTS | RESTORES | DISKS,

@@ -54,10 +54,35 @@ async def test_no_example_is_in_the_replica_twice_after_a_lost_split_server(tmp_
         assert sum(each["tokens"] for each in sent) == tokens
 
 
-async def test_a_stored_pass_whose_gradient_never_reached_its_device_is_not_acknowledged(tmp_path):
+async def test_a_stored_pass_whose_reply_was_lost_is_not_trained_again(tmp_path):
     async with running_servers(tmp_path) as servers:
         sent = await trained(servers, link := LosingItsServer(servers, loses_the_reply=True))
-        assert all(each["steps"] < 2 for each in sent if each["update"] == link.lost.update_id)
+        assert (sent[0]["update"], sent[0]["steps"]) == (link.lost.update_id, 2)
+        assert servers.ledger.state.devices["a"].pull == EXAMPLES
+
+
+class Killed(BaseException):
+    pass
+
+
+@pytest.mark.parametrize("file", ["the same", "replaced"])
+async def test_no_example_is_in_the_replica_twice_or_lost_after_a_kill_in_mid_leg(tmp_path, file):
+    def die_in_the_third_pass(call, reply):
+        if call is calls.BACKWARD and reply.stamp.step == 2:
+            raise Killed
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(codec="exact")
+        await servers.open_round(["a"])
+        with pytest.raises(Killed):
+            await night(servers.device("a", sums(EXAMPLES), Meddler(servers.link("a"), die_in_the_third_pass)))
+        await night(again := servers.device("a", sums(EXAMPLES, seed=0 if file == "the same" else 1000)))
+        await servers.until(lambda: servers.ledger.state.settled)
+        first, *later = history(servers, "a", "sent")
+        device, total = servers.ledger.state.devices["a"], EXAMPLES + (file == "replaced") * first["examples"]
+        assert first["steps"] == 3 and later and device.pull == device.position == total
+        assert again.progress == {"examples": (EXAMPLES, EXAMPLES)}
 
 
 async def test_a_device_gets_no_receipt_for_anothers_leg(tmp_path):

@@ -1,7 +1,5 @@
 """Promise 1 with a shared server half: what the ledger makes of a replica's update, and of the legs that it names."""
 
-import pytest
-
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
 from fleettune.wire.refusals import Reason
@@ -71,11 +69,3 @@ def test_a_new_cluster_and_a_rollback_keep_the_tokens_behind_their_weights():
     script.write(r.Regroup(1, {}, [r.NewCluster(b"3", "c1")], ""))
     script.write(r.Rollback("c1", script.state.clusters["c1"].kept[1].number))
     assert [script.state.clusters[name].head.tokens for name in ("c1", "c3")] == [10, 20]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored pass stays, and the next leg takes it again")
-def test_no_example_is_in_the_replica_twice_after_a_lost_leg():
-    script = Script("a")
-    script.write(script.replica_update(script.assign("a"), examples=8))
-    script.hand_in(script.assign("a"), at=1, examples=8)
-    assert script.state.devices["a"].pull == script.state.devices["a"].position

@@ -40,7 +40,7 @@ def forget_examples(folder: Path, waiting_too: bool = False) -> int:
     database = Database(folder)
     with database.reading() as db:
         both = one(
-            db, f"SELECT count(*) FROM texts JOIN rows ON id = row WHERE state = {Row.HELD_BACK} AND since IS NULL"
+            db, f"SELECT count(*) FROM texts JOIN rows ON id = row WHERE state = {Row.HELD_BACK} AND cluster != ''"
         )
     return max(0, HeldBack(database).erase() - both) + Queue(folder).erase(waiting_too)
 
@@ -118,6 +118,12 @@ class Disk:
     def lacks_bookmark(self) -> bool:
         with self.database.reading() as db:
             return one(db, "SELECT bookmark FROM device") is None
+
+    def lost_leg(self) -> tuple[int, pb.CheckInReply] | None:
+        """The round and the ticket of a leg that was begun, and has had neither an update nor an answer."""
+        with self.database.reading() as db:
+            leg = saving.committed_leg(db)
+        return (leg.night, pb.CheckInReply.FromString(bytes.fromhex(leg.reply))) if leg and leg.reply else None
 
     def bookmark_for(self, pending: PendingUpdate) -> bytes:
         """What the ledger is to keep once that update, of the committed leg, is acknowledged."""
@@ -216,6 +222,10 @@ class Disk:
             return PendingUpdate(**_checked(self._outbox, heading), request=pb.HandInRequest.FromString(request))
         except (TypeError, DecodeError):
             raise damaged(self._outbox) from None
+
+    def give_up_leg(self) -> None:
+        with self.database.writing() as db:
+            saving.commit_leg(db, None)
 
     def clear_pending(self) -> None:
         self._outbox.unlink(missing_ok=True)

@@ -8,17 +8,21 @@ from itertools import chain, takewhile
 from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
-from fleettune.device.recounting import recount
+from fleettune.device.recounting import final_count, recount
 from fleettune.device.rehearsal import Repertoire, later_epochs
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.leg import Leg
+from fleettune.model.adapter import initial_adapter, of_layers, pack
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, in_batches
+from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
+from fleettune.model.recipe import update_rank
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
+from fleettune.wire.tensors import update_codec
 
 _ENDED = Reason.LEG_VOID, Reason.NO_SLOT, Reason.STALE_STAMP
 StopIn = Callable[[int, str], int]
@@ -64,14 +68,37 @@ class Legs:
         self.lost_leg = ticket.leg if isinstance(failure, Refused) and failure.reason in _ENDED else 0
         if request is None:
             self._disk.record(night, "abandoned", leg=ticket.leg, why=str(failure))
+            self._disk.give_up_leg()
             self._servers.back_off(self._failed_legs)
             self._failed_legs += 1
             return
         self._failed_legs = 0
         pending = PendingUpdate(night, ticket.cluster, position, list(reply.aggregators), request)
-        request.bookmark = self._disk.bookmark_for(pending)
-        self._disk.put_pending(pending)
         self._repertoire.add(ticket.cluster, examples[: pending.receipt.examples])
+        self._hand_in(pending)
+
+    def recover(self, config: ModelConfig) -> None:
+        """Hands in the stored passes of a leg in which the device was killed, so that they are not trained again.
+
+        They have trained the server's layers. What they added to the device's own was lost, so the update is zero.
+        """
+        if not (lost := self._disk.lost_leg()):
+            return
+        night, reply = lost
+        ticket = pb.Ticket.FromString(reply.ticket.body)
+        aggregators = self._servers.hello().aggregators or reply.aggregators
+        if receipt := final_count(self._link, aggregators, self._limits, closing_bytes(config, ticket), ticket):
+            nothing = initial_adapter(config, update_rank(ticket.rank))
+            factors = pack(of_layers(nothing, range(ticket.cut)), update_codec(Codec(ticket.codec)))
+            request = pb.HandInRequest(receipt=receipt, factors=factors)
+            self._disk.record(night, "recovered", leg=ticket.leg, steps=pb.Receipt.FromString(receipt.body).steps)
+            self._hand_in(PendingUpdate(night, ticket.cluster, self._disk.position, list(aggregators), request))
+        else:
+            self._disk.give_up_leg()
+
+    def _hand_in(self, pending: PendingUpdate) -> None:
+        pending.request.bookmark = self._disk.bookmark_for(pending)
+        self._disk.put_pending(pending)
         self.deliver()
 
     def stand_by(self, request: pb.CheckInRequest, base: BaseModel) -> None:
@@ -154,6 +181,7 @@ class Legs:
                 raise
             self._disk.record(pending.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
             self.lost_leg = receipt.leg if refusal.reason in _ENDED else 0
+            self._disk.give_up_leg()
         else:
             waited_ms = round(1000 * (time.monotonic() - started), 1)
             self._disk.record(pending.night, "acked", update=update, carried=reply.carried, ms=waited_ms)

@@ -148,8 +148,9 @@ class Queue:
     ) -> Added:
         """The input is first written aside, so that a slow one keeps no other writer waiting."""
         broken, content, count = Findings(), hashed(), 0
-        with self._using(), tempfile.TemporaryFile(dir=self._folder) as spool:
-            for number, record in records:
+        own_errors = list[OSError]()
+        with self._using(own_errors), tempfile.TemporaryFile(dir=self._folder) as spool:
+            for number, record in _noting(records, own_errors):
                 try:
                     digest, text = _stored(record)
                 except Broken as why:
@@ -204,19 +205,28 @@ class Queue:
         )
 
     @contextmanager
-    def _using(self) -> Iterator[None]:
+    def _using(self, own_errors: Sequence[OSError] = ()) -> Iterator[None]:
         try:
             adopt(self._folder)
             yield
         except OSError as error:
-            if error.filename and not Path(os.fsdecode(error.filename)).is_relative_to(self._folder):
-                raise  # the application's own, from its iterable
+            if error in own_errors:
+                raise
             raise QueueFull(
                 f"Cannot use the queue in {self._folder} ({error.strerror}): make room or allow access."
             ) from error
         finally:
             if self._database.path.exists():
                 give_to_the_device(self._folder, self._database.path.name, "fleettune.lock")
+
+
+def _noting(records: Numbered, errors: list[OSError]) -> Numbered:
+    """An error of the application's own iterable must not pass for one of the queue's disk."""
+    try:
+        yield from records
+    except OSError as error:
+        errors.append(error)
+        raise
 
 
 def _read(path: Path, fields: Fields) -> Numbered:

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 
 from fleettune.device.limits import Limits
 from fleettune.wire import calls
@@ -23,16 +24,7 @@ def recount(
     link: Link, aggregators: Sequence[str], limits: Limits, update_bytes: int, stamp: pb.Stamp, stepped_at: float
 ) -> pb.Sealed | None:
     """Asks at once, and if some passes are not stored yet, again when they have had time to be, even if stopped."""
-
-    def ask() -> pb.Sealed | None:
-        for address in aggregators[:MOST_ASKED]:
-            if not limits.affords(CALL_BYTES + update_bytes):
-                raise Refused(Reason.BYTE_CAP, "what is left of the cap is for the update")
-            with suppress(TryAgain):
-                reply = link.call(address, calls.RECOUNT, pb.RecountRequest(stamp=stamp), TIMEOUT_S)
-                return reply.receipt if reply.HasField("receipt") else None
-        return None
-
+    ask = partial(_ask, link, aggregators, limits, update_bytes, stamp)
     receipt, stored_by = None, stepped_at + STORED_WITHIN_S
     is_early = time.monotonic() < stored_by
     with suppress(Refused):
@@ -41,3 +33,32 @@ def recount(
             time.sleep(max(stored_by - time.monotonic(), 0.0))
             receipt = ask() or receipt
     return receipt
+
+
+def final_count(
+    link: Link, aggregators: Sequence[str], limits: Limits, update_bytes: int, ticket: pb.Ticket
+) -> pb.Sealed | None:
+    """A receipt for all the passes of a leg whose device has forgotten how many it took.
+
+    It asks until two counts agree, since passes may be on their way to a version, or a clone may still be training.
+    """
+    stamp, steps = pb.Stamp(leg=ticket.leg, version=ticket.version, step=2**31), None
+    with suppress(Refused):
+        while True:
+            receipt = _ask(link, aggregators, limits, update_bytes, stamp)
+            if steps == (steps := pb.Receipt.FromString(receipt.body).steps if receipt else 0):
+                return receipt
+            limits.sleep(STORED_WITHIN_S)
+    return None
+
+
+def _ask(
+    link: Link, aggregators: Sequence[str], limits: Limits, update_bytes: int, stamp: pb.Stamp
+) -> pb.Sealed | None:
+    for address in aggregators[:MOST_ASKED]:
+        if not limits.affords(CALL_BYTES + update_bytes):
+            raise Refused(Reason.BYTE_CAP, "what is left of the cap is for the update")
+        with suppress(TryAgain):
+            reply = link.call(address, calls.RECOUNT, pb.RecountRequest(stamp=stamp), TIMEOUT_S)
+            return reply.receipt if reply.HasField("receipt") else None
+    return None

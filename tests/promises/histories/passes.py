@@ -138,7 +138,10 @@ def stamps(record: Record) -> Breaches:
     served = record.served()
     for line in record.updates():
         for witness in (trained.get(line["leg"]), served.get(line["leg"])):
-            if witness and (witness["version"] != legs[line["leg"]]["version"] or witness["steps"] < line["steps"]):
+            if witness and (
+                witness["version"] != legs[line["leg"]]["version"]
+                or witness["steps"] + bool(witness.get("unanswered")) < line["steps"]
+            ):
                 yield f"the two halves of {line['update']} differ in version or steps"
     for line in record.events("injected"):
         if line["what"] == "replay" and line["answer"] not in ("stale_stamp", "no_slot", "unanswered"):

@@ -189,12 +189,19 @@ class Backlog:
             )
         return bool(waits < len(rest))
 
-    def commit_leg(self, position: int, ticket: pb.Ticket) -> list[tuple[str, int, int]]:
+    def commit_leg(self, position: int, ticket: pb.Ticket, reply: bytes = b"") -> list[tuple[str, int, int]]:
         """Writes down the rows that this ticket may train. Returns them as ranges of each source's sound lines."""
         night, held = self._night, self._held if position == self.first else Window()
         rows = self._window.rows[position - self.first :][: ticket.max_examples].tolist()
         leg = saving.LegRows(
-            ticket.leg, night, ticket.cluster, rows, held.rows.tolist(), self.followed.files, self._began_at or 0
+            ticket.leg,
+            night,
+            ticket.cluster,
+            rows,
+            held.rows.tolist(),
+            self.followed.files,
+            self._began_at or 0,
+            reply.hex(),
         )
         with self._database.writing() as db:
             saving.commit_leg(db, leg)

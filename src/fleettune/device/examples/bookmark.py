@@ -19,7 +19,7 @@ FORMAT = 1
 MOST_SPANS = 24
 READINGS_APART = 4
 """The latest readings' spans are not joined to earlier ones, so a clone can tell its own lines from the shared ones."""
-OPENING_BITS = 1024
+FILTER_BITS = 1024
 
 _PURPOSE = [b"fleettune bookmark"]
 _HEADER = struct.Struct(">BBIQIIQ")
@@ -39,7 +39,7 @@ class Span(NamedTuple):
     """How many of them were skipped or unsure."""
     held_back: int
     name: int
-    """A hash of the file's path, or 0 for added examples."""
+    """See `saving.name_of`."""
     before: int
     """The low half of the chain before the first row."""
     head: int
@@ -73,8 +73,8 @@ class Older(NamedTuple):
         return Older._make([*sums, self.openings | other.openings])
 
 
-def opening_bits(first_chain: int) -> int:
-    return 1 << first_chain % OPENING_BITS | 1 << first_chain // OPENING_BITS % OPENING_BITS
+def filter_bits(hashed: int) -> int:
+    return 1 << (hashed >> 1) % FILTER_BITS | 1 << (hashed >> 1) // FILTER_BITS % FILTER_BITS
 
 
 @dataclass(frozen=True)
@@ -86,11 +86,13 @@ class Bookmark:
     marks: int = 0
     """The marks of all the databases that have saved examples under this name, or-ed together."""
     older: Older = field(default_factory=Older)
+    batches: int = 0
+    """A Bloom filter of the batches whose spans were dropped."""
 
     @classmethod
     def of_anything(cls, position: int) -> Self:
         """Stands for one that cannot be read: any row may have been saved."""
-        return cls((), position, 2**63 - 1, Older(lines=2**32 - 1, openings=2**OPENING_BITS - 1))
+        return cls((), position, 2**63 - 1, Older(lines=2**32 - 1, openings=(every := 2**FILTER_BITS - 1)), every)
 
     def with_spans(self, new: Iterable[Span]) -> Self:
         """Joins those that touch, and forgets the oldest if there are still too many."""
@@ -99,16 +101,18 @@ class Bookmark:
         spans = _joined(spans, max(readings[:-READINGS_APART], default=0))
         if len(spans) > MOST_SPANS:
             spans = _joined(spans, readings[-1])
-        forgotten = [span.position for span in spans[:-MOST_SPANS]]
-        return replace(
-            self, spans=tuple(spans[-MOST_SPANS:]), forgotten_through=max([self.forgotten_through, *forgotten])
-        )
+        position, batches = self.forgotten_through, self.batches
+        for span in spans[:-MOST_SPANS]:
+            position = max(position, span.position)
+            batches |= filter_bits(span.name) if span.name and span.name % 2 == 0 else 0
+        return replace(self, spans=tuple(spans[-MOST_SPANS:]), forgotten_through=position, batches=batches)
 
     def to_bytes(self) -> bytes:
         header = _HEADER.pack(FORMAT, len(self.spans), self.forgotten_through, self.marks, *self.older[:3])
         fields = (zip(span, _WIDTHS, strict=True) for span in self.spans)
         spans = ((value % 256**width).to_bytes(width) for each in fields for value, width in each)
-        return header + b"".join(spans) + self.older.openings.to_bytes(OPENING_BITS // 8).lstrip(b"\0")
+        filters = (self.batches << FILTER_BITS | self.older.openings).to_bytes(FILTER_BITS // 4)
+        return header + b"".join(spans) + filters.lstrip(b"\0")
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
@@ -119,7 +123,8 @@ class Bookmark:
         for width in _WIDTHS * count:
             values.append(int.from_bytes(data[at : (at := at + width)]))
         spans = tuple(Span(*values[start : start + len(_WIDTHS)]) for start in range(0, len(values), len(_WIDTHS)))
-        return cls(spans, forgotten_through, marks, Older._make([*older, int.from_bytes(data[at:])]))
+        batches, openings = divmod(int.from_bytes(data[at:]), 2**FILTER_BITS)
+        return cls(spans, forgotten_through, marks, Older._make([*older, openings]), batches)
 
     def encrypt(self, key: bytes) -> bytes:
         return AESSIV(key).encrypt(self.to_bytes(), _PURPOSE)

@@ -6,7 +6,7 @@ A row is called saved only where a hash proves it. One that may or may not be sa
 import sqlite3
 from dataclasses import replace
 
-from fleettune.device.examples.bookmark import Bookmark, Older, Span
+from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
 from fleettune.device.examples.database import OF_FILES, Kind, Row, one
 from fleettune.device.examples.following import Files, settle_twins
 from fleettune.device.examples.saving import GAPS, commit_leg, name_of, outside, queues_with
@@ -30,6 +30,10 @@ def catch_up(db: sqlite3.Connection, position: int, bookmark: Bookmark, files: F
     is_too_old = since < bookmark.forgotten_through
     if is_too_old and has_trained:
         settle(db, f"NOT {OF_FILES} AND {UNTRAINED}", Row.PARKED, bookmark.forgotten_through, since)
+    elif is_too_old:  # a new state folder, to which an application may have given its batches again
+        for queue, *name in db.execute(f"SELECT id, kind, name, salt FROM queues WHERE kind = {Kind.ADDED}").fetchall():
+            if name[1] and bookmark.batches & (bits := filter_bits(name_of(*name))) == bits:
+                settle(db, f"queue = {queue} AND {UNTRAINED}", Row.PARKED, bookmark.forgotten_through, since)
     sought = Bookmark.from_bytes(stored).with_spans(unmatched)
     if is_too_old:
         sought = replace(sought, forgotten_through=bookmark.forgotten_through, older=bookmark.older)
@@ -45,7 +49,7 @@ def seek(db: sqlite3.Connection, files: Files, is_whole: bool, since: int = 0) -
     bookmark, sought = map(Bookmark.from_bytes, db.execute("SELECT bookmark, sought FROM device").fetchone())
     left = replace(sought, spans=tuple(span for span in sought.spans if not _find(db, span, since)))
     if sought.older.openings and (_find_older(db, sought, bookmark, since) or is_whole):
-        left = replace(left, older=Older())
+        left = Bookmark(left.spans)
     if left != sought:
         db.execute("UPDATE device SET sought = ?", [left.to_bytes()])
         settle_twins(db, files)
@@ -74,7 +78,7 @@ def _find(db: sqlite3.Connection, span: Span, since: int) -> bool:
 def _find_its_beginning(db: sqlite3.Connection, span: Span, since: int) -> None:
     """Only one writer ever adds to a queue, so a shorter one is an earlier state of it. A file may have forked."""
     for queue, length, name in queues_with(db, span.start, span.head):
-        if not name and length < span.stop:
+        if name % 2 == 0 and length < span.stop:
             _take(db, span, queue, since, is_whole=False)
         elif span.start or name == span.name:
             rows = f"queue = {queue} AND seq >= {span.start} AND seq < {span.stop}"

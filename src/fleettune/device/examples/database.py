@@ -70,7 +70,7 @@ CREATE TABLE queues (
     task TEXT NOT NULL DEFAULT '',
     length INTEGER NOT NULL DEFAULT 0,
     chain INTEGER NOT NULL DEFAULT 0,    -- the hash of all that has been read or added
-    salt INTEGER NOT NULL DEFAULT 0,     -- added to the chains of a file's rows
+    salt INTEGER NOT NULL DEFAULT 0,     -- added to the chains of a file's rows; a batch's content
     family INTEGER,                      -- the first of the files that it has continued
     is_open INTEGER NOT NULL DEFAULT 0,  -- whether the file is there, or the writer may add more
     open_in INTEGER NOT NULL DEFAULT 0,  -- the last round in which it was
@@ -88,7 +88,7 @@ CREATE TABLE rows (
     cluster TEXT NOT NULL DEFAULT '',
     round INTEGER,                       -- in which this disk trained it
     position INTEGER,                    -- the ledger's, from which its state holds
-    since INTEGER,                       -- this disk's, if a bookmark gave it that state
+    since INTEGER,                       -- the device's, just before it came to that state
     origin INTEGER,                      -- the row that has its text, if it is retrained
     UNIQUE (queue, seq)
 );

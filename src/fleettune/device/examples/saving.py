@@ -7,7 +7,7 @@ from dataclasses import replace
 from itertools import groupby
 from typing import NamedTuple
 
-from fleettune.device.examples.bookmark import Bookmark, Older, Span, opening_bits
+from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
 from fleettune.device.examples.database import Kind, Row, hashed, one
 from fleettune.device.examples.following import Files, settle_twins
 
@@ -27,6 +27,8 @@ class LegRows(NamedTuple):
     files: Files
     reading: int
     """The position at which the device read them."""
+    reply: str = ""
+    """The check-in's, with the ticket and the aggregators, in hexadecimal."""
 
 
 def committed_leg(db: sqlite3.Connection) -> LegRows | None:
@@ -45,9 +47,9 @@ def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:
     position, mark, stored = db.execute("SELECT position + ?, mark, bookmark FROM device", [examples]).fetchone()
     for state, rows in (Row.SAVED, leg.rows[:examples]), (Row.HELD_BACK, leg.held_back):
         db.execute(
-            "UPDATE rows SET state = ?, cluster = ?, round = ?, position = ?, since = NULL "
+            "UPDATE rows SET state = ?, cluster = ?, round = ?, position = ?, since = ? "
             "WHERE id IN (SELECT value FROM json_each(?))",
-            [state, leg.cluster, leg.night, position, json.dumps(rows)],
+            [state, leg.cluster, leg.night, position, position - examples, json.dumps(rows)],
         )
     if one(db, f"SELECT 1 FROM rows WHERE state = {Row.TWIN}"):
         settle_twins(db, leg.files)
@@ -75,12 +77,16 @@ def rewind(db: sqlite3.Connection, position: int) -> None:
     """Undoes all that came after that position, as a restored ledger has. Its bookmark must then be asked for."""
     undone = f"state > {Row.SKIPPED} AND position > {position}"
     since = one(db, f"SELECT min(since) FROM rows WHERE {undone}")
+    sought = Bookmark.from_bytes(one(db, "SELECT sought FROM device"))
+    if max([sought.forgotten_through, *(span.position for span in sought.spans)]) > position:
+        since, sought = 0, Bookmark()
     db.execute(f"UPDATE rows SET state = {Row.WAITING}, round = NULL, position = NULL, since = NULL WHERE {undone}")
     db.execute("UPDATE device SET position = ?", [position])
     commit_leg(db, None)
     # A bookmark does not say which of its rows were saved before that position, so they are all looked up again.
     db.execute(
-        "UPDATE device SET position = min(position, coalesce(?, position)), bookmark = NULL, sought = x''", [since]
+        "UPDATE device SET position = min(position, coalesce(?, position)), bookmark = NULL, sought = ?",
+        [since, sought.to_bytes()],
     )
 
 
@@ -94,18 +100,21 @@ def bookmark_of_rows(db: sqlite3.Connection, position: int) -> Bookmark:
     return Bookmark(marks=one(db, "SELECT mark FROM device") if position else 0).with_spans(spans)
 
 
-def name_of(kind: int, path: str | None) -> int:
-    return hashed(path) % 2**32 if kind == Kind.FILE else 0
+def name_of(kind: int, name: str | None, salt: int = 0) -> int:
+    """Odd for a file, even for a batch, and 0 for other rows, which can be on no disk but a copy of this one."""
+    if kind == Kind.FILE:
+        return hashed(name) % 2**32 | 1
+    return hashed(name, salt) % 2**31 * 2 if name else 0
 
 
 def queues_with(db: sqlite3.Connection, seq: int, chain: int) -> list[tuple[int, int, int]]:
-    """The queues that have this row, each with its length and the hash of its path."""
+    """The queues that have this row, each with its length and the hash of its name."""
     found = db.execute(
-        "SELECT queues.id, length, kind, name FROM queues CROSS JOIN rows ON queue = queues.id AND seq = ? "
+        "SELECT queues.id, length, kind, name, salt FROM queues CROSS JOIN rows ON queue = queues.id AND seq = ? "
         "WHERE rows.chain = ?",
         [seq, chain],
     )
-    return [(queue, length, name_of(kind, path)) for queue, length, kind, path in found]
+    return [(queue, length, name_of(*name)) for queue, length, *name in found]
 
 
 def outside(db: sqlite3.Connection, spans: Sequence[Span]) -> Iterator[tuple[int, int, str]]:
@@ -118,7 +127,7 @@ def outside(db: sqlite3.Connection, spans: Sequence[Span]) -> Iterator[tuple[int
         "SELECT queues.id, rows.chain FROM queues CROSS JOIN rows ON queue = queues.id AND seq = 0 "
         f"WHERE kind = {Kind.FILE} AND is_open ORDER BY queues.id"
     ).fetchall():
-        yield queue, opening_bits(first), f"queue = {queue}{tests.get(queue, '')}"
+        yield queue, filter_bits(first), f"queue = {queue}{tests.get(queue, '')}"
 
 
 def _older(db: sqlite3.Connection, spans: Sequence[Span]) -> Older:
@@ -161,7 +170,7 @@ def _spans(
     db: sqlite3.Connection, queue: int, start: int, stop: int, position: int, reading: int
 ) -> Iterable[tuple[Span, int]]:
     """The stretches of those rows in which none waits, each with the latest position of its rows."""
-    name, spans = name_of(*db.execute("SELECT kind, name FROM queues WHERE id = ?", [queue]).fetchone()), []
+    name, spans = name_of(*db.execute("SELECT kind, name, salt FROM queues WHERE id = ?", [queue]).fetchone()), []
     rows = db.execute(
         "SELECT seq, state, position FROM rows WHERE queue = ? AND seq >= ? AND seq < ? ORDER BY seq",
         [queue, start, stop],

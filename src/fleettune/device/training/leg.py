@@ -54,8 +54,15 @@ class Leg:
         self._losses: dict[int, float] = {}
         self._receipt: pb.Sealed | None = None
         self._counted, self._stepped_at = 0, 0.0
+        self._unanswered: pb.Stamp | None = None
+        """That of a gradient which was sent, and may be in the replica though no reply came."""
         self._beyond_receipt: dict[int, bytes] = {}
         """What each step that the receipt does not count has added to the device's own layers' gradient."""
+
+    @property
+    def sent(self) -> int:
+        """The steps that the replica may have taken in."""
+        return self.steps + (self._unanswered is not None)
 
     def summary(self) -> dict[str, object]:
         """Its steps, for the device's history."""
@@ -72,6 +79,7 @@ class Leg:
             "seconds": round(sum(self.step_s), 3),
             "applied": runs,
             "replica_steps": [[stamp.replica, stamp.replica_step] for stamp in self.applied],
+            "unanswered": self._unanswered and [self._unanswered.replica, self._unanswered.replica_step],
             "late": self.late,
             "step_ms": [round(1000 * seconds) for seconds in self.step_s],
         }
@@ -93,8 +101,10 @@ class Leg:
             self.failure = failure.with_traceback(None)
         if self.ticket.is_rehearsal:
             half = None
-        elif self.failure and self._counted < self.steps and (receipt := recount(self._stamp, self._stepped_at)):
-            self._keep_receipt(receipt)
+        elif self.failure and self._counted < self.sent:
+            stamp = pb.Stamp(leg=self.ticket.leg, version=self.ticket.version, step=self.sent)
+            if receipt := recount(stamp, self._stepped_at):
+                self._keep_receipt(receipt)
         update = self.update(half) if half and self._receipt else None
         del half
         return_freed_memory()
@@ -129,7 +139,7 @@ class Leg:
             except Refused as refusal:
                 if refusal.reason != Reason.LATE_GRADIENT or not attempts_left:
                     raise
-                self.late += 1
+                self.late, self._unanswered = self.late + 1, None
         self.step_s.append(time.monotonic() - started)
 
     def close(self) -> None:
@@ -143,7 +153,7 @@ class Leg:
             half.take_back(added, update_codec(self._codec))
             del self._losses[step]
         factors = pack(half.change(), update_codec(self._codec))
-        return pb.HandInRequest(receipt=self._receipt, factors=factors, loss=fmean(self._losses.values()))
+        return pb.HandInRequest(receipt=self._receipt, factors=factors, loss=fmean(self._losses.values() or [0.0]))
 
     def _train(self, half: DeviceHalf, batches: Iterator[Batch], before_try: BeforeTry) -> None:
         taken: list[Batch] = []
@@ -157,6 +167,7 @@ class Leg:
             except Refused as refusal:
                 if refusal.reason != Reason.OVER_TICKET or not self.steps:
                     raise
+                self._unanswered = None
                 break  # the server is stopping, or a lighter plan would suit this device
 
     def _exchange(self, half: DeviceHalf, request: pb.ForwardRequest, batch: Batch, trains: bool) -> None:
@@ -174,9 +185,11 @@ class Leg:
                 loss, gradient_AD = half.loss(decode_prediction(prediction, shape, self._codec))
             else:
                 loss, gradient_AD = math.nan, half.gradient(decode_mean_row(prediction.mean_row, shape, self._codec))
+        self._unanswered = stamp
         backward = self._call(
             calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec))
         )
+        self._unanswered = None
         check_stamp(backward.stamp, stamp)
         if trains and self.steps not in self._losses:  # a step that is taken again is in the device's sum already
             added = half.backward(self._decode(backward.gradient, batch.layout.positions, width))

@@ -98,7 +98,7 @@ class Trends:
 
     def _merge(self, trend: Trend, at_s: float, line: lines.Version) -> None:
         if updates := [self._unmerged.pop(name) for name in line.updates if name in self._unmerged]:
-            losses = [*self._losses.get(line.cluster, ()), *(update.loss or 0.0 for update in updates)]
+            losses = [*self._losses.get(line.cluster, ()), *(update.loss for update in updates if update.loss)] or [0.0]
             self._losses[line.cluster] = losses = losses[-max(len(updates), FEWEST_LOSSES) :]
             loss, examples = median(losses), sum(update.examples for update in updates)
             trend.merges[line.cluster].append(Merge(at_s, line.version, loss, examples))

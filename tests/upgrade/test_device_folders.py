@@ -1,0 +1,153 @@
+"""A device opens the state folders that release 0.1.0 wrote, and refuses what it cannot read. No server runs."""
+
+import hashlib
+import json
+import os
+import shutil
+import subprocess
+import sys
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from fleettune.device.disk import Disk
+from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.following import follow
+from fleettune.device.examples.sources import folder_sources
+from fleettune.device.queue import Queue
+from fleettune.device.trainer import Trainer
+from fleettune.errors import UserError
+from fleettune.model.base import SMALL_MODEL
+from fleettune.wire.identity import Credentials
+from tests.upgrade.fixture import EXAMPLES_A_NIGHT, unpack
+
+LINES = 3 * EXAMPLES_A_NIGHT
+
+
+@pytest.fixture(scope="module")
+def written(tmp_path_factory) -> Path:
+    return unpack("0.1.0", tmp_path_factory.mktemp("written")) / "scanner-1"
+
+
+@pytest.fixture
+def state(written, tmp_path) -> Path:
+    """Of the device that was killed with an unsent update."""
+    return shutil.copytree(written, tmp_path / "scanner-1", symlinks=True) / ".fleettune"
+
+
+def opened(state: Path, key: bytes = b"") -> Disk:
+    (disk := Disk(state, key or Credentials.load(state / "keys").bookmark_key)).prepare()
+    return disk
+
+
+def read(disk: Disk, data: Path, *bookmark) -> Backlog:
+    followed = follow(disk.database, lambda: folder_sources(data), "append")
+    backlog = Backlog(followed, 3, partial(encoder, SMALL_MODEL, 192), 192)
+    if bookmark:
+        disk.catch_up(*bookmark, followed)
+    backlog.select(most_held_back=0)
+    return backlog
+
+
+def left_after_the_answer(state: Path) -> tuple[int, int]:
+    """The lines that wait and those that are held back, once the unsent update is acknowledged."""
+    disk = opened(state)
+    disk.acknowledge(pending := disk.pending())
+    assert disk.position == pending.position + pending.receipt.examples
+    counts, held = read(disk, state.parent).counts, sum(len(each.examples) for each in disk.held_back.nights)
+    assert not counts["unsure"] and disk.position + counts["usable"] + held == LINES
+    return counts["usable"], held
+
+
+def contents(folder: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def test_an_unsent_update_is_applied_to_the_converted_rows(state):
+    assert left_after_the_answer(state)[1] == 18
+    assert not {path.name for path in state.iterdir()} & {"inventory", "held-back.json", "sketches", "strays"}
+
+
+def test_the_rows_of_an_unsent_update_that_is_refused_wait_again(state):
+    (disk := opened(state)).give_up_leg()
+    assert disk.position + read(disk, state.parent).counts["usable"] + 12 == LINES
+
+
+def test_examples_that_were_added_before_the_conversion_wait(state):
+    Queue(state).add([("Box crushed.", "claims desk")] * 3)
+    opened(state)
+    assert Queue(state).counts()[""]["waiting"] == 3
+
+
+@pytest.mark.parametrize("after", ["_import", "erase_file"])
+def test_a_conversion_that_is_killed_is_finished_at_the_next_start(state, written, tmp_path, after):
+    program = (
+        "import os, pathlib, sys; from fleettune.device.examples import from_0_1 as old\n"
+        f"step = old.{after}; old.{after} = lambda *all: (step(*all), os._exit(9))\n"
+        "from fleettune.device.disk import Disk; Disk(pathlib.Path(sys.argv[1])).prepare()"
+    )
+    assert subprocess.run([sys.executable, "-c", program, state]).returncode == 9
+    calm = shutil.copytree(written, tmp_path / "calm", symlinks=True) / ".fleettune"
+    assert left_after_the_answer(state) == left_after_the_answer(calm)
+
+
+def test_an_inventory_that_outlives_its_conversion_is_not_converted_again(state, written):
+    opened(state)
+    shutil.copy(written / ".fleettune/inventory", state)
+    left_after_the_answer(state)
+
+
+@pytest.mark.parametrize("deleted", [0, 1])
+def test_an_empty_state_folder_finds_its_saved_lines_by_the_old_bookmark(state, tmp_path, deleted):
+    pending, key = (disk := opened(state)).pending(), Credentials.load(state / "keys").bookmark_key
+    waiting, _ = left_after_the_answer(state)
+    for path in sorted(state.parent.glob("*.jsonl"))[:deleted]:
+        path.unlink()
+    (state.parent / "new.jsonl").write_text('{"prompt": "Box crushed.", "completion": "claims desk"}\n')
+    counts = read(opened(tmp_path / "empty", key), state.parent, disk.position, pending.request.bookmark).counts
+    assert (counts["usable"], counts["unsure"]) == ((0, waiting + 1) if deleted else (waiting + 1, 0))
+
+
+def of_another_format(path: Path) -> None:
+    data = b"[40, [0], 0, []]\n"
+    path.write_bytes(len(data).to_bytes(8) + hashlib.sha256(data).digest() + data)
+
+
+def cut_short(path: Path) -> None:
+    os.truncate(path, min(path.stat().st_size // 2, 60))
+
+
+def overwritten_inside(path: Path) -> None:
+    with path.open("r+b") as file:
+        file.seek(4096)
+        file.write(b"\xff" * (path.stat().st_size - 4096))
+
+
+def of_a_later_release(path: Path) -> None:
+    if path.suffix == ".db":
+        path.write_bytes((stored := path.read_bytes())[:60] + (99).to_bytes(4) + stored[64:])
+    else:
+        heading, line, rest = path.read_bytes().partition(b"\n")
+        path.write_bytes(json.dumps(json.loads(heading) | {"format": 99}).encode() + line + rest)
+
+
+@pytest.mark.parametrize(
+    ("file", "spoil"),
+    [
+        *((name, cut_short) for name in ("inventory", "held-back.json", "notes.json", "outbox", "examples.db")),
+        *((name, of_a_later_release) for name in ("notes.json", "outbox", "examples.db")),
+        ("inventory", of_another_format),
+        ("examples.db", overwritten_inside),
+    ],
+)
+def test_a_damaged_file_or_an_unknown_format_is_refused_with_nothing_changed(state, file, spoil):
+    if file == "examples.db":
+        opened(state)
+    spoil(state / file)
+    before = contents(state.parent)
+    why = "is damaged" if spoil in (cut_short, overwritten_inside) else "has a format"
+    with pytest.raises(UserError, match=f"{file} {why}"):
+        Trainer(state)
+    assert contents(state.parent) == before
