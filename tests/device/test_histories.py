@@ -149,7 +149,7 @@ class History:
 
     def restore_the_ledger(self) -> None:
         if self.backups:
-            self.ledger.restore(self.random.choice(self.backups))
+            self.ledger.restore(self.random.choice(self.backups), lacks_the_last_update=self.random.random() < 0.3)
 
     def image_the_disk(self) -> None:
         self.images.append(self.machine.clone(self.folder / next(self.names)))

@@ -78,6 +78,8 @@ class Ledger:
     trained: list[int] = field(default_factory=list)
     held_back: list[int] = field(default_factory=list)
     answered: set[int] = field(default_factory=set)
+    last: tuple[int, int, int] | None = None
+    """The latest update's leg, and how many were trained and held back before it."""
     night: int = 0
     era: int = 0
     era_positions: dict[int, int] = field(default_factory=dict)
@@ -86,10 +88,13 @@ class Ledger:
     def backup(self) -> "Ledger":
         return copy.deepcopy(self)
 
-    def restore(self, backup: "Ledger") -> None:
-        era = next(_legs)
-        vars(self).update(vars(backup.backup()), era=era)
-        self.era_positions[backup.era] = backup.position
+    def restore(self, backup: "Ledger", lacks_the_last_update: bool = False) -> None:
+        vars(self).update(vars(backup.backup()), era=next(_legs))
+        if lacks_the_last_update and self.last:  # the bookmark stays
+            leg, self.position, held_back = self.last
+            del self.trained[self.position :], self.held_back[held_back:]
+            self.answered.discard(leg)
+        self.era_positions[backup.era], self.last = self.position, None
 
 
 @dataclass
@@ -174,6 +179,7 @@ class Machine:
             return
         ledger, (trained, held_back, era) = self.ledger, json.loads(pending.request.factors)
         if (pending.position, era) == (ledger.position, ledger.era):
+            ledger.last = pending.receipt.leg, ledger.position, len(ledger.held_back)
             ledger.position, ledger.bookmark = ledger.position + len(trained), pending.request.bookmark
             ledger.trained += trained
             ledger.held_back += held_back

@@ -9,7 +9,7 @@ from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.recounting import final_count, recount
-from fleettune.device.rehearsal import Repertoire, later_epochs
+from fleettune.device.rehearsal import MOST_KEPT, Repertoire, later_epochs
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.leg import Leg
@@ -43,6 +43,12 @@ class Legs:
 
     def begin_night(self) -> None:
         self._repertoire = Repertoire()
+
+    def recall(self, backlog: Backlog) -> None:
+        """Lets a device that was restarted in mid-round rehearse what it had saved before."""
+        self._repertoire = Repertoire()
+        for cluster, examples in backlog.saved_tonight(MOST_KEPT):
+            self._repertoire.add(cluster, examples)
 
     def run(
         self, night: int, base: BaseModel, reply: pb.CheckInReply, backlog: Backlog, stop_in: StopIn, waited_s: float

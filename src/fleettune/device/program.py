@@ -279,6 +279,7 @@ class Device:
                 return reply.finished
             self._catch_up(reply, backlog)
         self._adopting.note_tasks(backlog.named_tasks())
+        self._legs.recall(backlog)
         backlog.place(None)
         placed_by, is_due = None, True
         while True:

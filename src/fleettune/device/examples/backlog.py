@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 from itertools import groupby
 from typing import NamedTuple
 
+import numpy as np
+
 from fleettune.device.examples import saving
 from fleettune.device.examples.catching_up import seek
 from fleettune.device.examples.database import UNSURE, Kind, Row, one
@@ -21,6 +23,7 @@ from fleettune.device.examples.held_back import IS_CONFIRMED, hold, how_many
 from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.retention import retrain, tidy
 from fleettune.device.examples.texts import Text, Texts
+from fleettune.model.batch import Tokens
 from fleettune.model.tokens import Encoded, Encoder, Unusable
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.fingerprint import TELLING
@@ -213,6 +216,21 @@ class Backlog:
             ).fetchall()
         ranges = ([*own] for _, own in groupby(enumerate(lines), key=lambda each: (each[1][1] - each[0], each[1][2])))
         return [(own[0][1][0], own[0][1][1], own[-1][1][1] + 1) for own in ranges]
+
+    def saved_tonight(self, most: int) -> Iterator[tuple[str, list[Tokens]]]:
+        """For each cluster, a random sample of the examples that this disk has saved there in this round."""
+        saved = f"FROM rows WHERE state = {Row.SAVED} AND round = {self._night} AND cluster != ''"
+        with self._database.reading() as db:
+            sample = f"SELECT id {saved} AND cluster = ? ORDER BY random() LIMIT {most}"
+            clusters = db.execute(f"SELECT DISTINCT cluster {saved}").fetchall()
+            samples = {name: sorted(row for (row,) in db.execute(sample, [name])) for (name,) in clusters}
+        for cluster, rows in samples.items():
+            encoder = self._encoder()
+            encoded = (self._encode(text, encoder) for text in self._texts.of(rows))
+            yield (
+                cluster,
+                [(np.array(each.ids), each.answer, each.ignored) for each in encoded if isinstance(each, Encoded)],
+            )
 
     def named_tasks(self) -> set[str]:
         """Of all the rows that wait, but for those with no name."""

@@ -21,6 +21,8 @@ READINGS_APART = 4
 """The latest readings' spans are not joined to earlier ones, so a clone can tell its own lines from the shared ones."""
 FILTER_BITS = 1024
 
+_UNKNOWN = 2**26
+"""A count that matches none, and of which many can be summed."""
 _PURPOSE = [b"fleettune bookmark"]
 _HEADER = struct.Struct(">BBIQIIQ")
 _WIDTHS = 4, 4, 4, 4, 4, 2, 4, 4, CHAIN_BYTES, CHAIN_BYTES
@@ -92,7 +94,15 @@ class Bookmark:
     @classmethod
     def of_anything(cls, position: int) -> Self:
         """Stands for one that cannot be read: any row may have been saved."""
-        return cls((), position, 2**63 - 1, Older(lines=2**32 - 1, openings=(every := 2**FILTER_BITS - 1)), every)
+        return cls((), position, 2**63 - 1, Older(lines=_UNKNOWN, openings=(every := 2**FILTER_BITS - 1)), every)
+
+    def as_of(self, position: int) -> Self:
+        """If a restored backup lacked the last update, nothing tells which rows of its spans were saved before it."""
+        spans = (
+            span._replace(position=position, gaps=_UNKNOWN) if span.position > position else span for span in self.spans
+        )
+        older = self.older._replace(lines=_UNKNOWN) if self.forgotten_through > position else self.older
+        return replace(self, spans=tuple(spans), forgotten_through=min(self.forgotten_through, position), older=older)
 
     def with_spans(self, new: Iterable[Span]) -> Self:
         """Joins those that touch, and forgets the oldest if there are still too many."""

@@ -18,6 +18,7 @@ _IS_GAP = f"+state IN ({', '.join(map(str, GAPS))})"
 def catch_up(db: sqlite3.Connection, position: int, bookmark: Bookmark, files: Files, is_whole: bool) -> None:
     """Takes a position that is not behind this disk's. Not `is_whole`: some followed files may yet turn up."""
     since, mark, stored = db.execute("SELECT position, mark, sought FROM device").fetchone()
+    bookmark = bookmark.as_of(position)
     commit_leg(db, None)
     db.execute(f"UPDATE queues SET is_open = 0 WHERE kind = {Kind.ADDED}")
     spans = [span for span in bookmark.spans if span.position > since]

@@ -9,7 +9,7 @@ from weakref import WeakValueDictionary
 import numpy as np
 
 from fleettune.device.examples.digest import digest_of
-from fleettune.model.batch import Batch, Tokens
+from fleettune.model.batch import Batch, Tokens, in_batches
 from fleettune.model.shapes import example_of
 from fleettune.model.tokens import Encoded, Encoder
 
@@ -73,14 +73,4 @@ class Examples:
         return float(np.mean(self._answers)) if len(self) else 0.0
 
     def batches(self, first: int, stop: int, size: int, max_positions: int) -> Iterator[Batch]:
-        batch: list[Tokens] = []
-        positions = 0
-        for index in range(first, min(stop, len(self))):
-            ids, *_ = example = self[index]
-            if len(batch) == size or positions + len(ids) - 1 > max_positions:
-                yield Batch.as_tree(batch)
-                batch, positions = [], 0
-            batch.append(example)
-            positions += len(ids) - 1
-        if batch:
-            yield Batch.as_tree(batch)
+        return in_batches((self[index] for index in range(first, min(stop, len(self)))), size, max_positions)

@@ -157,12 +157,12 @@ def catch_up(db: sqlite3.Connection, position: int, data: bytes, key: bytes) -> 
             for with_skipped in (False, True)
             if int(sums[not with_skipped][start : start + length].sum()) % 2**32 == total
         )
-        if place := next(places, None):
+        if place := next(places, None) if newest < position else None:  # or a restore has undone its update
             queue, start, with_skipped = place
             mark(queue, start, start + length, newest, with_skipped)
             before_spans[queue] = min(before_spans[queue], start)
-        is_accounted_for &= bool(place) or newest < since
-    if has_older and older_newest >= since:
+        is_accounted_for &= bool(place) or newest < since or since == position
+    if has_older and since <= min(older_newest, position - 1):
         totals = np.cumsum([files[queue][1][: before_spans[queue]].sum() for queue in queues], dtype=np.uint32)
         verified = np.flatnonzero(totals == older_total)
         for queue in queues[: verified[0] + 1] if len(verified) else ():
