@@ -81,14 +81,17 @@ def test_a_rollback_counts_every_night_since_but_for_one_that_was_held_already()
     assert {fleet.fate(leg) for leg in legs} == {"set aside"}
 
 
-@pytest.mark.xfail(strict=True, reason="Training them again brings the wrong ones back too, and holds the next night.")
-def test_an_honest_devices_examples_are_still_to_be_trained_after_a_hold():
+def test_an_order_to_retrain_a_held_night_is_kept_under_one_number_however_often_it_is_given():
     fleet = Fleet()
     fleet.open(), fleet.report_backlog("ann", 20, "c1"), fleet.report_backlog("bob", 80, "c1")
-    fleet.leg("ann", "c1", 20), fleet.leg("bob", "c1", 80), fleet.publish("c1"), fleet.close()
-    fleet.judge("held")
-    fleet.propose(r.Revoke("bob"))
-    assert fleet.state.devices["ann"].unsaved == 20
+    fleet.leg("ann", "c1", 20), fleet.leg("bob", "c1", 80), fleet.publish("c1")
+    night = fleet.state.round.number
+    assert fleet.propose(r.Retrain("c1", night)) and not fleet.state.retrains
+    fleet.close(), fleet.judge("held")
+    assert fleet.propose(r.Retrain("c1", night, ["ann", "bob"])) is None
+    (number,) = fleet.state.retrains
+    fleet.propose(corrected := r.Retrain("c1", night, ["bob"]))
+    assert fleet.state.retrains == {number: corrected}
 
 
 def test_the_operators_release_brings_a_held_night_back():

@@ -109,13 +109,18 @@ def test_a_reused_file_name_and_a_rotation_train_what_is_new_and_status_says_wha
     site.write("reuser/day.jsonl", sums(20, seed=200))
     assert {"examples_saved": 90, "stage": "done"}.items() <= night().items()
     shutil.copy(site.folder / "reuser/day.jsonl", site.folder / "reuser/copy.jsonl")
+    assert {"examples_saved": 90, "stage": "done"}.items() <= night().items()
+    (site.folder / "reuser/day.1.jsonl").unlink()
+    site.write("reuser/day.1.jsonl", sums(30, seed=100)[10:])
     assert {"examples_saved": 90, "stage": "unusable"}.items() <= night().items()
-    assert "20 examples left out as perhaps trained before, on reuser (20)." in site.run("status")
+    said = site.run("status")
+    assert "20 examples left out as perhaps trained before, on reuser (20)." in said
+    assert "--files replace" in said and "--files unique" in said
 
 
 def test_a_device_that_could_use_none_of_its_lines_is_not_done(site):
     with Trainer(site.folder / "misshapen", site.run("enroll", "misshapen")) as trainer:
-        assert trainer.train("day", [{"question": "Wet?", "answer": "yes"}] * 12) == (0, 0)
+        assert trainer.train("day", [{"asked": "Wet?", "said": "yes"}] * 12) == (0, 0)
     said = site.run("status", "--device", "misshapen")
     assert "data that cannot be trained" in said and "12 broken" in said
     assert site.metric("coordinator-1", "fleettune_devices", state="unusable") >= 1

@@ -95,4 +95,4 @@ def test_a_device_that_misses_two_restores_keeps_its_account_of_what_is_saved(tm
         (file := tmp_path / "van/day.jsonl").write_text("".join(file.read_text().splitlines(keepends=True)[:10]))
         site.write("van/day.jsonl", [(f"Parcel {number} is at the", "door") for number in range(40)])
         saved, read = site.json("open", "--wait")["examples"], site.history("van", "read")[-1]
-        assert (saved + read["held_back"], read["unsure"]) == (40, 0)
+        assert (saved + read["held_back"], read["unsure"], read["rewritten"]) == (40, 10, 10)

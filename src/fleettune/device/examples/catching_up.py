@@ -26,7 +26,7 @@ def catch_up(db: sqlite3.Connection, position: int, bookmark: Bookmark, files: F
     for span in unmatched:
         _find_its_beginning(db, span, since)
     has_trained = bookmark.marks & mark == mark
-    if not has_trained and files != "replace":
+    if not has_trained and files == "unique":
         _park_rewritten(db, spans, unmatched, since)
     is_too_old = since < bookmark.forgotten_through
     if is_too_old and has_trained:
@@ -106,7 +106,8 @@ def _mark_saved(db: sqlite3.Connection, rows: str, held_back: int, position: int
 
 
 def _park_rewritten(db: sqlite3.Connection, spans: list[Span], unmatched: list[Span], since: int) -> None:
-    """After a loss, nothing tells which lines of a rewritten file were in it before."""
+    """After a loss, nothing tells which lines of a rewritten file were in it before. An application that only appends
+    has lost that file too, and has begun it anew."""
     latest = {span.name: span for span in spans}
     for queue, path in db.execute(f"SELECT id, name FROM queues WHERE kind = {Kind.FILE} AND is_open").fetchall():
         is_known = one(db, f"SELECT 1 FROM rows WHERE queue = ? AND +state > {Row.DROPPED}", queue)
