@@ -69,7 +69,7 @@ def test_a_file_that_is_rewritten_across_a_loss_is_parked_if_equal_lines_are_one
     machine.write("all.jsonl", range(30))
     machine.night()
     machine.wipe()
-    machine.write("all.jsonl", lines := sorted(range(40), key=str))
+    machine.write("all.jsonl", lines := list(range(40))[::-1])
     assert (machine.night(), machine.counts["unsure"]) == (([], 40) if files == "unique" else (lines, 0))
 
 

@@ -163,6 +163,14 @@ def test_settling_a_file_that_was_edited_once_ends_the_doubt(tmp_path, train):
     assert (machine.night(), machine.counts["unsure"]) == ([*range(1, 20)] * train + [3, 3], 0)
 
 
+def test_lines_that_were_trained_while_a_file_was_edited_are_unsure_when_the_edit_is_undone(tmp_path):
+    machine = Machine(tmp_path)
+    for lines, trained in ([1, 2], [1, 2]), ([2, 3], [3]), ([1, 2, 3, 4], [4]):
+        machine.write("log.jsonl", lines)
+        assert machine.night() == trained
+    assert machine.counts["unsure"] == 1
+
+
 def test_an_unfinished_last_line_is_trained_once_it_is_whole(tmp_path):
     (tmp_path / "day.jsonl").write_bytes((whole := jsonl(*notes(0, 5)))[:-9])
     assert night(tmp_path) == {"usable": 4, "broken": 1}

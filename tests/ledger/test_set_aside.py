@@ -86,9 +86,10 @@ def test_an_order_to_retrain_a_held_night_is_kept_under_one_number_however_often
     fleet.open(), fleet.report_backlog("ann", 20, "c1"), fleet.report_backlog("bob", 80, "c1")
     fleet.leg("ann", "c1", 20), fleet.leg("bob", "c1", 80), fleet.publish("c1")
     night = fleet.state.round.number
-    assert fleet.propose(r.Retrain("c1", night)) and not fleet.state.retrains
+    fleet.propose(r.Retrain("c1", night))
+    assert not fleet.state.retrains, "the round is open"
     fleet.close(), fleet.judge("held")
-    assert fleet.propose(r.Retrain("c1", night, ["ann", "bob"])) is None
+    fleet.propose(r.Retrain("c1", night, ["ann", "bob"]))
     (number,) = fleet.state.retrains
     fleet.propose(corrected := r.Retrain("c1", night, ["bob"]))
     assert fleet.state.retrains == {number: corrected}

@@ -162,7 +162,7 @@ def _compare(db: sqlite3.Connection, files: Files) -> None:
         db.execute(
             f"""UPDATE rows SET state = {Row.REWRITTEN}, position = earlier.position FROM (
                 SELECT present.id AS queue, digest, max(position) AS position FROM queues AS present
-                CROSS JOIN queues AS gone ON gone.name IN (present.name, '{UNKNOWN_PATH}') AND gone.id < present.id
+                CROSS JOIN queues AS gone ON gone.name IN (present.name, '{UNKNOWN_PATH}')
                 CROSS JOIN rows ON queue = gone.id
                 WHERE present.kind = {Kind.FILE} AND present.id IN (SELECT queue FROM rows WHERE state = {Row.WAITING})
                 AND gone.kind = {Kind.FILE} AND NOT gone.is_open AND +state >= {Row.REWRITTEN} GROUP BY 1, 2
