@@ -34,7 +34,7 @@ The harness that recorded calls. Its limits, chances, delays and kinds of night 
 | `versions`, and the reader | V1 to V4, V6 to V8, R9 | `versions.py` | |
 | `gradients`, `allowance` | G1 to G6, S1 | `gradients.py` | **G6**, as reworded, also allows the median of what was known at the first leg, and takes backlogs from the ledger. An allowance may not rise. |
 | `secrets` | P1 to P4 | `examples.py` | P3 also seeks the start of every example. **P4**: the tap now notes each fingerprint's examples, and none may be in two. A second fingerprint of one backlog passes only if it is shown to be of others ([finding 18](promise-runs.md#findings)). |
-| `stalls` | F2, F3, F5, F6, F12, F15, D7 | `stalls.py` | |
+| `stalls` | F2, F3, F5, F6, F12, F15, D7 | `stalls.py` | Rehearsals are not work that waits. **F6**, as reworded, allows 40 s more, but not with the small model. |
 | `rounds` | F4, F11, F13, R3's verdict; F8, R4 | `stalls.py`; `commands.py` | **F13** takes a refused device as done, as its row always said ([finding 15](promise-runs.md#findings)). F4 still flags that device, unless it found no company. It allows eight held-back examples for each cluster, as devices now keep. |
 | `operator` | R7, R8, R12, F10, S2; V5, R3 | `commands.py`; `releases.py` | **R3**, as reworded, compares weights and not numbers, and excuses a device that reported the release worse. It now also judges nights with no new release ([finding 29](promise-runs.md#findings)), and the rig waits long enough for it to have cases. |
 | `adapters` | U12, R1, V5's exports; R2 | `adapters.py`; `releases.py` | |

@@ -316,10 +316,9 @@ def merge_an_ancient_slow_replica(record):
 
 
 def step_alone(record):
-    update = next(line for line in record.replica_updates() if not line["slow_steps"])
-    del update["legs"][1:]
-    update["turns"] = [update["legs"][0]["steps"][:1]]
-    record.by("leg", "leg")[update["legs"][0]["leg"]]["quorum"] = 2
+    for update in record.replica_updates():
+        del update["legs"][1:]
+        record.by("leg", "leg")[update["legs"][0]["leg"]]["quorum"] = 2
 
 
 FALSEHOODS = {

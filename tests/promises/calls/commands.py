@@ -6,7 +6,7 @@ from collections.abc import Collection
 from math import inf
 
 from tests.promises.calls.run import Cases, Run, describe, unless
-from tests.promises.calls.stalls import SERVER_FAULT_S
+from tests.promises.calls.stalls import SERVER_FAULT_S, TOO_OLD
 
 AUDITED = {"U1", "U2", "U4", "U6", "U7", "U8", "V1", "V2", "V3", "V4", "G1", "G2"}
 """The rows whose breach the product's audit must see."""
@@ -93,7 +93,7 @@ def old_devices_are_told(run: Run) -> Cases:
     for each in run.noted("upgraded"):
         for device, code in each["codes"].items():
             words = each["last_words"][device]
-            yield unless(code == 1 and "another release" in words, f"{device} ended with {code}, after: {words}")
+            yield unless(code == 1 and TOO_OLD in words, f"{device} ended with {code}, after: {words}")
         counted = each["status"].get("stages", {}).get("outdated")
         yield unless(counted == len(each["codes"]), f"status counts {counted} of {len(each['codes'])} old devices")
 

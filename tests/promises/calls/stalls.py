@@ -9,11 +9,12 @@ from typing import NamedTuple
 from tests.promises.calls.run import Cases, Run, describe, grouped, unless
 from tests.promises.histories import liveness
 
-PAUSE_S, STALL_S, VERSION_S = 60, 30, 15
+PAUSE_S, STALL_S, VERSION_S, BUDGET_S = 60, 30, 15, 40
 OWN_FAULT_S, SERVER_FAULT_S = 62, 20
 """For how long after its end a fault counts as near."""
 HELD_BACK = 8
 NO_COMPANY = ("no_company", "too_late")
+TOO_OLD = "another release"
 IN_TURN = ("machines", "clock")
 """The nights whose faults come one at a time, and so excuse nothing."""
 TRACEBACK = re.compile(
@@ -71,12 +72,13 @@ def nothing_waits_long(run: Run) -> Cases:
 
 
 def versions_come_soon(run: Run) -> Cases:
-    """F6."""
+    """F6. The small model's versions are well within the budget, so they do not wait for it."""
+    limit_s = VERSION_S + BUDGET_S * (run.model.name != "small")
     for line in run.updates():
         for version, _ in run.named[line["update"]][:1]:
             if not line["carried"] and not run.during(line["t"] - SERVER_FAULT_S, version["t"]):
                 wait_s = version["t"] - line["t"]
-                yield unless(wait_s < VERSION_S, f"{line['update']} waited {wait_s:.0f} s for a version")
+                yield unless(wait_s < limit_s, f"{line['update']} waited {wait_s:.0f} s for a version")
 
 
 def silent_servers_are_given_up(run: Run) -> Cases:
@@ -174,10 +176,15 @@ def _overdue(run: Run, what: str) -> Cases:
 
 
 def _at_each_close(run: Run) -> Iterator[tuple[dict, str, int]]:
-    """Each close that neither the operator nor the window made, with each device and its examples saved by then."""
+    """Each close that neither the operator nor the window made, with each device and its examples saved by then.
+
+    A device that was told in that round that it is too old is left out. R18 judges those.
+    """
     updates = grouped(run.updates(), lambda line: line["device"])
     for close in (line for line in run.lines("closed") if not re.search("operator|window", line["why"])):
-        for device in sorted(run.devices.keys() - run.revoked.keys()):
+        told = {c["device"] for c in run.every() if TOO_OLD in c.get("why", "") and c["t0"] < close["t"]}
+        told = told if run.nights[close["night"]] == "upgrade" else set()
+        for device in sorted(run.devices.keys() - run.revoked.keys() - told):
             yield close, device, sum(line["examples"] for line in updates[device] if line["t"] < close["t"])
 
 

@@ -95,6 +95,7 @@ def rounds_close_on_time(record: Record) -> Breaches:
         if closed["t"] > due + (PAUSE_S if troubled else CALM_CLOSE_S):
             yield f"round {night} closed {closed['t'] - due:.0f} s after its window"
         calls = [line["t"] for line in record.events("handed", "sent", "finished") if line["t"] < closed["t"]]
+        calls += [end_of(f) for f in record.faults if f["action"] in ("restore", "upgrade") and f["t"] < closed["t"]]
         if (idle_s := closed["t"] - max([opened["t"], *calls])) > IDLE_S:
             yield f"round {night} stayed open for {idle_s:.0f} s with nobody at work"
         if any(leg["night"] == night and leg["sequence"] > closed["sequence"] for leg in record.lines("leg")):

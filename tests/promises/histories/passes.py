@@ -111,18 +111,27 @@ def pull_is_bounded(record: Record) -> Breaches:
 
 
 def steps_have_company(record: Record) -> Breaches:
-    """U21. A step may take several turns. A slow lane's counts those that stepped beside it, which no record shows."""
-    legs = record.by("leg", "leg")
+    """U21. A step may take several turns.
+
+    A slow lane's step counts those that stepped beside it, and one step of the usual lane may count it in return.
+    """
+    legs, slow_steps, short_steps = record.by("leg", "leg"), Counter(), defaultdict(list)
     for update in record.replica_updates():
         turns, slow = defaultdict(list), {each["step"] for each in update.get("slow_steps", [])}
         for part in update["legs"]:
             for turn in part["steps"]:
                 turns[turn].append(legs.get(part["leg"], part))
+        key = update["cluster"], update["night"]
         for step in update.get("turns", []):
             its = [leg for turn in step for leg in turns[turn]]
             devices, quorum = {leg["device"] for leg in its}, max((leg.get("quorum", 1) for leg in its), default=0)
-            if len(devices) < quorum and slow.isdisjoint(step):
-                yield f"step {step} of {update['update']} has only {sorted(devices)}, for a quorum of {quorum}"
+            if not slow.isdisjoint(step):
+                slow_steps[key] += 1
+            elif len(devices) < quorum:
+                short_steps[key].append(f"{step} of {update['update']} has {sorted(devices)}, for a quorum of {quorum}")
+    for key, steps in short_steps.items():
+        if len(steps) > slow_steps[key]:
+            yield f"beside {slow_steps[key]} slow steps, {len(steps)} lack company: {steps[-1]}"
 
 
 def stamps(record: Record) -> Breaches:
