@@ -29,7 +29,7 @@ The harness that recorded calls. Its limits, chances, delays and kinds of night 
 | Its part | Rows | Now, in `calls/` | Differences |
 | --- | --- | --- | --- |
 | `updates` | U1 to U3, U5 to U11, U13, R5; G4's count | `updates.py`; `gradients.no_step_is_skipped` | U10 also compares tokens. |
-| `examples_once` | U4; D1 to D3, P6 | `updates.positions_follow_on`; `examples.py` | D4 only counted cases, and is no longer shown as checked. |
+| `examples_once` | U4; D1 to D3, P6 | `updates.positions_follow_on`; `examples.py` | D4 only counted cases, and is no longer shown as checked. **P6** passes over new examples that a device measures to place them. D1 allows one more acknowledgement of what `retrain` ordered. D2 excuses fewer: not for lines that equal saved ones. |
 | `tasks` | D5, R10, R11 | `examples.py` | |
 | `versions`, and the reader | V1 to V4, V6 to V8, R9 | `versions.py` | |
 | `gradients`, `allowance` | G1 to G6, S1 | `gradients.py` | **G6**, as reworded, also allows the median of what was known at the first leg, and takes backlogs from the ledger. An allowance may not rise. |
@@ -40,7 +40,7 @@ The harness that recorded calls. Its limits, chances, delays and kinds of night 
 | `adapters` | U12, R1, V5's exports; R2 | `adapters.py`; `releases.py` | |
 | `plant.py`, 30 falsehoods | | `falsehoods.py`, with more | Those that needed a probe to have happened by chance now add one. They are judged only by the checks of the calls, as before. |
 
-The list of `tests/promises/`. Its functions are in `histories/`, changed only as the designs were: G6 as above; rehearsals are no lost legs in U17; a new cluster's hold goes back to the base model in R2; and U4 goes by the rows that a device chose. Those marked * need the emulator's workload, and the rig has the check beside them.
+The list of `tests/promises/`. Its functions are in `histories/`, changed only as the designs were: G6 as above; rehearsals are no lost legs in U17; a new cluster's hold goes back to the base model in R2; F16 asks nothing for a leg that the tap shows was never opened; and U4 goes by the rows that a device chose. Those marked * need the emulator's workload, and the rig has the check beside them.
 
 | Was | Is | Was | Is |
 | --- | --- | --- | --- |

@@ -240,6 +240,7 @@ def an_example_enters_a_second_fingerprint(bed):
 @breaks("P6")
 def a_measured_example_was_trained(bed):
     bed.probe("measure", bed.forwards[0])["call"] = "Predict"
+    bed.probe("measure", bed.forwards[0]).update(call="Evaluate", sent={"ticket": {}})
 
 
 @breaks("D1")

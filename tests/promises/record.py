@@ -72,6 +72,10 @@ class Record:
         """What each leg's split server logged as it ended."""
         return {line["leg"]: line for log in self.logs.values() for line in log if "outcome" in line}
 
+    def was_opened(self, leg: int) -> bool:
+        """Of a leg in which its device was struck. The emulator strikes only in mid-step."""
+        return True
+
     def is_troubled(self, start: float, end: float) -> bool:
         return any(fault["t"] < end and start < end_of(fault) + ELECTION_S for fault in self.faults)
 

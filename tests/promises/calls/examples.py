@@ -70,11 +70,18 @@ def repeats_are_as_ordered(run: Run) -> Cases:
 
 
 def held_back_are_not_trained(run: Run) -> Cases:
-    """P6."""
-    for call in run.every("Predict"):
-        for example in call["examples"] if "got" in call else ():
-            what = f"{call['device']} measured on an example and trained it: {run.written.get(example)}"
-            yield unless(example not in run.trained, what)
+    """P6. A device also measures new examples, to place them, but only with a ticket from `Candidates`."""
+    for device, calls in run.calls.items():
+        for_placing, is_placing = [], False
+        for call in (each for each in calls if "got" in each):
+            if call["call"] == "Candidates":
+                for_placing += call["got"].get("tickets", {}).values()
+            elif call["call"] == "Evaluate":
+                is_placing = call["sent"]["ticket"] in for_placing
+            elif call["call"] == "Predict" and not is_placing:
+                for example in call["examples"]:
+                    what = f"{device} measured on an example and trained it: {run.written.get(example)}"
+                    yield unless(example not in run.trained, what)
 
 
 def none_is_sent(run: Run) -> Cases:

@@ -119,11 +119,16 @@ class Run(Record):
         passes = filter(None, self.passes(update["leg"], update.get("steps", 0)))
         return [one for call in passes if not call["sent"].get("is_repeat") for one in call["examples"]]
 
+    def was_opened(self, leg: int) -> bool:
+        return any("got" in call and call["got"]["stamp"][0] == leg for call in self.every("Open"))
+
     def is_rehearsal(self, leg: int) -> bool:
         return self.tickets[leg].get("is_rehearsal", False)
 
     def held_back_by(self, device: str) -> set[str]:
-        return {one for line in self.records[device] for one in line.get("held", ())}
+        """Those that it holds back with a leg count only if that is saved."""
+        lines = (line for line in self.records[device] if "leg" not in line or self.saved[line["leg"]])
+        return {one for line in lines for one in line.get("held", ())}
 
     def last_check_in(self, device: str, before: float = float("inf")) -> Line:
         """Of those that say what it has left."""

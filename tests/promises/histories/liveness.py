@@ -115,6 +115,7 @@ def left_slots(record: Record) -> Iterator[tuple[Line, bool]]:
                 or not stepped
                 or f"u{line['leg']}" in closed
                 or line["leg"] not in legs
+                or not record.was_opened(line["leg"])
             ):
                 continue
             leg = legs[line["leg"]]

@@ -50,14 +50,17 @@ def examples_of(batch) -> list[str]:
     return ids
 
 
-def held_back_in(state: Path) -> list[str]:
-    """Release 0.1.0 keeps them in a file, and later ones in the queue's database."""
-    examples = []
+def held_back_in(state: Path, with_the_leg: bool = False) -> list[str]:
+    """Release 0.1.0 keeps them in a file. Later ones choose them with each leg, and keep them if that is saved."""
+    examples, query = (
+        [],
+        f"SELECT tokens FROM held_back WHERE (position >= (SELECT position FROM device)) = {with_the_leg}",
+    )
     with suppress(FileNotFoundError):
         nights = json.loads((state / "held-back.json").read_bytes() or "[]")
         examples += [each for night in nights for each in night["examples"]]
     with suppress(sqlite3.Error), closing(sqlite3.connect(f"file:{state}/examples.db?mode=ro", uri=True)) as database:
-        examples += [json.loads(tokens) for [tokens] in database.execute("SELECT tokens FROM held_back")]
+        examples += [json.loads(tokens) for [tokens] in database.execute(query)]
     return [example_id(each[0]) for each in examples]
 
 
@@ -164,9 +167,13 @@ class Tap:
 
         if call.role == "split":
             time.sleep(self._settings["delay_s"] * self._dice.uniform(0.5, 1.5))
-        if call in (calls.CHECK_IN, calls.HAND_IN) and (held := held_back_in(self._state)) != self._held:
+        if call is calls.CHECK_IN and (held := held_back_in(self._state)) != self._held:
             self._recorder.write(held=held)
             self._held = held
+        if call is calls.HAND_IN:
+            self._recorder.write(
+                held=held_back_in(self._state, with_the_leg=True), leg=plain(request)["receipt"]["leg"]
+            )
         self._trouble_before(call, request, probe)
         if call is calls.ADAPTER and request.offset:
             self._tell("fetching")
