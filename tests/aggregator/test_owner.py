@@ -11,7 +11,7 @@ import pytest
 from fleettune.aggregator import owner, saved_replica
 from fleettune.aggregator.cadence import Cadence
 from fleettune.aggregator.intake import MAX_WAITING, Intake
-from fleettune.aggregator.stepper import Gathered
+from fleettune.aggregator.stepper import Gathered, Workers
 from fleettune.aggregator.sweep import garbage
 from fleettune.errors import UserError
 from fleettune.ledger import lineage
@@ -22,6 +22,7 @@ from fleettune.model.config import ModelConfig
 from fleettune.model.muon import flatten
 from fleettune.model.recipe import Recipe
 from fleettune.store.blobs import key_of
+from fleettune.store.context import running
 from fleettune.store.receipts import Wait
 from fleettune.wire.calls import HAND_IN
 from fleettune.wire.steps import CountedPass
@@ -173,6 +174,19 @@ async def test_a_leg_that_closes_hastens_a_version_only_once_its_last_pass_has_c
     assert stepper.count_waiting(asking) == 1
     leg.counted, leg.called_at = 1, 7.0
     assert stepper.count_waiting(asking) == 1
+
+
+async def test_a_leg_that_waits_hears_of_its_version_without_another_step():
+    bench, calls = Bench(), asyncio.Queue()
+    await bench.train(draft := await (keeper := bench.new_owner())._load(), 1)
+    ((number, leg),) = draft.stepper._lanes[0].legs.items()
+    server = SimpleNamespace(name=leg.leg.assignment.server, boot=leg.leg.assignment.server_boot, peer_address="")
+    draft.stepper._workers = Workers(Mock(alive=lambda: [server]), Mock(gather=lambda *call: calls.put(call)))
+    keeper._waiting[number] = Wait(steps=16, since=0.0)
+    async with asyncio.timeout(60), running(draft.stepper._tell_of_versions()):
+        assert await keeper._publish(draft, await draft.stepper.snapshot())
+        step, (worker,) = await calls.get()
+    assert step.is_roll_call and [(each.leg, each.stored) for each in worker.legs] == [(number, 16)]
 
 
 async def test_steps_that_were_never_published_are_not_in_the_next_replica():

@@ -219,6 +219,7 @@ class Owner:
             log.info("cluster %s: a version was not published: %s", self._name, verdict or "the head has changed")
             return False
         draft.parent, draft.weights = draft.parent + 1, {}
+        draft.stepper.note_stored(self._waiting)
         size = 2 * len(halves[0]) + len(halves[1]) + len(packed_lead)
         self._cadence.note_version(began_at, time.monotonic(), size, len(snapshot.legs))
         return True

@@ -11,7 +11,7 @@ import math
 import time
 import zlib
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -134,6 +134,7 @@ class Stepper:
         """Held by whoever moves or reads the weights."""
         self._dismissed: set[SteppingLeg] = set()
         """Legs that found no company. They end once their earlier passes are stored."""
+        self._to_tell: asyncio.Queue[Container[int]] = asyncio.Queue()
         self._is_exact, self._weights, self._parameters = False, 0, b""
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
         self._slow_steps: list[SlowStep] = []
@@ -162,9 +163,18 @@ class Stepper:
 
         return len({*filter(is_waiting, self._unstored), *self._unstored.keys() & self._dismissed} - in_open_steps)
 
+    def note_stored(self, asking: Container[int]) -> None:
+        """A version is published. Those legs hear so at once, and not only with their next step."""
+        self._to_tell.put_nowait(asking)
+
     async def run(self) -> None:
         """A bare task group, once cancelled, would leave the replica in a cycle of references (Python 3.11)."""
-        async with running(self._run_usual_lane(), *map(self._run_slow_lane, self._lanes[1:]), self._call_rolls()):
+        async with running(
+            self._run_usual_lane(),
+            *map(self._run_slow_lane, self._lanes[1:]),
+            self._call_rolls(),
+            self._tell_of_versions(),
+        ):
             await asyncio.Future()
 
     async def end_legs(self, night: int) -> None:
@@ -297,6 +307,12 @@ class Stepper:
             self._admit_new_legs()
             await self._end_dismissed_legs()
             await self._call_roll(each for each in self._legs() if time.monotonic() > each.called_at + ROLL_CALL_S)
+
+    async def _tell_of_versions(self) -> NoReturn:
+        while True:
+            asking = await self._to_tell.get()
+            await self._call_roll(each for each in self._legs() if each.leg.number in asking)
+            await self._end_dismissed_legs()
 
     async def _end_dismissed_legs(self) -> None:
         self._dismissed = {each for each in self._dismissed if each.leg.number in self._state.legs}

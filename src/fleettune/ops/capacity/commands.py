@@ -45,7 +45,7 @@ _NEVER_ASSUMED = "servers", "gpu", "model", "like", "json"
 @click.option("--like", type=click.Path(path_type=Path), help="Measure that rate from a like night's report.json.")
 @click.option("--server-mbit-s", type=_POSITIVE, default=10_000.0, help="Each split server's link to the others.")
 @click.option("--uplink-mbit-s", type=_POSITIVE, default=20_000.0, help="The site's link to the devices.")
-@click.option("--store-mb-s", type=_POSITIVE, default=12.0, help="What the store can write: 12 for each three nodes.")
+@click.option("--store-mb-s", type=_POSITIVE, default=150.0, help="What the store can write: 150 for three nodes.")
 @click.option("--json", is_flag=True)
 def plan(**given: Any) -> None:
     """Project the least that a night can take, and name the limit that binds."""

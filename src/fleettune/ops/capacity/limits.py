@@ -22,7 +22,7 @@ WINDOW_SHARE = 0.75
 """Servers are counted so as to finish in this share of the window."""
 LEG_PASSES = 32
 FEWEST_VERSIONS = 32
-"""A cluster's in one night. A store with room for more gets more, up to one a second."""
+"""A cluster's in one night. Its budget of bytes may allow more."""
 KEPT_VERSIONS = KEPT_ROUNDS + 2
 """A cluster's: one from each kept round, its head and its release."""
 LONG_DAY = math.exp(NormalDist(-(SIZE_SPREAD**2) / 2, SIZE_SPREAD).inv_cdf(0.99))
