@@ -92,7 +92,7 @@ class Blobs:
         raise BlobMissing(f"The store has no sound copy of {key}.")
 
     async def delete(self, *keys: str) -> None:
-        """Nothing else removes a blob. In a folder or a bucket, a node that was paused may repeat this when it wakes."""
+        """Nothing else removes a blob. In a folder or a bucket, a paused node may repeat this when it wakes."""
         if not (names := {self._name(key): self._group_of(key) for key in keys if KEY.fullmatch(key)}):
             return
         await self._confirm()
