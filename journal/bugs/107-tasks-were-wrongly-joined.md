@@ -1,6 +1,6 @@
 # 107. Tasks that look alike were wrongly joined
 
-**Open**, in part.
+**A limit**: it needs the operator's word. Tasks that look alike cost little to share, and [loss cannot count tasks](../census.md). Once they are declared, devices are placed among them by loss.
 
 **Showed.** On `workload --text` with nothing declared, `subject` shared `genus`'s cluster, and in some seeds `category` did too. On `--code`,
 Python and C share one. Simulated on 120 devices of 120 examples, six seeds of `--text` trained 17% of their examples in another task's cluster.
@@ -40,9 +40,7 @@ seven fleets of eight, where a quarter of the examples had been misplaced. But i
 Looking for twins with five devices a side, and not twelve, found those of six devices in 11 fleets of 16, and cut one task in two in 1 of 32. A task in pieces learns
 little and nothing unites it, so neither was kept.
 
-**Test.** `test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers`. What is left is shown by
-`test_two_small_tasks_of_one_form_each_get_a_cluster`, an expected failure, and by one of the first test's three fleets with 60 labels, for
-which no centre is proposed.
+**Test.** `test_twins_on_a_few_devices_share_a_cluster_until_they_are_declared`, and `test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers`, of which one fleet with 60 labels is an expected failure.
 
 **Cost.** A fingerprint and a centre are two bytes longer, and the form and the labels have 7% more noise. A small labelling task that used to hide in another's
 cluster can now be cut in two. A task of free text in which some depots give only stock answers may be taken for two.

@@ -1,6 +1,6 @@
 # 119. A fleet of tiny devices never found its tasks
 
-**Open.**
+**A limit**: it needs the operator's word. Twelve fingerprints of eight examples have a mean whose noise is 1.0 long, and tasks lie 0.5 to 0.9 apart. Such devices now always train, and [are placed rightly once the tasks are declared](../census.md).
 
 **Showed.** Thirty simulated devices of three tasks, with 3 to 10 examples a night each, shared one cluster for ten nights in all of eight fleets.
 
@@ -20,6 +20,6 @@ among them, the same fleets misplaced nothing.
   all did, on the tenth night. But three of six fleets of *one* labelling task were then cut in two or three, since the sketches that a device keeps do not have the labels that show an overlap.
   It was not kept. Keeping those labels too is what is left to try.
 
-**Test.** `test_tasks_are_found_in_a_fleet_whose_devices_all_have_a_few_examples_a_night`, an expected failure.
+**Test.** `test_devices_that_all_have_a_few_examples_a_night_share_a_cluster_until_their_tasks_are_declared`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # 121. A small fleet that grew by depots with favourite labels was cut in two
 
-**Open**, in part.
+**Mended** for depots that share their rarer labels, by [the census](../census.md): a group founds a cluster only if most of its devices fit no other, and one that founds none is no longer refused. Depots with hardly a label in common still look like tasks, and need `retire --into`. What follows is from before.
 
 **Showed.** Two simulated devices of one labelling task, with 80 examples a night and favourite labels of their own, were joined by one more on each of ten nights. Seven of sixteen
 such fleets ended with a second cluster, in which two of those had no device. Before [repeats were counted](107-tasks-were-wrongly-joined.md), nine did.
@@ -19,8 +19,7 @@ two blurred centres only, left three cut. Made-up depots with one label for 60% 
 But of 120 simulated devices that brought a second labelling task to a fleet of two, 40 were refused, against one. To them the first cluster looks as it does to a depot with another favourite:
 far away, and with no label that the noise lets them see. It was not kept.
 
-**Test.** `test_depots_found_no_cluster_beside_one_whose_favourite_labels_are_hidden_by_noise`. What is left is shown by
-`test_a_small_fleet_that_grows_by_depots_with_favourite_labels_stays_in_one_cluster`, an expected failure.
+**Test.** `test_a_small_fleet_that_grows_by_depots_with_favourite_labels_stays_in_one_cluster`.
 
 **Cost.** Two labelling tasks that look alike need more devices to be parted. Twelve devices of `subject` and `category` shared a cluster in 6 fleets of 12, against 3. That ends when
 the fleet grows or the tasks are declared, and nothing unites a task in pieces. A device in doubt waits some seconds each night.

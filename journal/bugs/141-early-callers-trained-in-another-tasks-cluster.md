@@ -1,6 +1,6 @@
 # 141. A first night's early callers trained in another task's cluster
 
-**Open.**
+**Mended** by [the census](../census.md), for devices that are switched on as the round opens. One that comes on after a very small first caller has trained can still share its cluster for a night, since nobody waits for an absent device. What follows is from before.
 
 **Showed.** Ten simulated devices of three tasks called in waves of 1, 2, 4 and 3, and each wave finished before the next began. On that first night 12% of their examples trained in another task's
 cluster, and on the second 1%. With real servers and 24 devices that called over 40 seconds, no device of one task did.
@@ -31,6 +31,6 @@ one device is switched off.
 - A run was surely a stray if another of the device's runs, surely of another task, was nearer to its cluster. In those 30 fleets, 4.3% of the examples were misplaced, against 8.1%, and 9.0% missed their night,
   against 6.4%. It did nothing for devices of one task. A run of twenty examples can found no cluster, so this mostly trades one fault for another.
 
-**Test.** `test_the_second_caller_of_a_first_night_does_not_train_in_the_first_callers_task` and `test_an_early_caller_with_a_few_examples_of_two_tasks_does_not_train_both_in_one_cluster`, expected failures.
+**Test.** `test_a_small_first_caller_does_not_draw_another_task_into_its_cluster` and `test_a_small_device_of_two_tasks_trains_each_in_its_cluster_though_it_calls_first`.
 
 **Cost.** None.

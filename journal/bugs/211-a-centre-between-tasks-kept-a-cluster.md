@@ -1,6 +1,6 @@
 # 211. A centre between tasks kept a cluster, and each task then founded another
 
-**Open** in part: for first callers of three or more labelling tasks.
+**Mended** by [the census](../census.md), which has no first callers. What follows is from before.
 
 **Showed.** A task trained in one cluster on its first night, and founded a second on the next ([finding 19](../promise-runs.md)). That run's centres were not kept, so its cause is inferred.
 Of 100 simulated fleets like it, with 14 devices of three tasks that called over some seconds, 21 ended with four clusters.
@@ -25,7 +25,7 @@ labelling tasks, 8 got a cluster too many, against 15. None of 200 fleets of 2 t
 **An attempt that failed.** Keeping only the largest part of every group left none of those 80 with a cluster too many. But three depots that brought a new labelling task to a fleet of twelve,
 each with one label for most of its answers, were then refused in 8 fleets of 20, against none. A spare cluster loses nothing and retires itself, so it was not kept.
 
-**Test.** `tests/coordinator/test_blended_centres.py`, where what is left is expected to fail.
+**Test.** `test_the_order_of_calling_does_not_change_the_first_clusters`.
 
 **Cost.** A regrouping of 5,000 fingerprints takes 0.7 s of CPU, against 0.4. Two strays of different tasks no longer found one cluster for both, unless [the fleet is larger and they may be depots](222-a-pair-of-depots-founded-no-cluster.md), so each is treated as a device that is alone with its task.
 A first centre is more often one device's fingerprint, and so more blurred.

@@ -1,6 +1,6 @@
 # 222. Two depots of a new task founded no cluster, or one each
 
-**Open** in part: in a fleet of ten or fewer they can still get one each.
+**Mended** by [the census](../census.md), which hears both devices before it founds anything. What follows is from before.
 
 **Showed.** Two devices took up one task, and a stock answer was 10% of one's lines and 60% of the other's. Among twelve devices they were refused night after night. Among four, each got a cluster.
 Before [the fix that caused it](211-a-centre-between-tasks-kept-a-cluster.md) they had one cluster on their first night.
@@ -14,6 +14,6 @@ Before [the fix that caused it](211-a-centre-between-tasks-kept-a-cluster.md) th
 **What is left.** Two labelling tasks lie 0.5 apart too, and their prompts' part of a fingerprint is all noise. The same rule was tried in small fleets: of 80 simulated ones with four devices and three tasks,
 38 then put two tasks in one cluster, against none. So there the parts stay apart, and each device founds its own.
 
-**Test.** `test_two_depots_of_a_new_task_found_one_cluster_though_only_one_often_gives_a_stock_answer`, whose small fleet is expected to fail.
+**Test.** `test_two_depots_of_a_new_task_found_one_cluster_though_only_one_often_gives_a_stock_answer`.
 
 **Cost.** In a larger fleet, two lone devices of two labelling tasks can again found one cluster for both.

@@ -111,7 +111,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 104 | [Held-back lines were trained after a lost disk](104-held-back-lines-were-trained-after-a-lost-disk.md) | mended |
 | 105 | [Lines that were held back before a restore or a rebase could stay out of training](105-lines-held-back-before-a-rebase-stayed-out.md) | mended |
 | 106 | [Status hid why a night stood still, and believed any device's count](106-status-hid-why-a-night-stood-still.md) | mended |
-| 107 | [Tasks that look alike were wrongly joined](107-tasks-were-wrongly-joined.md) | open in part |
+| 107 | [Tasks that look alike were wrongly joined](107-tasks-were-wrongly-joined.md) | a limit |
 | 108 | [The same wrong labels on two nights pass as a change](108-the-same-wrong-labels-on-two-nights.md) | mended |
 | 109 | [The start gate waits when it cannot tell](109-the-start-gate-waits-when-it-cannot-tell.md) | a limit |
 | 110 | [Undoing a rebase left examples untrained, and called them saved](110-undoing-a-rebase-skipped-examples.md) | mended |
@@ -123,9 +123,9 @@ The rest were found while those were mended, or were known limits. What is open 
 | 116 | [A fetch by root left files that the device could not replace](116-a-fetch-by-root-locked-the-device-out.md) | mended |
 | 117 | [After a loss, or on a clone, the last few lines of a span were trained again](117-a-few-lines-of-a-span-were-trained-again.md) | open in part |
 | 118 | [A few odd lines stopped a device's training for good](118-a-few-odd-lines-stopped-a-device.md) | mended |
-| 119 | [A fleet of tiny devices never found its tasks](119-a-fleet-of-tiny-devices-found-no-tasks.md) | open |
+| 119 | [A fleet of tiny devices never found its tasks](119-a-fleet-of-tiny-devices-found-no-tasks.md) | a limit |
 | 120 | [A GPU's budget was too small, and nothing caught running out of memory](120-a-gpu-could-run-out-of-memory.md) | mended |
-| 121 | [A small fleet that grew by depots with favourite labels was cut in two](121-a-growing-fleet-with-favourite-labels-was-cut-in-two.md) | open in part |
+| 121 | [A small fleet that grew by depots with favourite labels was cut in two](121-a-growing-fleet-with-favourite-labels-was-cut-in-two.md) | mended |
 | 122 | [A half-cut worker kept its whole branch out of every step](122-a-half-cut-worker-kept-its-branch-out.md) | mended |
 | 123 | [A hold sets honest devices' examples aside for good](123-a-hold-sets-honest-examples-aside.md) | open |
 | 124 | [A late retry of a saved update was refused](124-a-late-retry-of-a-saved-update-was-refused.md) | mended |
@@ -145,7 +145,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 138 | [An idle owner kept its last snapshot](138-an-idle-owner-kept-its-last-snapshot.md) | mended |
 | 139 | [Under other templates, calls were still not scored, and reasoning was dropped](139-calls-and-reasoning-were-still-misread.md) | mended |
 | 140 | [Clones that ran at once undid each other's legs until they were refused](140-clones-undid-each-others-legs.md) | mended |
-| 141 | [A first night's early callers trained in another task's cluster](141-early-callers-trained-in-another-tasks-cluster.md) | open |
+| 141 | [A first night's early callers trained in another task's cluster](141-early-callers-trained-in-another-tasks-cluster.md) | mended |
 | 142 | [A fetch could fail beside another, or after a kill or a power cut](142-fetches-broke-one-another.md) | mended |
 | 143 | [Examples that `forget` erased could be written back](143-forgotten-examples-could-come-back.md) | mended |
 | 144 | [After a lost disk, held-back lines counted as saved, and hid missing ones](144-held-back-lines-hid-missing-ones.md) | mended |
@@ -215,7 +215,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 208 | [`status` named a revoked device night after night](208-status-named-a-revoked-guest.md) | mended |
 | 209 | [The rule for copies ignored order, and took a list's days for copies](209-the-rule-for-copies-ignored-order.md) | mended |
 | 210 | [`status` called a first night's tail that of round 0](210-a-first-nights-tail-was-called-round-0s.md) | mended |
-| 211 | [A centre between tasks kept a cluster, and each task then founded another](211-a-centre-between-tasks-kept-a-cluster.md) | open in part |
+| 211 | [A centre between tasks kept a cluster, and each task then founded another](211-a-centre-between-tasks-kept-a-cluster.md) | mended |
 | 212 | [A clone and its original put the same examples in two fingerprints](212-a-clone-fingerprints-its-originals-examples.md) | open in part |
 | 213 | [An aggregator that reached one store node took every cluster, again and again](213-a-cut-off-aggregator-took-every-cluster.md) | mended |
 | 214 | [A device kept its task's old name](214-a-device-kept-a-tasks-old-name.md) | mended |
@@ -226,7 +226,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 219 | [An adapter that a device kept, because a release failed it, was deleted after a week](219-a-kept-adapter-was-deleted-after-a-week.md) | mended |
 | 220 | [A lone founder confirmed its own change of answers](220-a-lone-founder-confirmed-its-own-change.md) | mended |
 | 221 | [A night that was cut off judged the next](221-a-night-that-was-cut-off-judged-the-next.md) | mended |
-| 222 | [Two depots of a new task founded no cluster, or one each](222-a-pair-of-depots-founded-no-cluster.md) | open in part |
+| 222 | [Two depots of a new task founded no cluster, or one each](222-a-pair-of-depots-founded-no-cluster.md) | mended |
 | 223 | [A release by hand discarded the night in which its cluster was retired](223-a-release-discarded-a-retired-clusters-last-night.md) | mended |
 | 224 | [A restore left a withheld device with no adapter, night after night](224-a-restore-left-a-withheld-device-with-nothing.md) | mended |
 | 225 | [A retirement gave devices that had not measured a far worse adapter](225-a-retirement-moved-devices-that-had-not-measured.md) | mended |
