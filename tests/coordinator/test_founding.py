@@ -101,6 +101,14 @@ def test_a_third_tasks_devices_do_not_join_labels_to_the_free_answers_that_they_
     assert founding.judge(fleet.state, heard, quorum=2).record.founded
 
 
+@pytest.mark.parametrize(("overlaps", "is_founded"), [([1, 2, 3], True), ([], False)])
+def test_labels_that_could_be_a_clusters_found_their_own_only_if_their_depots_overlap(overlaps, is_founded):
+    fleet, (first, *others) = Fleet(), map(wire.encode_centre, 0.1 * np.eye(4, wire.WIDTH) + [[0], [0.1], [0.1], [0.1]])
+    fleet.write(records.Regroup(0, {}, [records.NewCluster(first, None)], "by hand", others))
+    witnesses = {f"van{row}": Sighting(1 + row % 3, overlaps, 100, fits=[0]) for row in range(9)}
+    assert bool(founding.judge(fleet.state, witnesses, quorum=2).record.founded) == is_founded
+
+
 def test_twins_are_not_joined_by_the_labels_that_they_share():
     fleet, (one_D, other_D) = Fleet(), np.zeros((2, wire.WIDTH))
     one_D[wire.PAIRING], other_D[wire.PAIRING] = 0.005, -0.005

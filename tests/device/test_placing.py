@@ -90,6 +90,14 @@ async def test_a_change_to_other_labels_in_mid_queue_waits_for_a_census_and_foun
         assert await night(servers, van=sums(340) + desks) == {"c1": 40, "c2": 300}
 
 
+async def test_a_device_ends_in_the_cluster_of_its_latest_work_though_earlier_work_waited_for_a_census(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await night(servers, van=sums(200))
+        assert await night(servers, van=sums(200) + chats(200) + sums(40, 200)) == {"c1": 40, "c2": 200}
+        assert servers.ledger.state.devices["van"].cluster == "c1"
+
+
 async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path, monkeypatch):
     def unreachable(*_, **__):
         failures.append(TryAgain("no split server answers"))

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Sequence
 from statistics import fmean
+from typing import NamedTuple
 
 from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
@@ -25,6 +26,14 @@ TRIES = 8
 """To measure losses, over about half a minute. Sketches then decide alone."""
 
 
+class _Latest(NamedTuple):
+    """An example of the device's latest work, as the night's first placing found it. The device ends in its cluster."""
+
+    grouping: int
+    digest: int
+    cluster: str
+
+
 class Placing:
     """One device's choices in one round. `first` is always the index of the next example in `backlog.examples`."""
 
@@ -41,6 +50,7 @@ class Placing:
         """For what each run last waited, by its first example's digest."""
         self._cluster = ""
         """That in which the examples in memory were placed, if any."""
+        self._latest: _Latest | None = None
         self.centres = pb.Centres()
 
     @property
@@ -50,7 +60,13 @@ class Placing:
 
     def clusters_of(self, examples: Examples, tasks: Sequence[str]) -> list[str]:
         """The cluster of each of some consecutive examples, which is blank if its work is surely no cluster's."""
-        return Chooser(self._sketcher, examples, tasks, self._losses).clusters(self.centres)
+        chooser = Chooser(self._sketcher, examples, tasks, self._losses)
+        clusters, latest = chooser.clusters(self.centres), self._latest
+        if (index := chooser.latest_work) is not None and (not latest or latest.grouping == self.centres.grouping):
+            self._latest = _Latest(self.centres.grouping, examples.digests[index], clusters[index])
+        elif latest and latest.digest in examples.digests:
+            self._latest = latest._replace(cluster=clusters[examples.digests.index(latest.digest)])
+        return clusters
 
     def read(self, backlog: Backlog) -> None:
         """Sketches the examples that are in memory."""
@@ -67,6 +83,8 @@ class Placing:
         self.chooser.describe(request, self.centres, first)
         if self._cluster:
             request.cluster, request.is_surely_stray = self._cluster, False
+        if request.backlog.total == request.backlog.position and self._latest and self._latest.cluster:
+            request.cluster = self._latest.cluster  # earlier work that waited for a census was trained after it
         request.has_waited = examples.digests[run.start] in self._waiting
         waits = request.is_surely_stray
         request.fingerprint = fingerprints.latest(examples, first, run.stop, waits)

@@ -5,7 +5,7 @@ but each has a few examples with the others' favourite labels: they *overlap*. C
 belong to one cluster, and only those that are joined to no cluster's found a new one.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
 import numpy as np
@@ -66,7 +66,7 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
             middle_F = forms_CF[[sightings[name].nearest for name in heard]].mean(axis=0)
             is_within_C = np.linalg.norm(forms_CF - middle_F, axis=1) < reaches_C
             old = [index for index in owned if is_within_C[index]]
-        doubters = sum(not taken.isdisjoint(sightings[name].fits) for name in heard)
+        doubters = sum(_doubts(sightings[name], new, taken) for name in heard)
         is_apart = 2 * doubters <= len(heard) or has_twin_C[new].any()
         if old:
             for index in new:
@@ -80,6 +80,15 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
             proposed += new
     why = _why(len(founded), len(founders))
     return Founding(Regroup(state.grouping, kept, founded, why, [centres[at] for at in sorted(proposed)]), founders)
+
+
+def _doubts(sighting: Sighting, own: Sequence[int], taken: Set[int]) -> bool:
+    """Whether a witness of the centres `own` could be of a cluster that has those `taken`.
+
+    One that has the favourite labels of two more of its own group's centres, and of none of theirs, could not.
+    """
+    has_shown = taken.isdisjoint(sighting.overlaps) and len({*own} & {*sighting.overlaps} - {sighting.nearest}) >= 2
+    return not (has_shown or taken.isdisjoint(sighting.fits))
 
 
 def _why(clusters: int, devices: int) -> str:

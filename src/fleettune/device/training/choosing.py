@@ -109,6 +109,11 @@ class Chooser:
             )
         ]
 
+    @property
+    def latest_work(self) -> int | None:
+        """An example near the end of the last run that is long enough to be the device's work."""
+        return max((run.stop - SHORTEST for run in self._runs if run.stop - run.start >= wire.TELLING), default=None)
+
     def run_at(self, first: int) -> Run:
         """The run of that example. After the last example, the last run."""
         return next((run for run in self._runs if first < run.stop), self._runs[-1])
