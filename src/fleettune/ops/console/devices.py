@@ -51,7 +51,8 @@ def device_nights(ledger: lines.Transcript) -> dict[tuple[str, int], DeviceNight
                 night.cluster, night.excuse = line.cluster or night.cluster, line.excuse or night.excuse
             case lines.Leg():
                 night = night_of_update[f"u{line.leg}"] = nights[line.device, line.night]
-                night.called, night.last_leg, night.cluster = True, line, line.cluster
+                night.called, night.last_leg = True, line
+                night.cluster = night.cluster if line.is_rehearsal else line.cluster
             case lines.Update():
                 night = nights[line.device, line.trained_for]
                 night.finished_at = line.t
