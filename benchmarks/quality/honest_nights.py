@@ -50,7 +50,8 @@ def main(
     rng.shuffle(pool)
     sizes = [rng.lognormvariate(-0.25, 0.7) for _ in range(devices)]
     outcomes, behind, releases, started = [], Counter[int](), dict[str, list[str]](), time.monotonic()
-    with running_site(folder.resolve(), f"coordinator.held_back={Settings.held_back}", *settings) as site:
+    shipped = f"coordinator.held_back={Settings.held_back}", f"coordinator.quorum={Settings.quorum}"
+    with running_site(folder.resolve(), *shipped, *settings) as site:
         for night in range(1, nights + 1):
             for device, size in enumerate(sizes):
                 count = round(examples * size * rng.uniform(0.5, 1.5) / (1 if night % QUIET_EVERY else 10))
