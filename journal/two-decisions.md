@@ -6,6 +6,47 @@ three devices of five with rotated labels were held on one night and believed on
 
 **The choice.** The device knows what it has, so it decides. Only the operator knows whether answers have changed, so the operator is asked.
 
+The same three nights now give `released`, `held`, `held`, and `export` and the devices stay at 64 of 64.
+
+## What it costs a sound fleet
+
+`python -m benchmarks.quality.honest_nights`, through the real commands: devices of uneven size, 30% idle each night, and every fourth night a tenth as large. Each row was run twice, with other seeds, before and after
+the example queue and the quorum came. No threshold was changed on these runs. banking77 is PolyAI's, DialogSum is by Chen and others, and XQuAD is DeepMind's. The last two have their prompts cut to fit the small model.
+
+| Task | Model | Devices | Verdicts | Held | Unmeasured | Devices' mornings 0, 1, 2, 3 and 4 releases behind |
+| --- | --- | --- | --- | --- | --- | --- |
+| banking77 | small | 10 | 25, 25 | 0, 0 | 3, 9 | 480, 15, 4, 1, 0 |
+| banking77, 3% wrong labels | small | 16 | 20, 20 | 1, 1 | 7, 4 | 596, 37, 5, 1, 1 |
+| banking77 | SmolLM2-135M | 4 | 10, 10 | 1, 0 | 3, 3 | 69, 11, 0, 0, 0 |
+| made-up damage notes, 5% wrong labels | small | 6 | 25, 25 | 0, 0 | 5, 12 | 300, 0, 0, 0, 0 |
+| DialogSum | small | 5 | 12, 7 | 0, 0 | 0, 0 | 120, 0, 0, 0, 0 |
+| XQuAD | small | 4 | 9, 10 | 0, 0 | 0, 3 | 77, 3, 0, 0, 0 |
+
+Of 198 nights, 3 were held (2 of the first 101, and 1 of 97). All three were quiet nights that raised the held-back loss, by 10 to 56%. One device of 90 was over three releases behind, on one morning.
+
+**A quarter were `unmeasured`**, which loses nothing and delays a release: 22 by tonight's examples and 27 by earlier ones. Tonight's did not count so in 0.1.0, unless the rise was clear. The longest run was nine nights, on a task that was
+already learnt but for its wrong labels. The tolerance counts from the release that measured best, by luck too, and while nothing is released the earlier examples never change. That rule is 0.1.0's. It was left alone, since the other
+side of it is small losses that add up. Comparing directly with the best release, on fresh examples, is the thing to try.
+
+## How much noise a device allows
+
+From 397 comparisons that devices made in five of the first runs, on 1 to 24 examples each. For a worse version, the 120 of them in which the fleet's mean gain was over 0.1 of `badness` were reversed.
+
+| A release is worse if its rise is over 1% and | Sound releases turned down | Worse ones turned down |
+| --- | --- | --- |
+| nothing more | 37.5% | 92% |
+| one standard error | 11.8% | 68% |
+| **two** | 5.3% | 52% |
+| three | 2.3% | 40% |
+
+Two is the cluster's rule too, and was chosen before this was measured. So a device's few examples catch only half of the steps back of one night's learning. The cluster's vote is what stops those. The device's is for harm to its own work
+alone, as when a release has forgotten its task. Moving the link is the other way round: the adapter in use has the benefit of the doubt.
+
+## Size
+
+The coordinator's `releases/` and the ledger's five files of the gate went from 1,817 lines to 1,085 as this landed, with approval and trials added. That is 60%, where the aim was half. With the device's side, and the state and the records,
+it went from about 2,900 to 2,390: the decision that left the coordinator came to the device. Fourteen files of tests of the old rules became 108 cases on one harness, `tests/support/gate.py`, with a state machine.
+
 ## Numbers on demand
 
 Promise 2 forbids handing a device a release under a lower number than it has trained on. 0.1.0 renumbered releases ahead of need, at five kinds of record, and devices fetched in rising order, so one download
