@@ -61,6 +61,24 @@ def test_a_first_caller_waits_only_so_long_and_is_then_a_shift_of_its_own():
     assert night.admit("d0", LONGEST_S) == Admission(1, lacks_company=True)
 
 
+def test_a_first_shift_waits_only_once_and_is_not_refused_before_others_could_rehearse_for_it():
+    (night := Night(6)).call("d0")
+    night.assign("d0", lacks_company=True)
+    assert night.admit("d0") == Admission(1, lacks_company=True)
+    night.finish(*night.names[1:])
+    assert night.admit("d0") is None
+
+
+def test_a_wait_for_company_begins_anew_after_an_absence():
+    (night := Night(6)).call("d0")
+    device = night.state.devices["d0"]
+    for at in 1, 11, 21:
+        night.write(r.Waiting("d0", 1, "c1"), at=at)
+    assert company.waited_s(device, 31) == 30 and company.waited_s(device, 600) == 0
+    night.write(r.Waiting("d0", 1, "c1"), at=600)
+    assert company.waited_s(device, 605) == 5
+
+
 def test_with_a_quorum_of_one_nobody_waits():
     (night := Night(100)).finish(*night.names[1:])
     night.call("d0")

@@ -61,7 +61,7 @@ async def test_a_small_device_that_keeps_other_hours_is_taught_its_own_labels_in
         work = {name: notes(COMMON, 400, seed) for seed, name in enumerate(FLEET)}
         work["small"], devices = notes(COMMON | OWN, 160, 7), servers.ledger.state.devices
         nights = [start(servers, name, work[name]) for name in (FLEET if is_late else ["small"])]
-        await servers.until(lambda: all(devices[each].done for each in FLEET) or devices["small"].alone_since)
+        await servers.until(lambda: all(devices[each].done for each in FLEET) or devices["small"].waiting_since)
         nights += [start(servers, name, work[name]) for name in (["small"] if is_late else FLEET)]
         await asyncio.gather(*nights)
         assert {name: device.position for name, device in devices.items()} == dict.fromkeys(FLEET, 392) | {"small": 152}

@@ -4,30 +4,38 @@ from fleettune.ledger.records import Assignment, SetEpochs, Waiting
 from fleettune.ledger.state import Cluster, Device, State
 from fleettune.wire.refusals import Reason
 
+HERE_S = 30.0
+"""A device with no leg counts as present for so long after the ledger has heard of it."""
+
+
+def hear(state: State, device: Device) -> None:
+    """A wait for company begins anew after an absence, since nobody rehearses for a device that is away."""
+    if state.time > device.heard_at + HERE_S:
+        device.waiting_since = None
+    device.heard_at = state.time
+
 
 def begin_round(device: Device) -> None:
     """Called before the last round's facts are cleared. A round that it missed changes nothing."""
     if device.backlog_report:
         device.was_left_out = device.excuse in (Reason.NO_COMPANY, Reason.TOO_LATE)
         device.earlier_backlog = device.backlog
-    device.alone_since, device.is_waiting, device.rehearsed = None, False, 0
+    device.waiting_since, device.lacks_company, device.rehearsed = None, False, 0
 
 
 def note_waiting(state: State, record: Waiting) -> str | None:
     if not state.round.open or record.round != state.round.number or record.device not in state.devices:
         return f"the device has no part in round {record.round}"
     end_rehearsal(state, device := state.devices[record.device])
-    device.heard_at = state.time
+    hear(state, device)
     if record.cluster in state.centres:
-        device.cluster, device.is_waiting = record.cluster, True
-        device.alone_since = state.time if device.alone_since is None else device.alone_since
+        device.cluster = record.cluster
+        device.waiting_since = state.time if device.waiting_since is None else device.waiting_since
     return None
 
 
 def note_assignment(state: State, device: Device, record: Assignment) -> None:
-    device.heard_at, device.is_waiting = state.time, False
-    if not record.lacks_company:
-        device.alone_since = None
+    device.heard_at, device.waiting_since, device.lacks_company = state.time, None, record.lacks_company
 
 
 def may_rehearse(state: State, cluster: Cluster) -> bool:

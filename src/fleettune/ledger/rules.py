@@ -192,7 +192,7 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
     if (device := state.devices.get(record.device)) is None or device.revoked:
         return Rejected("the device is not enrolled")
     device.backlog_report, device.backlog = record, max(device.backlog, record.total - device.position)
-    device.heard_at = state.time
+    company.hear(state, device)
     if record.mean_answer >= 1:
         device.mean_answer = record.mean_answer
     if device.excuse in (None, *OWN_LIMITS):

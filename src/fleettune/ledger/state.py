@@ -144,10 +144,10 @@ class Device(Struct, gc=False):
     earlier_backlog: int = 0
     """The same, of the last round in which it called."""
     heard_at: float = 0.0
-    alone_since: float | None = None
-    """When it began to wait for company, unless it has had some since."""
-    is_waiting: bool = False
-    """Whether it waits for company now."""
+    waiting_since: float | None = None
+    """When its present wait for company began."""
+    lacks_company: bool = False
+    """Whether its latest leg of this round began without."""
     was_left_out: bool = False
     """Whether it was refused for want of company, in the last round in which it called."""
     rehearsed: int = 0

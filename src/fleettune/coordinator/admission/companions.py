@@ -11,14 +11,14 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import company
 from fleettune.coordinator.rounds.timing import LONGEST_WAIT_SHARE
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.company import may_rehearse
+from fleettune.ledger.company import HERE_S, may_rehearse
 from fleettune.ledger.records import Waiting
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
 
 HOLD_S, LOOK_EVERY_S = 3.0, 0.05
 """A call is held for so long, so that its device starts as soon as there is company, or a need for it."""
-SAY_EVERY_S = company.HERE_S / 3
+SAY_EVERY_S = HERE_S / 3
 
 
 class Companions:
@@ -34,11 +34,11 @@ class Companions:
                 break
             if counted := self._view.company(cluster):
                 now, longest_s = self._ledger.now(), LONGEST_WAIT_SHARE * state.round.window_s
-                waited_s = 0.0 if device.alone_since is None else now - device.alone_since
+                waited_s = company.waited_s(device, now)
                 most = min(self._settings.quorum, self._slots or self._settings.quorum)
                 if admission := company.admit(counted, device, most, waited_s, longest_s):
                     return admission
-                if not device.is_waiting or now > device.heard_at + SAY_EVERY_S:
+                if device.waiting_since is None or now > device.heard_at + SAY_EVERY_S:
                     await self._record_waiting(name, cluster)
             await asyncio.sleep(LOOK_EVERY_S)
         return None

@@ -9,13 +9,14 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from fleettune.ledger.company import HERE_S
 from fleettune.ledger.release_state import lot
 from fleettune.ledger.state import Device, State
 from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.wire.refusals import Reason, Refused
 
-HERE_S, HERE_IN_A_LEG_S = 30.0, 90.0
-"""A device counts as present for so long after the ledger has heard of it. A leg is heard of only with versions."""
+HERE_IN_A_LEG_S = 90.0
+"""A device with a leg counts as present for so long after a version has named it."""
 SUMMONS_S = 30.0
 """How long a device waits for finished ones to rehearse."""
 RESERVE = 64
@@ -82,6 +83,11 @@ class Admission(NamedTuple):
     """Whether that is fewer than its cluster should have."""
 
 
+def waited_s(device: Device, now: float) -> float:
+    """How long it has waited for company without a break."""
+    return 0.0 if device.waiting_since is None or now > device.heard_at + HERE_S else now - device.waiting_since
+
+
 def admit(company: Company, device: Device, most: int, waited_s: float, longest_s: float) -> Admission | None:
     """None if the device must wait. Raises `Refused` if it has waited for company long enough, and may not do without.
 
@@ -93,10 +99,12 @@ def admit(company: Company, device: Device, most: int, waited_s: float, longest_
     if present >= quorum:
         others = company.in_legs - (device.leg is not None)
         return None if is_rationed and others * REHEARSERS_EACH > company.rehearsing else Admission(quorum)
-    if waited_s < max(SUMMONS_S, longest_s if company.awaited else 0):
-        return None
-    if device.was_left_out or not company.gone:
+    may_do_without = device.was_left_out or not company.gone
+    has_waited = waited_s >= max(SUMMONS_S, longest_s if company.awaited else 0)
+    if may_do_without and (has_waited or device.lacks_company):
         return Admission(present, lacks_company=True)
+    if not has_waited:
+        return None
     keeps = f"it keeps {device.remaining:,} examples for the next round"
     if company.awaited:
         raise Refused(Reason.NO_COMPANY, f"too few of its cluster's devices are switched on to train with, so {keeps}")

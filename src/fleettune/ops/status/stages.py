@@ -41,7 +41,7 @@ def stage_of(state: State, device: Device, now: float) -> Stage:
     if device.done:
         return "unusable" if device.is_blocked_by_data else "done"
     leg = state.legs.get(device.leg or 0)
-    if device.is_waiting and state.round.open and now < device.heard_at + SILENT_S:
+    if device.waiting_since is not None and state.round.open and now < device.heard_at + SILENT_S:
         return "alone"
     if leg and leg.assignment.round == state.round.number:
         return "training" if now < leg.heard_at + SILENT_S else "silent"
