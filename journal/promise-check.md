@@ -32,15 +32,15 @@ The harness that recorded calls. Its limits, chances, delays and kinds of night 
 | `examples_once` | U4; D1 to D3, P6 | `updates.positions_follow_on`; `examples.py` | D4 only counted cases, and is no longer shown as checked. **P6** passes over new examples that a device measures to place them. D1 allows one more acknowledgement of what `retrain` ordered. D2 excuses fewer: not for lines that equal saved ones. |
 | `tasks` | D5, R10, R11 | `examples.py` | |
 | `versions`, and the reader | V1 to V4, V6 to V8, R9 | `versions.py` | |
-| `gradients`, `allowance` | G1 to G6, S1 | `gradients.py` | **G6**, as reworded, also allows the median of what was known at the first leg, and takes backlogs from the ledger. An allowance may not rise. |
+| `gradients`, `allowance` | G1 to G6, S1 | `gradients.py` | **G6**, as reworded, goes by the median of what the ledger knew at the first leg, and by that leg's allowance if that is less. |
 | `secrets` | P1 to P4 | `examples.py` | P3 also seeks the start of every example. **P4**: the tap now notes each fingerprint's examples, and none may be in two. A second fingerprint of one backlog passes only if it is shown to be of others ([finding 18](promise-runs.md#findings)). |
-| `stalls` | F2, F3, F5, F6, F12, F15, D7 | `stalls.py` | Rehearsals are not work that waits. **F6**, as reworded, allows 40 s more, but not with the small model. |
-| `rounds` | F4, F11, F13, R3's verdict; F8, R4 | `stalls.py`; `commands.py` | **F13** takes a refused device as done, as its row always said ([finding 15](promise-runs.md#findings)). F4 still flags that device, unless it found no company. It allows eight held-back examples for each cluster, as devices now keep. |
+| `stalls` | F2, F3, F5, F6, F12, F15, D7 | `stalls.py` | Rehearsals are not work that waits. **F6**, as reworded, allows 45 s with any model but the small one. |
+| `rounds` | F4, F11, F13, R3's verdict; F8, R4 | `stalls.py`; `commands.py` | **F13** takes a refused device as done, as its row always said ([finding 15](promise-runs.md#findings)). F4 still flags that device, unless it was refused for want of company and the record shows that it had none. It allows the run's held-back examples for each cluster. Neither row counts a device that was told it is too old, which R18 judges. |
 | `operator` | R7, R8, R12, F10, S2; V5, R3 | `commands.py`; `releases.py` | **R3**, as reworded, compares weights and not numbers, and excuses a device that reported the release worse. It now also judges nights with no new release ([finding 29](promise-runs.md#findings)), and the rig waits long enough for it to have cases. |
 | `adapters` | U12, R1, V5's exports; R2 | `adapters.py`; `releases.py` | |
 | `plant.py`, 30 falsehoods | | `falsehoods.py`, with more | Those that needed a probe to have happened by chance now add one. They are judged only by the checks of the calls, as before. |
 
-The list of `tests/promises/`. Its functions are in `histories/`, changed only as the designs were: G6 as above; rehearsals are no lost legs in U17; a new cluster's hold goes back to the base model in R2; F16 asks nothing for a leg that the tap shows was never opened; and U4 goes by the rows that a device chose. Those marked * need the emulator's workload, and the rig has the check beside them.
+The list of `tests/promises/`. Its functions are in `histories/`, changed only as the designs were: G6 as above; rehearsals are no lost legs in U17; a new cluster's hold goes back to the base model in R2; F13 does not call the downtime of a restore or an upgrade idle; F16 asks nothing for a leg that the tap shows was never opened; and U4 goes by the rows that a device chose. Those marked * need the emulator's workload, and the rig has the check beside them.
 
 | Was | Is | Was | Is |
 | --- | --- | --- | --- |
@@ -64,6 +64,12 @@ Its trial on loopback is the rig's nights `machines` and `clock`: the same nine 
 CI's run and the campaign's keep their seeds, sizes and settings. What differs: there are four machines; a third of the devices misbehave;
 a killed device may get an old disk too; and the examples are the rig's, with one broken line a night and none over the token limit, which the emulator's runs still have.
 Without `nft` and `ip` CI's run is skipped, and `.ci/run` installs them.
+
+## A second reading
+
+Another model, which wrote none of this, compared the old checks with the new. It found every check, limit and falsehood carried over, and these places looser, which were then mended:
+F4 allowed eight held-back examples in a run that holds none back, and took a refusal for want of company on the server's word; G6 allowed the larger of the old and the new median;
+any slow step of a night excused any lone step; and four rows had lost words of the second list. It also found that a fix of bug 147 had exempted empty updates from U3 and U13, and an unanswered pass from G4. Those exemptions were taken out.
 
 ## What nothing here checks
 

@@ -85,6 +85,8 @@ class Run(Record):
         self.ledger = _in_one_sequence([line for line in files.ledger if not self.is_lost(line["t"])])
         self.calls = {name: [c | {"device": name} for c in its if "call" in c] for name, its in files.records.items()}
         [fleet] = self.noted("devices")
+        settings = dict(each.split("=", 1) for each in fleet.get("settings", ()))
+        self.held_back = int(settings.get("coordinator.held_back", 8))
         self.model = Path(fleet["model"])
         self.devices = {name: {"slowdown": 10 if name in fleet["slow"] else 1} for name in fleet["devices"]}
         self.histories = {name: self._surviving(name, files.histories[name]) for name in self.devices}

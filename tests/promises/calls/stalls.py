@@ -9,11 +9,12 @@ from typing import NamedTuple
 from tests.promises.calls.run import Cases, Run, describe, grouped, unless
 from tests.promises.histories import liveness
 
-PAUSE_S, STALL_S, VERSION_S, BUDGET_S = 60, 30, 15, 40
+PAUSE_S, STALL_S, VERSION_S, BUDGET_S = 60, 30, 15, 45
 OWN_FAULT_S, SERVER_FAULT_S = 62, 20
 """For how long after its end a fault counts as near."""
-HELD_BACK = 8
 NO_COMPANY = ("no_company", "too_late")
+TOGETHER = ("calm", "single", "marooned", "rolling", "examined", "census", "machines", "clock")
+"""The nights in which all devices are on from the start, and servers fail only one at a time."""
 TOO_OLD = "another release"
 IN_TURN = ("machines", "clock")
 """The nights whose faults come one at a time, and so excuse nothing."""
@@ -72,8 +73,11 @@ def nothing_waits_long(run: Run) -> Cases:
 
 
 def versions_come_soon(run: Run) -> Cases:
-    """F6. The small model's versions are well within the budget, so they do not wait for it."""
-    limit_s = VERSION_S + BUDGET_S * (run.model.name != "small")
+    """F6. The small model's versions are well within the budget, so they do not wait for it.
+
+    Any other may wait for 40 s, and for its own writing.
+    """
+    limit_s = VERSION_S if run.model.name == "small" else BUDGET_S
     for line in run.updates():
         for version, _ in run.named[line["update"]][:1]:
             if not line["carried"] and not run.during(line["t"] - SERVER_FAULT_S, version["t"]):
@@ -136,11 +140,11 @@ def devices_are_merged_in_full(run: Run) -> Cases:
         night, disks_lost = close["night"], run.disks_lost(device, last=close["t"])
         if not disks_lost or all(run.nights[each] in IN_TURN for each in range(1, night + 1)):
             had = sum(each.night <= night for each in written[device])
-            why = run.last_check_in(device, before=close["t"]).get("refused", "not refused")
+            why = (said := run.last_check_in(device, before=close["t"])).get("refused", "not refused")
             what = f"{device} had {saved} of {had} saved when night {night} closed ({why})"
             turns = {(e["trained_for"], e["cluster"]) for e in run.updates() if e["device"] == device}
             more = len(turns := {each for each in turns if each[0] <= night}) - len({each[0] for each in turns})
-            yield unless(saved >= had - HELD_BACK * (night + more + disks_lost) or why in NO_COMPANY, what)
+            yield unless(saved >= had - run.held_back * (night + more + disks_lost) or _was_alone(run, said), what)
 
 
 def nobody_is_left_out_twice(run: Run) -> Cases:
@@ -167,6 +171,16 @@ def nothing_crashes(run: Run) -> Cases:
     for path in sorted(run.run.glob("logs/*.log")):
         errors = Counter(TRACEBACK.findall(path.read_text(errors="replace")))
         yield unless(not errors, f"{path.name} has tracebacks: {dict(errors)}")
+
+
+def _was_alone(run: Run, check_in: dict) -> bool:
+    """Whether it was refused for want of company, in a night that can part devices, and truly had none."""
+    if check_in.get("refused") not in NO_COMPANY or run.nights[check_in["sent"]["round"]] in TOGETHER:
+        return False
+    passes = (call for call in run.every("Backward") if check_in["t"] - 10 < call["t"] < check_in["t"])
+    tickets = (run.tickets[call["sent"]["stamp"][0]] for call in passes if "got" in call)
+    beside = {each["device"] for each in tickets if each["cluster"] == check_in["sent"].get("cluster")}
+    return len({each for each in beside if not run.is_slow(each)} - {check_in["device"]}) < 2
 
 
 def _overdue(run: Run, what: str) -> Cases:

@@ -57,17 +57,12 @@ def in_one_version(run: Run) -> Cases:
             yield f"u{leg} of {call['device']} is in another cluster's version"
 
 
-def _is_recovered(run: Run, each: Merged) -> bool:
-    """Its device was killed in mid-leg, so its passes are in the replica and the update itself is empty."""
-    return any(line["leg"] == each.line["leg"] for line in run.events("recovered"))
-
-
 def have_weight(run: Run) -> Cases:
     """U3."""
     for each in merged(run):
         weight = each.ticket.get("weight", 0)
         what = f"{each.name}, {each.receipt['examples']} examples in night {each.ticket['night']}, weighs {weight:.1e}"
-        yield unless(each.is_muted or ((each.weight or _is_recovered(run, each)) and weight > NEXT_TO_NOTHING), what)
+        yield unless(each.is_muted or (each.weight and weight > NEXT_TO_NOTHING), what)
 
 
 def positions_follow_on(run: Run) -> Cases:
@@ -159,9 +154,7 @@ def carried_keep_their_weight(run: Run) -> Cases:
     """U13."""
     for each in merged(run):
         if each.call["got"].get("carried"):
-            yield unless(
-                each.weight or each.is_muted or _is_recovered(run, each), f"{each.name} was carried, and has no weight"
-            )
+            yield unless(each.weight or each.is_muted, f"{each.name} was carried, and has no weight")
 
 
 def recounts_are_true(run: Run) -> Cases:

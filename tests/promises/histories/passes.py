@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from itertools import accumulate
+from math import inf
 from statistics import median_high
 
 from tests.promises.histories.safety import Breaches
@@ -68,30 +69,26 @@ def retraining_is_bounded(record: Record) -> Breaches:
                 yield f"{leg['device']} moved the server half with the same examples again and again"
 
 
-def allowances(record: Record) -> dict[tuple[int, str], int]:
-    """By night and cluster: four times the median of its devices' examples.
+def allowances(record: Record) -> dict[tuple[int, str], float]:
+    """By night and cluster: four times the median of its devices' examples, and no more than its first leg says.
 
-    That is of all that they had in the night, or of what was known at its first leg, when one that had yet to call
-    counted as what it last had.
+    That is as they were known at that leg, when a device that had yet to call counted as what it last had.
+    Release 0.1.0, whose legs say nothing, went by the whole night.
     """
-    sizes, last, at_first_leg, members = Counter[tuple[str, int]](), Counter[str](), {}, defaultdict(set)
+    sizes, last, firsts, members = Counter[tuple[str, int]](), Counter[str](), {}, defaultdict(set)
     for line in record.ledger:
         if line["kind"] == "backlog" and (size := line["total"] - line["position"]):
             key = line["device"], line["night"]
             last[line["device"]] = sizes[key] = max(sizes[key], size)
         elif line["kind"] == "leg":
             members[key := (line["night"], line["cluster"])].add(line["device"])
-            if key not in at_first_leg:
-                at_first_leg[key] = last.copy()
-    return {
-        (night, cluster): ALLOWANCE_TIMES
-        * max(
-            median_high(sizes[each, night] for each in devices),
-            median_high(at_first_leg[night, cluster][each] for each in devices),
-            FEWEST_USUAL,
-        )
-        for (night, cluster), devices in members.items()
-    }
+            if key not in firsts:
+                firsts[key] = line.get("allowance"), last.copy()
+    allowed = {}
+    for (night, cluster), (said, known) in firsts.items():
+        usual = median_high(known[each] if said else sizes[each, night] for each in members[night, cluster])
+        allowed[night, cluster] = min(said or inf, ALLOWANCE_TIMES * max(usual, FEWEST_USUAL))
+    return allowed
 
 
 def pull_is_bounded(record: Record) -> Breaches:
@@ -111,27 +108,28 @@ def pull_is_bounded(record: Record) -> Breaches:
 
 
 def steps_have_company(record: Record) -> Breaches:
-    """U21. A step may take several turns.
+    """U21. A step may take several turns. One that is short of its quorum counts the slow step that follows it.
 
-    A slow lane's step counts those that stepped beside it, and one step of the usual lane may count it in return.
+    What a slow step counts, no record shows.
     """
-    legs, slow_steps, short_steps = record.by("leg", "leg"), Counter(), defaultdict(list)
+    legs, short = record.by("leg", "leg"), {}
     for update in record.replica_updates():
         turns, slow = defaultdict(list), {each["step"] for each in update.get("slow_steps", [])}
         for part in update["legs"]:
             for turn in part["steps"]:
                 turns[turn].append(legs.get(part["leg"], part))
-        key = update["cluster"], update["night"]
         for step in update.get("turns", []):
-            its = [leg for turn in step for leg in turns[turn]]
+            its, replica = [leg for turn in step for leg in turns[turn]], (update["cluster"], update["replica"])
             devices, quorum = {leg["device"] for leg in its}, max((leg.get("quorum", 1) for leg in its), default=0)
-            if not slow.isdisjoint(step):
-                slow_steps[key] += 1
-            elif len(devices) < quorum:
-                short_steps[key].append(f"{step} of {update['update']} has {sorted(devices)}, for a quorum of {quorum}")
-    for key, steps in short_steps.items():
-        if len(steps) > slow_steps[key]:
-            yield f"beside {slow_steps[key]} slow steps, {len(steps)} lack company: {steps[-1]}"
+            if slow.isdisjoint(step):
+                if replica in short:
+                    yield short.pop(replica)
+                if len(devices) < quorum:
+                    short[replica] = (
+                        f"step {step} of {update['update']} has {sorted(devices)}, for a quorum of {quorum}"
+                    )
+            else:
+                short.pop(replica, None)
 
 
 def stamps(record: Record) -> Breaches:
@@ -147,10 +145,7 @@ def stamps(record: Record) -> Breaches:
     served = record.served()
     for line in record.updates():
         for witness in (trained.get(line["leg"]), served.get(line["leg"])):
-            if witness and (
-                witness["version"] != legs[line["leg"]]["version"]
-                or witness["steps"] + bool(witness.get("unanswered")) < line["steps"]
-            ):
+            if witness and (witness["version"] != legs[line["leg"]]["version"] or witness["steps"] < line["steps"]):
                 yield f"the two halves of {line['update']} differ in version or steps"
     for line in record.events("injected"):
         if line["what"] == "replay" and line["answer"] not in ("stale_stamp", "no_slot", "unanswered"):

@@ -40,11 +40,9 @@ def updates_once(record: Record) -> Breaches:
             yield f"{update} was not saved as it was sent"
         if update not in sent and (line["device"], line["trained_for"]) not in record.cut_short:
             yield f"{update} was saved, and never sent"
-    empty = {f"u{line['leg']}" for line in record.events("recovered")}  # their own layers' gradient died with them
     for version in record.lines("version"):
-        weights = dict(zip(version["updates"], version["weights"], strict=False))
-        is_weighed = all(name in empty or (weight and weight > 0) for name, weight in weights.items())
-        if len(version["weights"]) != len(version["updates"]) or not is_weighed:
+        weights = version["weights"]
+        if len(weights) != len(version["updates"]) or not all(weight and weight > 0 for weight in weights):
             yield f"version {version['version']} names an update and gives it no weight"
 
 

@@ -46,7 +46,7 @@ class Data:
         self._written: list[Example] = []
         self._public: set[str] = set()
         operator.run("workload", POOL.parent, "--easy", "--devices", 1, "--heldout", 4000, "--seed", options.seed)
-        operator.note(devices=names, feeds=options.feeds, slow=sorted(slow), model=str(model))
+        operator.note(devices=names, settings=options.settings, slow=sorted(slow), model=str(model))
         self._pool = {task: pool_of(task)[UNSEEN:] for task in TASKS}
         self.feeds = {name: feeds.KINDS[kind](name, operator) for name, kind in zip(names, cycle(options.feeds))}
 
