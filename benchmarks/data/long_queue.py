@@ -1,4 +1,4 @@
-"""A device's memory, time and disk for a queue or a followed file of so many examples, each in a process of its own.
+"""A device's memory, processor time and disk for a queue or a followed file of so many examples, each in a process of its own.
 
     python -m benchmarks.data.long_queue 1000 1000000
 
@@ -27,11 +27,11 @@ from fleettune.wire import fleet_pb2 as pb
 
 def trial(way: str, count: int) -> dict[str, object]:
     figures: dict[str, object] = {"way": way, "examples": count}
-    since = time.monotonic()
+    since = time.process_time()
 
     def lap(name: str) -> None:
         nonlocal since
-        figures[f"{name}_s"] = round(-since + (since := time.monotonic()), 3)
+        figures[f"{name}_s"] = round(-since + (since := time.process_time()), 3)
 
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)

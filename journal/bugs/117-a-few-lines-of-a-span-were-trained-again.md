@@ -1,6 +1,6 @@
 # 117. After a loss, or on a clone, the last few lines of a span were trained again
 
-**Open** in part: where a device's lines often repeat.
+**Mended for the queue** by [an identity for each example](../example-identity.md). Each writer has a queue of its own, so clones share only rows that are the same examples. Of a followed file that two clones append to, the shared untrained lines are parked. Test: `tests/device/test_histories.py`. What follows is of release 0.1.0.
 
 **Showed.** Two clones appended to a file that had three untrained lines, and both trained those: a third of generated histories.
 So did a wiped device whose file had lost all but a few trained lines. Both reported examples as missing.

@@ -1,6 +1,6 @@
 # 123. A hold sets honest devices' examples aside for good
 
-**Open.**
+**Mended** by [an identity for each example](../example-identity.md). `fleettune retrain TASK --round N --except DEVICE` has devices add that night's rows again, once. Test: `tests/ops/operator/test_queue_commands.py`. What follows is of release 0.1.0.
 
 **Showed.** Three devices of five had wrong labels for a night. The hold set all 1,366 examples aside, the other two devices' 190 too. `status` says so, but nothing trains them again.
 

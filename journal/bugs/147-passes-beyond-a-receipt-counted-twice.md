@@ -1,6 +1,6 @@
 # 147. Passes beyond a receipt counted twice
 
-**Open** in part.
+**Open** in part: passes that reach a version only after their leg's recount, or whose recount no aggregator answers.
 
 **Showed.** In nights with faults, 6% to 14% more examples moved a replica than were saved. A leg that was cut off after three passes, with a receipt for two, handed in the gradient of all three.
 
@@ -20,7 +20,7 @@ In an emulated night of 24 devices and 13,439 examples, split servers were kille
 
 A device that was stopped gave up its wait for the recount, and so had examples learnt twice in 2 of 3 such stops. It now waits as any other does.
 
-**Still open.** A device that dies, or that no aggregator answers in time, or that loses the reply to a pass which is then stored, or whose pass is stored over 6 s late. A tester saw 32 to 128 examples of a leg learnt twice so, in 2 of 4 power cuts of the store's leader. A longer wait was not tried: it would add to a stall that is already near 30 s. Such a pass cannot be taken out, for the reason in [10](10-a-revocation-missed-a-cluster-that-its-device-had-left.md). The next leg could leave those examples out of the replica's sum,
+**Was still open.** A device that dies, or that no aggregator answers in time, or that loses the reply to a pass which is then stored, or whose pass is stored over 6 s late. A tester saw 32 to 128 examples of a leg learnt twice so, in 2 of 4 power cuts of the store's leader. A longer wait was not tried: it would add to a stall that is already near 30 s. Such a pass cannot be taken out, for the reason in [10](10-a-revocation-missed-a-cluster-that-its-device-had-left.md). The next leg could leave those examples out of the replica's sum,
 but no server can tell that they are the same examples, and if the device's files had changed it would acknowledge some that were never learnt. That would need a bookmark with each pass, and was not built.
 
 **Failed attempt.** The ledger counted a lost leg's stored examples as saved when its device asked for the next. A real device was killed after 160 of its 400 examples, and started again. None was trained twice.
@@ -28,7 +28,10 @@ But its bookmark did not have them, so it left 160 out as unsure and called as m
 
 A recount does not help a device that has died. Its own layers' gradient and its bookmark die with it, so it would have to write both to disk before each pass. That was not built.
 
-**Test.** `tests/aggregator/test_closing.py`, `tests/device/test_recounting.py`, `test_a_leg_that_is_cut_off_hands_in_only_the_passes_that_its_receipt_counts` and `test_a_revocation_alone_loses_nothing_of_an_honest_device`. `test_no_example_is_in_the_replica_twice_after_a_lost_leg` is expected to fail.
+**Mended for a device that dies, and for a lost reply.** A leg's rows and its ticket are now [on the disk before its first pass](../example-identity.md#a-kill-in-mid-leg), which is what that attempt lacked.
+After a restart the device asks for a recount, and hands in an update of zeros with the bookmark of just those rows. A recount also counts a last pass whose reply never came.
+
+**Test.** `tests/aggregator/test_closing.py`, `tests/device/test_recounting.py`, `test_a_leg_that_is_cut_off_hands_in_only_the_passes_that_its_receipt_counts` and `test_a_revocation_alone_loses_nothing_of_an_honest_device`.
 
 **Cost.** A device holds half an update's bytes for each pass that its receipt does not count yet: at rank 4, 10 KB with the small model and 0.2 MB at 1B. Its plan does not count them: with the small model, a long leg that gets no receipt at all holds 0.8 MB, where the least plan has 6.7 and the usual one 23.
 A roll call has one more field, and a round's last versions wait up to 3 s for a split server that does not answer it.

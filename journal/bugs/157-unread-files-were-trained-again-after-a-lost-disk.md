@@ -1,6 +1,6 @@
 # 157. Files that could not be read on the night after a lost disk were trained again
 
-**Open** in part: a few lines that were picked out of a saved file before a loss.
+**Mended for the queue** by [an identity for each example](../example-identity.md). A queue is not read again after a loss. Followed files that return are found by the bookmark's 24 spans; lines picked out of one across a loss are a stated limit. Test: `tests/device/test_catching_up.py`. What follows is of release 0.1.0.
 
 **Showed.** A device that had lost its state folder started before its data disk was mounted, or with one file unreadable. On the
 next night it trained those saved examples again. In generated histories of appends, rotations, unreadable nights and losses, 14%

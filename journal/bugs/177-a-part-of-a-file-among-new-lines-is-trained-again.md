@@ -1,6 +1,6 @@
 # 177. Part of a saved file, mixed with new lines beside it, is trained again
 
-**Open.**
+**Mended for the queue and `--files unique`** by [an identity for each example](../example-identity.md). Under `--files unique` equal lines are one example in any file. Otherwise a new path is new data, by rule. Test: `test_with_unique_a_cumulative_sorted_file_and_its_exports_are_trained_once`. What follows is of release 0.1.0.
 
 **Showed.** Half of a saved file was shuffled among 50 new lines in a second file. All 150 were trained, in silence.
 

@@ -1,6 +1,6 @@
 # 198. After a restart, held-back examples went to another task's cluster
 
-**Open** in part: nothing is held back of a task that turns up after such a restart, if the first has taken all of the night's eight.
+**Mended** by [an identity for each example](../example-identity.md). Each cluster has its own held-back rows, chosen at its first leg of the night. Test: `test_a_task_that_turns_up_after_a_restart_in_mid_round_has_examples_held_back`. What follows is of release 0.1.0.
 
 **Showed.** Devices of two tasks were restarted in mid-round, and one line had been appended to the older file. Each cluster was measured on the other's examples, both were held, and all 5,379 examples of the night were set aside.
 A second task's lines that turned up during a restart did the same to their cluster. And lines that had waited for a cluster left it `unmeasured` on the night that they trained.

@@ -1,6 +1,6 @@
 # 217. A small saved file with a few repeats is trained again when it is reordered and added to
 
-**Open** in part: a few saved lines among many new ones.
+**Mended for the queue and `--files unique`** by [an identity for each example](../example-identity.md). Nothing is inferred from how often lines repeat. A rewritten path's known lines are unsure, and one example under `--files unique`. Test: `tests/device/test_histories.py`. What follows is of release 0.1.0.
 
 **Showed.** In made-up histories of files of 10 to 250 lines, of which one in 20 repeated another, and which were filtered, shuffled and added to, about one trained line in 12 had been trained before. With no repeats, none had.
 Beside another file whose lines mostly repeat, a file that was shuffled and added to was trained again whole, even if its lines had ids.

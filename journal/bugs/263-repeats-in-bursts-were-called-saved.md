@@ -1,5 +1,7 @@
 # 263. New lines that came in bursts, or sorted, were called saved and never trained
 
+**Mended** by [an identity for each example](../example-identity.md). No run of equal lines is taken for evidence. They are unsure if their path is rewritten, and `--files replace` trains them. Test: `test_an_overwritten_files_known_lines_are_unsure_until_the_user_says_replace`. What follows is of release 0.1.0.
+
 **Showed.** Each day's file had 40 items from a stock of 200, each written up to 12 times in a row, and replaced the last. Over a quarter of all lines were called saved, and none of those was trained.
 So were a third of a day's sorted draws where a few items were favoured, and now and then a first line that equalled the day before's last.
 
@@ -11,7 +13,7 @@ So were a third of a day's sorted draws where a few items were favoured, and now
 
 **Failed attempt.** Taking such runs for no match at all trained the sorted days whole. But a log full of repeats that had lost a line here and there would then be trained again, so it was not kept.
 
-**Open** where a file that replaces another opens with just the line that ended it, and no line has repeated so far, or where two sorted files share a run against odds of a thousand to one. That was 5 lines in about 12,000 made-up days.
+**Was open** where a file that replaces another opens with just the line that ended it, and no line has repeated so far, or where two sorted files share a run against odds of a thousand to one. That was 5 lines in about 12,000 made-up days.
 Calling a single such line unsure was tried. It leaves the line of a log that is erased but for its last unsure too, which looks the same, and failed `test_only_the_new_examples_are_trained`. `test_a_new_files_first_line_is_trained_though_it_equals_the_last_of_the_file_that_it_replaces` is an expected failure.
 
 **Test.** `test_so_are_those_that_come_in_bursts`, `test_honest_repeats_that_fall_into_a_run_by_chance_are_not_called_saved` and the next, and for the other side `test_a_log_full_of_repeats_that_loses_every_twelfth_line_is_still_saved`.

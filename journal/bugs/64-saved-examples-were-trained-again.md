@@ -1,5 +1,7 @@
 # 64. Saved examples were trained again
 
+**Mended for the queue** by [an identity for each example](../example-identity.md). A queued example is in one state folder only, so a device under a new name has none to train again. The search for a former name was removed with the matching of content: a depot's device that loses every note trains its followed files again, which is a stated limit. Test: `test_a_machine_that_loses_every_note_trains_only_its_new_queue_under_its_next_name`. What follows is of release 0.1.0.
+
 **Showed.** After one night of unreadable files, all but 100,000 lines were new again. So was every conversation whose
 turns an application had marked as read. A wiped device with a depot's token joined under a new name, and trained
 everything again in silence.
@@ -37,7 +39,7 @@ told from a lost one. And a thief with the depot's key, who knew 16 lines that n
 files unsure. A malformed bookmark is now none, and an inherited filter casts no doubt if it is crowded. The thief can still make unsure the files of which it knows lines. It cannot
 have an unknown line called saved, which takes its sum.
 
-**Open** if those 16 lines are gone or have changed, or the state folder's path has, or the device had fewer, or over half of them were repeats.
+**Was open** if those 16 lines are gone or have changed, or the state folder's path has, or the device had fewer, or over half of them were repeats.
 `test_a_newcomer_with_a_few_lines_trains_none_twice` is expected to fail.
 
 **No fix.** With no note, a machine shows nothing but its examples, and two honest devices can have the same few. Any rule that takes those for

@@ -321,7 +321,8 @@ class Backlog:
 
     def _parts(self, which: str, *values: object) -> Iterator[list[int]]:
         """These rows in windows of equal size, since a short last one would say little of its task."""
-        which, after = f"FROM rows WHERE {which} AND id > ? AND id <= {self._last}", 0
+        # The index of states would have all the rest sorted again for each window.
+        which, after = f"FROM rows NOT INDEXED WHERE {which} AND id > ? AND id <= {self._last}", 0
         with self._database.reading() as db:
             count = one(db, f"SELECT count(*) {which}", *values, after)
         size = count and math.ceil(count / math.ceil(count / self._most_rows))
