@@ -1,4 +1,4 @@
-"""A device's memory, processor time and disk for a queue or a followed file of so many examples, each in a process of its own.
+"""A device's memory, processor time and disk for a queue or a followed file of so many examples.
 
     python -m benchmarks.data.long_queue 1000 1000000
 

@@ -259,3 +259,12 @@ def test_an_order_that_a_restore_has_undone_is_not_followed(tmp_path):
     machine.night()
     machine.ledger.restore(backup)
     assert machine.night() == []
+
+
+def test_no_example_that_is_trained_again_is_held_back(tmp_path):
+    machine = Machine(tmp_path, held_back=4, leg_size=200)
+    machine.queue.add(numbered(range(100)))
+    first = machine.night()
+    machine.ledger.retrains.append(pb.Retrain(number=7, cluster="c1", round=1))
+    machine.queue.add(numbered(range(100, 120)))
+    assert [each for each in machine.night() if each < 100] == first and machine.ledger.held_back[4:] == [110]

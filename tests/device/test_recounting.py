@@ -7,10 +7,12 @@ import pytest
 
 from fleettune.device import recounting
 from fleettune.device.limits import Limits
+from fleettune.device.training.leg import Leg
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 from tests.device.test_night import Meddler, history, night
+from tests.support.fleets import ENCODER
 from tests.support.servers import running_servers, sums
 
 EXAMPLES = 80
@@ -54,11 +56,12 @@ async def test_no_example_is_in_the_replica_twice_after_a_lost_split_server(tmp_
         assert sum(each["tokens"] for each in sent) == tokens
 
 
-async def test_a_stored_pass_whose_reply_was_lost_is_not_trained_again(tmp_path):
+async def test_a_stored_pass_whose_gradient_never_reached_its_device_is_the_only_one_trained_again(tmp_path):
     async with running_servers(tmp_path) as servers:
         sent = await trained(servers, link := LosingItsServer(servers, loses_the_reply=True))
-        assert (sent[0]["update"], sent[0]["steps"]) == (link.lost.update_id, 2)
-        assert servers.ledger.state.devices["a"].pull == EXAMPLES
+        assert (sent[0]["update"], sent[0]["steps"]) == (link.lost.update_id, 1)
+        assert servers.ledger.state.devices["a"].pull == EXAMPLES + link.lost.stored_examples - sent[0]["examples"]
+        assert sum(each["tokens"] for each in sent) == sum(len(ENCODER.encode(*pair).ids) for pair in sums(EXAMPLES))
 
 
 class Killed(BaseException):
@@ -67,8 +70,8 @@ class Killed(BaseException):
 
 @pytest.mark.parametrize("file", ["the same", "replaced"])
 async def test_no_example_is_in_the_replica_twice_or_lost_after_a_kill_in_mid_leg(tmp_path, file):
-    def die_in_the_third_pass(call, reply):
-        if call is calls.BACKWARD and reply.stamp.step == 2:
+    def die_after_the_third_pass(call, reply):
+        if call is calls.FORWARD and reply.stamp.step == 3:
             raise Killed
         return reply
 
@@ -76,7 +79,7 @@ async def test_no_example_is_in_the_replica_twice_or_lost_after_a_kill_in_mid_le
         await servers.start_all(codec="exact")
         await servers.open_round(["a"])
         with pytest.raises(Killed):
-            await night(servers.device("a", sums(EXAMPLES), Meddler(servers.link("a"), die_in_the_third_pass)))
+            await night(servers.device("a", sums(EXAMPLES), Meddler(servers.link("a"), die_after_the_third_pass)))
         await night(again := servers.device("a", sums(EXAMPLES, seed=0 if file == "the same" else 1000)))
         await servers.until(lambda: servers.ledger.state.settled)
         first, *later = history(servers, "a", "sent")
@@ -114,5 +117,26 @@ def test_a_device_that_is_stopped_still_waits_for_its_last_pass_to_be_stored(mon
         stored = pb.Receipt(steps=3 if time.monotonic() > stepped_at + 0.9 else 2)
         return pb.RecountReply(receipt=pb.Sealed(body=stored.SerializeToString()))
 
-    receipt = recounting.recount(SimpleNamespace(call=answer), ["aggregator"], limits, 0, pb.Stamp(step=3), stepped_at)
+    receipt = recounting.recount(
+        SimpleNamespace(call=answer), ["aggregator"], limits, 0, pb.RecountRequest(stamp=pb.Stamp(step=3)), stepped_at
+    )
     assert pb.Receipt.FromString(receipt.body).steps == 3
+
+
+async def test_a_leg_that_is_recovered_after_a_kill_has_the_update_that_it_would_have_had(tmp_path, monkeypatch):
+    def die(leg, half):
+        lost.append(update(leg, half))
+        monkeypatch.undo()
+        raise Killed
+
+    lost, recovered, update = [], [], Leg.update
+    monkeypatch.setattr(Leg, "update", die)
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(codec="exact")
+        await servers.open_round(["a"])
+        with pytest.raises(Killed):
+            await night(servers.device("a", sums(EXAMPLES)))
+        monkeypatch.setattr(Leg, "update", lambda *both: recovered.append(update(*both)) or recovered[-1])
+        await night(servers.device("a", sums(EXAMPLES)))
+    assert (recovered[0].factors, recovered[0].loss) == (lost[0].factors, lost[0].loss)
+    assert not (tmp_path / "a/passes").exists()

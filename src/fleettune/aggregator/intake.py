@@ -97,7 +97,7 @@ class Intake:
             give_up_at = time.monotonic() + RECOUNT_HOLD_S
             while leg.stored_steps < sure_steps and (left_s := give_up_at - time.monotonic()) > 0:
                 await self._ledger.changed(self._ledger.state.sequence, left_s)
-        if leg.stored_steps > request.stamp.step:
+        if leg.stored_steps > request.stamp.step + request.HasField("had"):
             raise Refused(Reason.STALE_STAMP, "a pass is stored whose gradient the device has not had")
         receipt = pb.Receipt(
             leg=leg.number,
@@ -108,7 +108,11 @@ class Intake:
             answer_tokens=leg.stored_answer_tokens,
             seconds=leg.heard_at - leg.assigned_at,
         )
-        return pb.RecountReply(receipt=self._context.seal.sign(receipt) if receipt.steps else None)
+        if leg.stored_steps > request.stamp.step:  # the ledger has only the sums, so the device's word bounds them
+            receipt.steps = request.stamp.step
+            for name in "examples", "tokens", "answer_tokens":
+                setattr(receipt, name, min(getattr(receipt, name), getattr(request.had, name)))
+        return pb.RecountReply(receipt=self._context.seal.sign(receipt) if receipt.steps and receipt.examples else None)
 
     async def hand_in(self, device: str, request: pb.HandInRequest) -> pb.HandInReply:
         receipt = self._context.seal.verify(request.receipt, pb.Receipt, device)

@@ -8,21 +8,17 @@ from itertools import chain, takewhile
 from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
-from fleettune.device.recounting import final_count, recount
+from fleettune.device.recounting import recount
 from fleettune.device.rehearsal import MOST_KEPT, Repertoire, later_epochs
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.leg import Leg
-from fleettune.model.adapter import initial_adapter, of_layers, pack
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, in_batches
-from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
-from fleettune.model.recipe import update_rank
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
-from fleettune.wire.tensors import update_codec
 
 _ENDED = Reason.LEG_VOID, Reason.NO_SLOT, Reason.STALE_STAMP
 StopIn = Callable[[int, str], int]
@@ -53,8 +49,9 @@ class Legs:
     def run(
         self, night: int, base: BaseModel, reply: pb.CheckInReply, backlog: Backlog, stop_in: StopIn, waited_s: float
     ) -> None:
-        leg, position = Leg(self._link, base, reply.ticket), self._disk.position
+        leg, position = Leg(self._link, base, reply.ticket, self._disk.leg_log), self._disk.position
         ticket = leg.ticket
+        self._disk.leg_log.begin(night=night, ticket=reply.ticket.SerializeToString().hex())
         self._link.hang_up()
         first = position - backlog.first
         stop = min(first + ticket.max_examples, stop_in(first, ticket.cluster))
@@ -83,27 +80,22 @@ class Legs:
         self._repertoire.add(ticket.cluster, examples[: pending.receipt.examples])
         self._hand_in(pending)
 
-    def recover(self, config: ModelConfig) -> None:
-        """Hands in the stored passes of a leg in which the device was killed, so that they are not trained again.
-
-        They have trained the server's layers. What they added to the device's own was lost, so the update is zero.
-        """
-        if not (lost := self._disk.lost_leg()):
+    def recover(self, base: BaseModel) -> None:
+        """Hands in the stored passes of a leg in which the device was killed, so that they are not trained again."""
+        if not (begun := next(iter(self._disk.leg_log), None)):
             return
-        night, reply = lost
-        ticket = pb.Ticket.FromString(reply.ticket.body)
-        aggregators = self._servers.hello().aggregators or reply.aggregators
-        if receipt := final_count(self._link, aggregators, self._limits, closing_bytes(config, ticket), ticket):
-            nothing = initial_adapter(config, update_rank(ticket.rank))
-            factors = pack(of_layers(nothing, range(ticket.cut)), update_codec(Codec(ticket.codec)))
-            request = pb.HandInRequest(receipt=receipt, factors=factors)
-            self._disk.record(night, "recovered", leg=ticket.leg, steps=pb.Receipt.FromString(receipt.body).steps)
-            self._hand_in(PendingUpdate(night, ticket.cluster, self._disk.position, list(aggregators), request))
+        night, aggregators = begun[0]["night"], list(self._servers.hello().aggregators)
+        leg = Leg(self._link, base, pb.Sealed.FromString(bytes.fromhex(begun[0]["ticket"])), self._disk.leg_log)
+        ask = partial(recount, self._link, aggregators, self._limits, closing_bytes(base.config, leg.ticket))
+        if self._disk.committed_leg == leg.ticket.leg and (request := leg.recover(ask)):
+            self._disk.record(night, "trained", **leg.summary(), recovered=True)
+            self._hand_in(PendingUpdate(night, leg.ticket.cluster, self._disk.position, aggregators, request))
         else:
             self._disk.give_up_leg()
 
     def _hand_in(self, pending: PendingUpdate) -> None:
         pending.request.bookmark = self._disk.bookmark_for(pending)
+        self._disk.leg_log.erase()  # the update may need its room
         self._disk.put_pending(pending)
         self.deliver()
 

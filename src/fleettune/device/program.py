@@ -117,7 +117,7 @@ class Device:
             self._adopting.begin(hello)
             self._start_replacing([*hello.replace, *self._own_rules])
             self._check_model(hello)
-            self._legs.recover(self._base.config)
+            self._legs.recover(self._base)
             self._fetch_if_due(hello)
             why = self._train(hello) if hello.open else "the round has closed"
         except Refused as refusal:
@@ -320,7 +320,7 @@ class Device:
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 waited_s, ticket = time.monotonic() - started, pb.Ticket.FromString(reply.ticket.body)
-                rows = backlog.commit_leg(position, ticket, reply.SerializeToString())
+                rows = backlog.commit_leg(position, ticket)
                 self._disk.record(self._night, "chosen", leg=ticket.leg, position=position, rows=rows)
                 self._legs.run(self._night, self._base, reply, backlog, self._placing.leg_stop, waited_s)
 

@@ -21,44 +21,32 @@ CALL_BYTES = 12_000
 
 
 def recount(
-    link: Link, aggregators: Sequence[str], limits: Limits, update_bytes: int, stamp: pb.Stamp, stepped_at: float
+    link: Link,
+    aggregators: Sequence[str],
+    limits: Limits,
+    update_bytes: int,
+    request: pb.RecountRequest,
+    stepped_at: float,
 ) -> pb.Sealed | None:
     """Asks at once, and if some passes are not stored yet, again when they have had time to be, even if stopped."""
-    ask = partial(_ask, link, aggregators, limits, update_bytes, stamp)
+    ask = partial(_ask, link, aggregators, limits, update_bytes, request)
     receipt, stored_by = None, stepped_at + STORED_WITHIN_S
     is_early = time.monotonic() < stored_by
     with suppress(Refused):
         receipt = ask()
-        if is_early and not (receipt and pb.Receipt.FromString(receipt.body).steps == stamp.step):
+        if is_early and not (receipt and pb.Receipt.FromString(receipt.body).steps == request.stamp.step):
             time.sleep(max(stored_by - time.monotonic(), 0.0))
             receipt = ask() or receipt
     return receipt
 
 
-def final_count(
-    link: Link, aggregators: Sequence[str], limits: Limits, update_bytes: int, ticket: pb.Ticket
-) -> pb.Sealed | None:
-    """A receipt for all the passes of a leg whose device has forgotten how many it took.
-
-    It asks until two counts agree, since passes may be on their way to a version, or a clone may still be training.
-    """
-    stamp, steps = pb.Stamp(leg=ticket.leg, version=ticket.version, step=2**31), None
-    with suppress(Refused):
-        while True:
-            receipt = _ask(link, aggregators, limits, update_bytes, stamp)
-            if steps == (steps := pb.Receipt.FromString(receipt.body).steps if receipt else 0):
-                return receipt
-            limits.sleep(STORED_WITHIN_S)
-    return None
-
-
 def _ask(
-    link: Link, aggregators: Sequence[str], limits: Limits, update_bytes: int, stamp: pb.Stamp
+    link: Link, aggregators: Sequence[str], limits: Limits, update_bytes: int, request: pb.RecountRequest
 ) -> pb.Sealed | None:
     for address in aggregators[:MOST_ASKED]:
         if not limits.affords(CALL_BYTES + update_bytes):
             raise Refused(Reason.BYTE_CAP, "what is left of the cap is for the update")
         with suppress(TryAgain):
-            reply = link.call(address, calls.RECOUNT, pb.RecountRequest(stamp=stamp), TIMEOUT_S)
+            reply = link.call(address, calls.RECOUNT, request, TIMEOUT_S)
             return reply.receipt if reply.HasField("receipt") else None
     return None

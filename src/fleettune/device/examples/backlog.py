@@ -38,6 +38,8 @@ QUEUE = "the queue"
 """Stands for all added examples among the names of the sources."""
 _ERASED = "its text has been erased"
 _IS_THERE = f"(kind != {Kind.FILE} OR is_open)"
+_IS_NEW = "origin IS NULL"
+"""A row that is trained again could not measure a version fairly."""
 _LATEST_WORK = f"""SELECT id FROM rows WHERE state = {Row.WAITING} AND cluster = own.cluster
     ORDER BY id DESC LIMIT 1 OFFSET {TELLING - 1}"""
 
@@ -176,7 +178,12 @@ class Backlog:
         if len((window := self._load(rows)).rows) < max(1, len(rows)):
             return self.select(most_held_back, spent)
         # From the middle, since the rows at either end may lie beside another task's, and be of that.
-        middle = set(rows[(len(rows) - to_hold[self.cluster] + 1) // 2 :][: to_hold[self.cluster]])
+        with self._database.reading() as db:
+            never_trained = (
+                f"SELECT id FROM rows WHERE id IN (SELECT value FROM json_each(?)) AND {_IS_NEW} ORDER BY id"
+            )
+            new, count = [row for (row,) in db.execute(never_trained, [json.dumps(rows)])], to_hold[self.cluster]
+        middle = set(new[max(0, len(new) - count + 1) // 2 :][: min(count, len(rows) - 1)])
         self._window, self._held = window.only(set(rows) - middle) if middle else window, window.only(middle)
         return True
 
@@ -192,7 +199,7 @@ class Backlog:
             )
         return bool(waits < len(rest))
 
-    def commit_leg(self, position: int, ticket: pb.Ticket, reply: bytes = b"") -> list[tuple[str, int, int]]:
+    def commit_leg(self, position: int, ticket: pb.Ticket) -> list[tuple[str, int, int]]:
         """Writes down the rows that this ticket may train. Returns them as ranges of each source's sound lines."""
         night, held = self._night, self._held if position == self.first else Window()
         rows = self._window.rows[position - self.first :][: ticket.max_examples].tolist()
@@ -204,7 +211,6 @@ class Backlog:
             held.rows.tolist(),
             self.followed.files,
             self._began_at or 0,
-            reply.hex(),
         )
         with self._database.writing() as db:
             saving.commit_leg(db, leg)
@@ -341,5 +347,7 @@ def _to_hold(db: sqlite3.Connection, night: int, cluster: str, waiting: dict[str
         return 0
     its = "cluster = ?2" if cluster else "?2 = ''"
     held = one(db, f"SELECT count(*) FROM held_back WHERE night = ?1 AND {its} AND {IS_CONFIRMED}", night, cluster)
-    saved = one(db, f"SELECT count(*) FROM rows WHERE state = {Row.SAVED} AND round = ?1 AND {its}", night, cluster)
-    return int(max(0, min(how_many(waiting[cluster] + saved + held, most) - held, waiting[cluster] - 1)))
+    count = f"SELECT count(*) FROM rows WHERE {_IS_NEW} AND state ="
+    saved = one(db, f"{count} {Row.SAVED} AND round = ?1 AND {its}", night, cluster)
+    new = min(waiting[cluster], one(db, f"{count} {Row.WAITING} AND cluster = ?", cluster))
+    return int(max(0, min(how_many(new + saved + held, most) - held, new, waiting[cluster] - 1)))

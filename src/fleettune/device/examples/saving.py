@@ -27,8 +27,6 @@ class LegRows(NamedTuple):
     files: Files
     reading: int
     """The position at which the device read them."""
-    reply: str = ""
-    """The check-in's, with the ticket and the aggregators, in hexadecimal."""
 
 
 def committed_leg(db: sqlite3.Connection) -> LegRows | None:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from itertools import groupby
 from statistics import fmean
 
+from fleettune.device.training.leg_log import LegLog
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
@@ -31,12 +32,13 @@ RETRY_S = 5.0
 
 BeforeTry = Callable[[Batch], None]
 """Called whenever a batch is about to be sent. It raises `Refused` to end the leg."""
-Recount = Callable[[pb.Stamp, float], pb.Sealed | None]
-"""Finds a receipt for a leg that could not close, given its stamp and the time of its last step."""
+Recount = Callable[[pb.RecountRequest, float], pb.Sealed | None]
+"""Finds a receipt for a leg that could not close, given the steps that it has had and the time of its last step."""
 
 
 class Leg:
-    def __init__(self, link: Link, base: BaseModel, sealed_ticket: pb.Sealed) -> None:
+    def __init__(self, link: Link, base: BaseModel, sealed_ticket: pb.Sealed, log: LegLog | None = None) -> None:
+        self._log = log
         self._link = link
         self._base = base
         self._sealed_ticket = sealed_ticket
@@ -54,15 +56,10 @@ class Leg:
         self._losses: dict[int, float] = {}
         self._receipt: pb.Sealed | None = None
         self._counted, self._stepped_at = 0, 0.0
-        self._unanswered: pb.Stamp | None = None
-        """That of a gradient which was sent, and may be in the replica though no reply came."""
+        self._work: dict[int, tuple[int, int, int]] = {}
+        """Each step's new examples, their tokens and their answers' tokens."""
         self._beyond_receipt: dict[int, bytes] = {}
         """What each step that the receipt does not count has added to the device's own layers' gradient."""
-
-    @property
-    def sent(self) -> int:
-        """The steps that the replica may have taken in."""
-        return self.steps + (self._unanswered is not None)
 
     def summary(self) -> dict[str, object]:
         """Its steps, for the device's history."""
@@ -79,7 +76,6 @@ class Leg:
             "seconds": round(sum(self.step_s), 3),
             "applied": runs,
             "replica_steps": [[stamp.replica, stamp.replica_step] for stamp in self.applied],
-            "unanswered": self._unanswered and [self._unanswered.replica, self._unanswered.replica_step],
             "late": self.late,
             "step_ms": [round(1000 * seconds) for seconds in self.step_s],
         }
@@ -101,21 +97,41 @@ class Leg:
             self.failure = failure.with_traceback(None)
         if self.ticket.is_rehearsal:
             half = None
-        elif self.failure and self._counted < self.sent:
-            stamp = pb.Stamp(leg=self.ticket.leg, version=self.ticket.version, step=self.sent)
-            if receipt := recount(stamp, self._stepped_at):
-                self._keep_receipt(receipt)
+        elif self.failure:
+            self._recount(recount)
         update = self.update(half) if half and self._receipt else None
         del half
         return_freed_memory()
         return update
 
+    def recover(self, recount: Recount) -> pb.HandInRequest | None:
+        """The update of a leg in which the device was killed, from its log, if any step is stored."""
+        for facts, _ in self._log or ():
+            if "applied" in facts:
+                self.applied.append(stamp := pb.Stamp.FromString(bytes.fromhex(facts["applied"])))
+                self.steps, self._work[stamp.step] = stamp.step + 1, facts["work"]
+        self._stepped_at = time.monotonic()
+        self._recount(recount)
+        half = None
+        for facts, data in self._log if self._log and self._receipt else ():
+            if "opened" in facts:
+                half = self._half(data)
+            elif half and facts.get("step", self._counted) < self._counted:
+                half.put_back(data, update_codec(self._codec))
+                self._losses[facts["step"]] = facts["loss"]
+        return self.update(half) if half and self._losses else None
+
     def open(self) -> DeviceHalf:
-        ticket, self._ends_at = self.ticket, time.monotonic() + self.ticket.seconds
+        self._ends_at = time.monotonic() + self.ticket.seconds
         reply = self._call(calls.OPEN, pb.OpenRequest(ticket=self._sealed_ticket))
         check_stamp(reply.stamp, self._stamp)
+        self._note(reply.adapter, opened=True)
+        return self._half(reply.adapter)
+
+    def _half(self, adapter: bytes) -> DeviceHalf:
+        ticket = self.ticket
         with refusing_bad_tensors():
-            version = unpack(reply.adapter, self._base.config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
+            version = unpack(adapter, self._base.config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
         return DeviceHalf(self._base, version, ticket.cut, ticket.rank, self._codec == Codec.EXACT, seed=ticket.leg)
 
     def step(self, half: DeviceHalf, batch: Batch, before_try: BeforeTry = lambda _: None) -> None:
@@ -139,7 +155,7 @@ class Leg:
             except Refused as refusal:
                 if refusal.reason != Reason.LATE_GRADIENT or not attempts_left:
                     raise
-                self.late, self._unanswered = self.late + 1, None
+                self.late += 1
         self.step_s.append(time.monotonic() - started)
 
     def close(self) -> None:
@@ -153,7 +169,7 @@ class Leg:
             half.take_back(added, update_codec(self._codec))
             del self._losses[step]
         factors = pack(half.change(), update_codec(self._codec))
-        return pb.HandInRequest(receipt=self._receipt, factors=factors, loss=fmean(self._losses.values() or [0.0]))
+        return pb.HandInRequest(receipt=self._receipt, factors=factors, loss=fmean(self._losses.values()))
 
     def _train(self, half: DeviceHalf, batches: Iterator[Batch], before_try: BeforeTry) -> None:
         taken: list[Batch] = []
@@ -167,7 +183,6 @@ class Leg:
             except Refused as refusal:
                 if refusal.reason != Reason.OVER_TICKET or not self.steps:
                     raise
-                self._unanswered = None
                 break  # the server is stopping, or a lighter plan would suit this device
 
     def _exchange(self, half: DeviceHalf, request: pb.ForwardRequest, batch: Batch, trains: bool) -> None:
@@ -185,20 +200,33 @@ class Leg:
                 loss, gradient_AD = half.loss(decode_prediction(prediction, shape, self._codec))
             else:
                 loss, gradient_AD = math.nan, half.gradient(decode_mean_row(prediction.mean_row, shape, self._codec))
-        self._unanswered = stamp
         backward = self._call(
             calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec))
         )
-        self._unanswered = None
         check_stamp(backward.stamp, stamp)
         if trains and self.steps not in self._losses:  # a step that is taken again is in the device's sum already
             added = half.backward(self._decode(backward.gradient, batch.layout.positions, width))
             self._beyond_receipt[self.steps] = encode(added[None], update_codec(self._codec))
             self._losses[self.steps] = loss
+            self._note(self._beyond_receipt[self.steps], step=self.steps, loss=loss)
+        work = len(batch.layout.lengths), batch.layout.tokens, batch.layout.answer_positions
+        self._work[self.steps] = work = (0, 0, 0) if batch.is_repeat else work
+        self._note(applied=stamp.SerializeToString().hex(), work=work)
         if backward.HasField("receipt"):
             self._keep_receipt(backward.receipt)
         self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))
         self.steps, self._stepped_at = self.steps + 1, time.monotonic()
+
+    def _recount(self, recount: Recount) -> None:
+        if self._counted < self.steps:
+            examples, tokens, answers = map(sum, zip(*map(self._work.__getitem__, range(self.steps)), strict=True))
+            had = pb.Receipt(examples=examples, tokens=tokens, answer_tokens=answers)
+            if receipt := recount(pb.RecountRequest(stamp=self._stamp, had=had), self._stepped_at):
+                self._keep_receipt(receipt)
+
+    def _note(self, data: bytes = b"", **facts: object) -> None:
+        if self._log:
+            self._log.add(data, **facts)
 
     def _keep_receipt(self, sealed: pb.Sealed) -> None:
         if (counted := pb.Receipt.FromString(sealed.body).steps) < self._counted:  # from a ledger that is behind

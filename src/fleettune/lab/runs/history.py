@@ -33,8 +33,6 @@ class Event(msgspec.Struct, omit_defaults=True, gc=False):
     """The stamps on the gradients that were applied, as runs of (leg, version, first step, count)."""
     replica_steps: list[tuple[int, int]] = []
     """For each of them, the replica and the step that had made the prediction."""
-    unanswered: tuple[int, int] | None = None
-    """The same of a last gradient that was sent, and got no reply."""
     to_use: bool = False
     """A version was handed to the device to use, and not to train."""
     carried: bool = False

@@ -33,23 +33,17 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
             yield Breach(f"it trained leg {number}, which the ledger did not give it", [event])
         elif not _are_in_turn(event, leg.leg, leg.version):
             yield Breach(f"in leg {number} it applied a gradient of another leg, version or step", [leg, event])
-    recovered = {event.leg: event.steps for event in history if event.event == "recovered"}
     for update in evidence.updates_of.get(device, []):
-        if recovered.get(update.leg) == update.steps:
-            yield Unchecked("updates of devices that were killed in mid-leg, for which only the servers vouch")
-        elif (training := trained.get(update.leg)) is None:
+        if (training := trained.get(update.leg)) is None:
             untrained = Breach(f"{update.update} was saved, but its device has no record of training it", [update])
             yield evidence.unless_lines_were_lost(device, untrained)
-        elif (
-            max((first + count for _, _, first, count in training.applied), default=0) + bool(training.unanswered)
-            < update.steps
-        ):
+        elif max((first + count for _, _, first, count in training.applied), default=0) < update.steps:
             yield Breach(f"{update.update} was saved with more steps than its device took", [training, update])
     for number, event in trained.items():
         stored = evidence.stored_steps.get(number or 0, [])
         added_to = [(update.replica, step) for update, each in stored for step in each.steps]
         # Beyond what was handed in, a leg may have one more: the step whose reply it never got.
-        heard = {*event.replica_steps, event.unanswered}
+        heard = set(event.replica_steps)
         unknown = [index for index, step in enumerate(added_to) if step not in heard]
         handed_in = saved.steps if (saved := evidence.updates.get(f"u{number}")) else 0
         if len(unknown) > 1 or (unknown and unknown[0] < handed_in):
