@@ -1,5 +1,7 @@
 # Examples by their content
 
+This is the design of release 0.1.0, which has its code and its benchmark. [An identity for each example](example-identity.md) replaced it.
+
 ## The problem
 
 The ledger kept a position for each file's name. So a wiped device that wrote 200 new examples under an old name trained

@@ -1,6 +1,6 @@
 # 147. Passes beyond a receipt counted twice
 
-**Open** in part: passes that reach a version only after their leg's recount, or whose recount no aggregator answers.
+**Open** in part: one pass whose reply was lost; and a whole leg after a power cut, or if its recount comes too early, too late or unanswered.
 
 **Showed.** In nights with faults, 6% to 14% more examples moved a replica than were saved. A leg that was cut off after three passes, with a receipt for two, handed in the gradient of all three.
 
@@ -28,8 +28,9 @@ But its bookmark did not have them, so it left 160 out as unsure and called as m
 
 A recount does not help a device that has died. Its own layers' gradient and its bookmark die with it, so it would have to write both to disk before each pass. That was not built.
 
-**Mended for a device that dies, and for a lost reply.** A leg's rows and its ticket are now [on the disk before its first pass](../example-identity.md#a-kill-in-mid-leg), which is what that attempt lacked.
-After a restart the device asks for a recount, and hands in an update of zeros with the bookmark of just those rows. A recount also counts a last pass whose reply never came.
+**Mended for a device that is killed.** A leg's rows and its ticket are now [on the disk before its first pass](../example-identity.md#a-kill-in-mid-leg), which is what that attempt lacked.
+Each pass's gradient is logged too. After a restart the device asks for a recount, and hands in the update that it would have, with the bookmark of just those rows.
+A stored pass whose reply never came no longer voids the recount, and is the only one trained again: `test_no_example_is_in_the_replica_twice_after_a_lost_reply` is expected to fail.
 
 **Test.** `tests/aggregator/test_closing.py`, `tests/device/test_recounting.py`, `test_a_leg_that_is_cut_off_hands_in_only_the_passes_that_its_receipt_counts` and `test_a_revocation_alone_loses_nothing_of_an_honest_device`.
 

@@ -68,7 +68,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 61 | [Secrets passed the replacement](61-secrets-passed-the-replacement.md) | mended |
 | 62 | [The replacement garbled other words](62-the-replacement-garbled-words.md) | mended |
 | 63 | [A rotated file lost its task](63-a-rotated-file-lost-its-task.md) | mended |
-| 64 | [Saved examples were trained again](64-saved-examples-were-trained-again.md) | open in part |
+| 64 | [Saved examples were trained again](64-saved-examples-were-trained-again.md) | mended for the queue |
 | 65 | [Accepted model folders were computed unlike transformers](65-models-computed-unlike-transformers.md) | mended |
 | 66 | [Tokens differed from AutoTokenizer's](66-tokens-differed-from-transformers.md) | mended |
 | 67 | [Earlier calls to tools were not scored](67-earlier-tool-calls-were-not-scored.md) | mended |
@@ -121,13 +121,13 @@ The rest were found while those were mended, or were known limits. What is open 
 | 114 | [One damaged note kept the store down](114-a-damaged-note-kept-the-store-down.md) | mended |
 | 115 | [A device took part of a reply for the whole](115-a-device-took-part-of-a-reply-for-the-whole.md) | mended |
 | 116 | [A fetch by root left files that the device could not replace](116-a-fetch-by-root-locked-the-device-out.md) | mended |
-| 117 | [After a loss, or on a clone, the last few lines of a span were trained again](117-a-few-lines-of-a-span-were-trained-again.md) | open in part |
+| 117 | [After a loss, or on a clone, the last few lines of a span were trained again](117-a-few-lines-of-a-span-were-trained-again.md) | mended for the queue |
 | 118 | [A few odd lines stopped a device's training for good](118-a-few-odd-lines-stopped-a-device.md) | mended |
 | 119 | [A fleet of tiny devices never found its tasks](119-a-fleet-of-tiny-devices-found-no-tasks.md) | a limit |
 | 120 | [A GPU's budget was too small, and nothing caught running out of memory](120-a-gpu-could-run-out-of-memory.md) | mended |
 | 121 | [A small fleet that grew by depots with favourite labels was cut in two](121-a-growing-fleet-with-favourite-labels-was-cut-in-two.md) | mended |
 | 122 | [A half-cut worker kept its whole branch out of every step](122-a-half-cut-worker-kept-its-branch-out.md) | mended |
-| 123 | [A hold sets honest devices' examples aside for good](123-a-hold-sets-honest-examples-aside.md) | open |
+| 123 | [A hold sets honest devices' examples aside for good](123-a-hold-sets-honest-examples-aside.md) | mended |
 | 124 | [A late retry of a saved update was refused](124-a-late-retry-of-a-saved-update-was-refused.md) | mended |
 | 125 | [A model with a matrix of a type that is not computed was accepted](125-a-matrix-of-another-type-was-accepted.md) | mended |
 | 126 | [A missing label was taught as the word NaN](126-a-missing-label-was-taught-as-nan.md) | mended |
@@ -161,9 +161,9 @@ The rest were found while those were mended, or were known limits. What is open 
 | 154 | [If the fleet's downloads took over a day, the same devices never got a release](154-the-same-devices-never-got-their-turn.md) | mended |
 | 155 | [Run as one script, the tutorial left its devices waiting for ever](155-the-tutorial-left-its-devices-waiting.md) | mended |
 | 156 | [Twins were joined by the labels that they share](156-twins-were-joined-by-their-labels.md) | mended |
-| 157 | [Files that could not be read on the night after a lost disk were trained again](157-unread-files-were-trained-again-after-a-lost-disk.md) | open in part |
+| 157 | [Files that could not be read on the night after a lost disk were trained again](157-unread-files-were-trained-again-after-a-lost-disk.md) | mended for the queue |
 | 158 | [A card's number straight after a letter was trained](158-a-card-after-a-letter-was-trained.md) | mended |
-| 159 | [A day's part of a list is called saved if its file replaces the day before's](159-a-days-part-of-a-list-is-called-saved.md) | open in part |
+| 159 | [A day's part of a list is called saved if its file replaces the day before's](159-a-days-part-of-a-list-is-called-saved.md) | mended |
 | 160 | [A device emptied an application's file called `strays`](160-a-device-emptied-a-file-called-strays.md) | mended |
 | 161 | [A rollback or a restore took away the release that a device had kept](161-a-device-lost-the-release-that-it-had-kept.md) | mended |
 | 162 | [A device that had lost the adapter that it kept was offered nothing, for ever](162-a-device-that-lost-what-it-kept-was-offered-nothing.md) | mended |
@@ -181,7 +181,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 174 | [A new task's first night was judged on the old task's examples, and thrown away](174-a-new-task-was-judged-on-the-old-tasks-examples.md) | mended |
 | 175 | [A turn with `"tool_calls": null` was skipped under Llama 3.1's template](175-a-null-field-skipped-a-conversation.md) | mended |
 | 176 | [A pair of devices had no tail](176-a-pair-of-devices-had-no-tail.md) | open in part |
-| 177 | [Part of a saved file, mixed with new lines beside it, is trained again](177-a-part-of-a-file-among-new-lines-is-trained-again.md) | open |
+| 177 | [Part of a saved file, mixed with new lines beside it, is trained again](177-a-part-of-a-file-among-new-lines-is-trained-again.md) | mended for the queue and `--files unique` |
 | 178 | [A pause that began just before a check-in was never reported](178-a-pause-went-unreported.md) | mended |
 | 179 | [A power cut just after a deletion leaves a sound store unable to start](179-a-power-cut-after-a-deletion-stops-the-store.md) | mended |
 | 180 | [A restore repeated a rollback that had been taken back](180-a-restore-repeated-a-rollback-that-was-taken-back.md) | mended |
@@ -202,7 +202,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 195 | [A change of the others' answers took a withheld device's adapter away](195-an-unmeasured-change-reached-a-withheld-device.md) | mended |
 | 196 | [A tail that nobody measured was forgotten, and the next round released it](196-an-unmeasured-tail-was-forgotten.md) | mended |
 | 197 | [The planner, the checker, the report and the audit each fell behind a change](197-four-checks-fell-behind-the-system.md) | mended |
-| 198 | [After a restart, held-back examples went to another task's cluster](198-held-back-examples-went-to-another-task.md) | open in part |
+| 198 | [After a restart, held-back examples went to another task's cluster](198-held-back-examples-went-to-another-task.md) | mended |
 | 199 | [Honest repeats were called saved on a device that also had free text](199-honest-repeats-beside-notes-were-called-saved.md) | mended |
 | 200 | [Honest repeats were taken for a near copy, and a true one was missed](200-honest-repeats-were-taken-for-a-copy.md) | mended |
 | 201 | [Saved lines that were skipped on the night of a loss were trained again](201-lines-skipped-on-the-night-of-a-loss-were-trained-again.md) | mended |
@@ -221,7 +221,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 214 | [A device kept its task's old name](214-a-device-kept-a-tasks-old-name.md) | mended |
 | 215 | [A device that joined again was refused a release](215-a-device-that-joined-again-was-refused-a-release.md) | mended |
 | 216 | [The next download forgot where the base model is](216-a-download-forgot-the-base-model.md) | mended |
-| 217 | [A small saved file with a few repeats is trained again when it is reordered and added to](217-a-few-repeats-explain-a-whole-file.md) | open in part |
+| 217 | [A small saved file with a few repeats is trained again when it is reordered and added to](217-a-few-repeats-explain-a-whole-file.md) | mended for the queue and `--files unique` |
 | 218 | [A full disk kept a rollback from a device that needed no room for it](218-a-full-disk-kept-a-rollback-from-a-device.md) | mended |
 | 219 | [An adapter that a device kept, because a release failed it, was deleted after a week](219-a-kept-adapter-was-deleted-after-a-week.md) | mended |
 | 220 | [A lone founder confirmed its own change of answers](220-a-lone-founder-confirmed-its-own-change.md) | mended |
@@ -256,7 +256,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 249 | [A rollback was confirmed, and the withdrawn weights came back as a new task's stand-in](249-withdrawn-weights-came-back-as-a-stand-in.md) | mended |
 | 250 | [Zeros that a power cut left were taken for damage on all three disks](250-zeros-after-a-power-cut-were-taken-for-damage.md) | mended |
 | 251 | [A device hung on SIGTERM](251-a-device-hung-on-sigterm.md) | mended |
-| 252 | [A deleted copy left its original unsure](252-a-deleted-copy-left-its-original-unsure.md) | open in part |
+| 252 | [A deleted copy left its original unsure](252-a-deleted-copy-left-its-original-unsure.md) | mended |
 | 253 | [A reload, or one signal that came twice, cut a drain short](253-a-drain-was-cut-short.md) | mended |
 | 254 | [A number that `rollback` had just printed was "not kept"](254-a-printed-number-was-not-kept.md) | mended |
 | 255 | [A replay's server lost its port, and the gate waited five minutes for it](255-a-replay-lost-its-port.md) | mended |
@@ -267,13 +267,13 @@ The rest were found while those were mended, or were known limits. What is open 
 | 260 | [A vouched pair needs a third node if one of them has no log yet](260-a-vouched-pair-needs-a-third-node.md) | mended |
 | 261 | [After a retirement, a wiped device lacked its other task's adapter](261-a-wiped-device-lacked-a-tasks-adapter-after-a-retirement.md) | mended |
 | 262 | [Many short examples took a device past its memory](262-many-short-examples-passed-the-memory-limit.md) | mended |
-| 263 | [New lines that came in bursts, or sorted, were called saved and never trained](263-repeats-in-bursts-were-called-saved.md) | open in part |
+| 263 | [New lines that came in bursts, or sorted, were called saved and never trained](263-repeats-in-bursts-were-called-saved.md) | mended |
 | 264 | [Two calls at once on one trainer called unsaved examples saved](264-two-calls-shared-one-trainer.md) | mended |
 | 265 | [Two restores made a sound disk count as lost](265-two-restores-lost-a-devices-account.md) | mended |
 | 266 | [A damaged adapter was called the release](266-a-damaged-adapter-was-called-the-release.md) | mended |
 | 267 | [A folder of data was taken for a state folder](267-a-data-folder-was-taken-for-a-state-folder.md) | mended |
 | 268 | [A device of a depot with a long name could not be enrolled again](268-a-long-depot-name.md) | mended |
-| 269 | [A rewritten file with equal lines in a row was trained again whole, every night](269-a-rewritten-file-of-bursts-was-trained-again.md) | open in part |
+| 269 | [A rewritten file with equal lines in a row was trained again whole, every night](269-a-rewritten-file-of-bursts-was-trained-again.md) | mended |
 | 270 | [A rollback that took an earlier one back did not say what it set aside](270-a-rollback-did-not-say-what-it-set-aside.md) | mended |
 | 271 | [A rollback to an imported adapter left the dropped night `unmeasured`](271-a-rollback-to-an-import-left-a-night-unmeasured.md) | mended |
 | 272 | [A second `retire` left no note, and a restore brought the cluster back](272-a-second-retire-left-no-note.md) | mended |
@@ -284,11 +284,11 @@ The rest were found while those were mended, or were known limits. What is open 
 | 277 | [A verdict with no witnesses crashed every coordinator, for good](277-a-verdict-with-no-witnesses-crashed-every-coordinator.md) | mended |
 | 278 | [An argument that was not UTF-8, or a vast depot, gave a traceback](278-arguments-that-gave-tracebacks.md) | mended |
 | 279 | [Calling `train` again passed the byte cap](279-calling-train-again-passed-the-cap.md) | mended |
-| 280 | [Lines whose `"id"` was an item's number were left out](280-item-numbers-were-taken-for-ids.md) | open in part |
+| 280 | [Lines whose `"id"` was an item's number were left out](280-item-numbers-were-taken-for-ids.md) | mended |
 | 281 | [`lend` left the pool's keys behind](281-lend-left-the-pools-keys.md) | mended |
 | 282 | [Many deletions slowed a start of all three store nodes](282-many-deletions-slowed-a-start.md) | mended |
 | 283 | [`rekey` left the stolen keys of a server that was not in the file](283-rekey-left-stolen-keys.md) | mended |
-| 284 | [Examples that fit no cluster, and filled a device's memory, hid its other work](284-strays-that-filled-the-memory-hid-other-work.md) | open in part |
+| 284 | [Examples that fit no cluster, and filled a device's memory, hid its other work](284-strays-that-filled-the-memory-hid-other-work.md) | mended |
 | 285 | [The wait to be counted spent a device's byte cap](285-the-wait-to-be-counted-spent-a-byte-cap.md) | mended |
 | 286 | [A retired cluster's heir with no witnesses had every night held](286-an-heir-with-no-witnesses-had-every-night-held.md) | mended |
 | 287 | [A retired cluster's successor was held, and another task's adapter stood in](287-a-successor-was-held-and-another-tasks-adapter-stood-in.md) | mended |

@@ -183,6 +183,11 @@ SCENARIOS = {
         True,
     ),
     "rewritten_files": ({"append": 3, "new_file": 1} | REWRITES | NIGHTS | RESTORES, "append", True),
+    "unique_lines_with_old_and_lost_disks": (
+        {"append": 3, "new_file": 2} | REWRITES | NIGHTS | DISKS | {"clone": 0},
+        "unique",
+        True,
+    ),
     "unique_lines": (FILES | REWRITES | NIGHTS | RESTORES, "unique", False),
 }
 

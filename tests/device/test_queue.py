@@ -47,6 +47,11 @@ def test_a_batchs_name_is_refused_for_other_content(tmp_path, numbers, task):
         Queue(tmp_path).add(numbered(numbers), task, batch="monday")
 
 
+def test_a_name_that_no_task_can_have_is_refused(tmp_path):
+    with pytest.raises(UserError, match="no task can be named"):
+        Queue(tmp_path).add(numbered([1]), task="Bad Name!")
+
+
 def test_a_batch_is_known_after_its_text_and_its_rows_have_gone(tmp_path, monkeypatch):
     monkeypatch.setattr(retention, "REMEMBERED_ROWS", 0)
     (machine := Machine(tmp_path)).queue.add(numbered([1, 2]), batch="monday")

@@ -64,6 +64,13 @@ async def test_a_stored_pass_whose_gradient_never_reached_its_device_is_the_only
         assert sum(each["tokens"] for each in sent) == sum(len(ENCODER.encode(*pair).ids) for pair in sums(EXAMPLES))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a receipt counts only passes whose gradients it has had")
+async def test_no_example_is_in_the_replica_twice_after_a_lost_reply(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await trained(servers, LosingItsServer(servers, loses_the_reply=True))
+    assert servers.ledger.state.devices["a"].pull == EXAMPLES
+
+
 class Killed(BaseException):
     pass
 

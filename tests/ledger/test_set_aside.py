@@ -93,6 +93,9 @@ def test_an_order_to_retrain_a_held_night_is_kept_under_one_number_however_often
     (number,) = fleet.state.retrains
     fleet.propose(corrected := r.Retrain("c1", night, ["bob"]))
     assert fleet.state.retrains == {number: corrected}
+    fleet.state.upgraded_in, fleet.state.retrains = night, {}
+    fleet.propose(corrected)
+    assert not fleet.state.retrains, "devices of the earlier release did not note their rounds"
 
 
 def test_the_operators_release_brings_a_held_night_back():

@@ -335,7 +335,7 @@ class Device:
             )
         if parked := counts["unsure"] - counts["rewritten"]:
             log.warning(
-                "%d examples are parked: this state folder is new, old or cloned, and they may have been trained. "
+                "%d examples are parked, since this state folder cannot tell whether they were trained. "
                 "`fleettune queue` lists them, and `fleettune queue train` or `drop` settles them.",
                 parked,
             )

@@ -24,6 +24,7 @@ from fleettune.device.state_folder import adopt, give_to_the_device, require_roo
 from fleettune.errors import UserError
 from fleettune.model.fields import Fields
 from fleettune.model.shapes import Broken, parse_example
+from fleettune.wire.task_names import TASK_NAME
 
 MOST_MB = 1024
 _ROW_BYTES = 80
@@ -147,6 +148,8 @@ class Queue:
         is_name_unique: bool = True,
     ) -> Added:
         """The input is first written aside, so that a slow one keeps no other writer waiting."""
+        if task and not TASK_NAME.fullmatch(task):
+            raise UserError(f"Nothing was added, since no task can be named {task!r}: see `fleettune task`.")
         broken, content, count = Findings(), hashed(), 0
         own_errors = list[OSError]()
         with self._using(own_errors), tempfile.TemporaryFile(dir=self._folder) as spool:
@@ -164,7 +167,7 @@ class Queue:
                 raise NotExamples(f"Nothing was added: {'; '.join(broken.in_words('broken because'))}.")
             if not count:
                 return Added(0, broken)
-            name, task, size = batch and printable(batch), printable(task), spool.tell() + count * _ROW_BYTES
+            name, size = printable(batch) if batch else None, spool.tell() + count * _ROW_BYTES
             with self._database.writing() as db:
                 if name is None:
                     queue, length, chain = self._own_queue(db, task)

@@ -31,6 +31,7 @@ from fleettune.wire.files import replace_file
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE, Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.task_names import TASK_NAME
 
 log = logging.getLogger(__name__)
 
@@ -164,6 +165,8 @@ class Trainer:
             raise UserError(
                 f"{self._folder} cannot hold both the examples and the device's state: give each its own folder."
             )
+        if inbox and (odd := [name for name in patterns.values() if name and not TASK_NAME.fullmatch(name)]):
+            raise UserError(f"No task can be named {odd[0]!r}: see `fleettune task`.")
         if data and inbox and folders[1].is_relative_to(folders[0]):
             raise UserError(f"The inbox {inbox} is in the data folder, so its files would count twice: move it out.")
 

@@ -109,6 +109,11 @@ def _retrain(state: State, record: r.Retrain) -> str | None:
         return f"there is no cluster {record.cluster}"
     if not max(1, oldest) <= record.round <= state.round.number - state.round.open:
         return f"round {record.round} is not one of the last {KEPT_ROUNDS} that have closed"
+    if record.round <= state.upgraded_in:
+        return f"round {record.round} is from before the upgrade, so devices do not know which examples it had"
+    stints_then = (each for each in state.clusters[record.cluster].stints if each.round == record.round)
+    if not any(each.examples and each.why_set_aside for each in stints_then):
+        return f"no example that {record.cluster} saved in round {record.round} has been set aside"
     if unknown := set(record.except_devices) - state.devices.keys():
         return f"there is no device {min(unknown)}"
     kept = {number: order for number, order in state.retrains.items() if order.round >= oldest}

@@ -30,6 +30,7 @@ def test_an_honest_devices_examples_are_trained_again_after_a_rollback_and_the_w
 
         site.run("rollback", "c1", min(row["version"] for row in site.json("versions")))
         assert "round 3 is not one of" in site.run("retrain", "c1", "--round", 3, code=1)
+        assert "saved in round 1 has been set aside" in site.run("retrain", "c1", "--round", 1, code=1)
         assert "no device typo" in site.run("retrain", "c1", "--round", 2, "--except", "typo", code=1)
         for _ in range(2):
             site.run("retrain", "c1", "--round", 2, "--except", "wrong")

@@ -7,7 +7,7 @@ import sqlite3
 from dataclasses import replace
 
 from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
-from fleettune.device.examples.database import OF_FILES, Kind, Row, one
+from fleettune.device.examples.database import OF_FILES, OF_PRESENT_FILES, Kind, Row, one
 from fleettune.device.examples.following import Files, settle_twins
 from fleettune.device.examples.saving import GAPS, commit_leg, name_of, outside, queues_with
 
@@ -26,9 +26,10 @@ def catch_up(db: sqlite3.Connection, position: int, bookmark: Bookmark, files: F
     for span in unmatched:
         _find_its_beginning(db, span, since)
     has_trained = bookmark.marks & mark == mark
-    if not has_trained and files == "unique":
-        _park_rewritten(db, spans, unmatched, since)
     is_too_old = since < bookmark.forgotten_through
+    if files == "unique" and (is_too_old or any(span.name % 2 for span in unmatched)):
+        # Saved lines are unaccounted for, and a rewritten file may have them anywhere.
+        settle(db, f"{OF_PRESENT_FILES} AND +state <= {Row.SKIPPED}", Row.PARKED, position, since)
     if is_too_old and has_trained:
         settle(db, f"NOT {OF_FILES} AND {UNTRAINED}", Row.PARKED, bookmark.forgotten_through, since)
     elif is_too_old:  # a new state folder, to which an application may have given its batches again
@@ -103,16 +104,6 @@ def _mark_saved(db: sqlite3.Connection, rows: str, held_back: int, position: int
     rows += f" AND +state < {Row.DROPPED}"
     settle(db, f"id IN (SELECT id FROM rows WHERE {rows} LIMIT {max(0, held_back)})", Row.HELD_BACK, position, since)
     settle(db, rows, Row.SAVED, position, since)
-
-
-def _park_rewritten(db: sqlite3.Connection, spans: list[Span], unmatched: list[Span], since: int) -> None:
-    """After a loss, nothing tells which lines of a rewritten file were in it before. An application that only appends
-    has lost that file too, and has begun it anew."""
-    latest = {span.name: span for span in spans}
-    for queue, path in db.execute(f"SELECT id, name FROM queues WHERE kind = {Kind.FILE} AND is_open").fetchall():
-        is_known = one(db, f"SELECT 1 FROM rows WHERE queue = ? AND +state > {Row.DROPPED}", queue)
-        if (span := latest.get(name_of(Kind.FILE, path))) and span in unmatched and not is_known:
-            settle(db, f"queue = {queue} AND +state <= {Row.SKIPPED}", Row.PARKED, span.position, since)
 
 
 def _find_older(db: sqlite3.Connection, sought: Bookmark, bookmark: Bookmark, since: int) -> bool:

@@ -72,7 +72,7 @@ def _causes(unsure: int, rewritten: int) -> Iterator[str]:
         )
     if unsure > rewritten:
         yield (
-            f"{unsure - rewritten:,} were parked after a lost, old or cloned state folder: on the device, "
+            f"{unsure - rewritten:,} are parked, as after an upgrade or a lost, old or cloned disk: on the device, "
             "`fleettune queue` lists them, and `fleettune queue train` or `drop` settles them."
         )
 

@@ -1,7 +1,6 @@
 """The commands that say which tasks there are."""
 
 import json
-import re
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -11,6 +10,7 @@ from fleettune.device.field_option import field_option
 from fleettune.errors import UserError
 from fleettune.model.fields import Fields
 from fleettune.ops.operator.options import PATH, deployment_option, json_option
+from fleettune.wire.task_names import TASK_NAME
 
 if TYPE_CHECKING:
     from fleettune.ops.launch.deployment import Deployment
@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 
 
 def check_label(label: str) -> None:
-    if not re.fullmatch(r"(?!c\d+$)[A-Za-z][\w.-]{0,39}", label, re.ASCII):
+    if not TASK_NAME.fullmatch(label):
         raise UserError(f"{label!r} cannot be a name: use up to 40 letters, digits, dots and dashes, and not c7.")
 
 

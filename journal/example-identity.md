@@ -1,0 +1,92 @@
+# An identity for each example
+
+## The problem
+
+Release 0.1.0 [knew examples by their content](examples-by-content.md), and inferred from it which had been trained. That caused 14 of its 48 known issues.
+Two histories can give the same bytes and need opposite answers: a day's work from one stock list, and yesterday's file sorted. Each fix moved a threshold between them, and `matching.py` grew from 142 lines to 447.
+With a file that is overwritten daily, 12 of 779 lines were trained while the device said "0 left".
+
+## The choice
+
+Record the fact where there is one, and otherwise ask. An example is a numbered row of a queue in SQLite. A followed file is a queue whose rows have no text, under three exact rules, and `--files` says which of two look-alike habits the application has.
+
+| Four devices overwrite `today.jsonl` for three days, through the real commands | Saved on days 2 and 3, of 2,779 | The device says |
+| --- | --- | --- |
+| No option | 157 | that the rest equal saved lines, and names both options. None is called saved |
+| `--files replace` | 2,715, and 64 held back | 0 left |
+
+The default is now stricter than 0.1.0 for an application whose lines honestly repeat under one overwritten path: its lines wait until it says `replace`. That is the price of never guessing.
+Parking the whole rewritten file was the other option. Training the lines never seen there is safe under both habits, so they are trained.
+
+## Why each writer has a queue of its own
+
+With one queue for the database, an old or cloned disk gives new examples numbers that the ledger has as saved. In an abstract model of 2,000 histories with clones, old disks and restores, that lost examples in silence in 1,778.
+With a new queue for each writer none was lost or doubled. A row carries a hash chain of its queue up to itself, begun from a random number, or from a batch's name and content. So the chain both names the queue and proves what is in it, and a bookmark needs no queue ids.
+
+What remains is a memory snapshot of a running writer, whose two copies go on in one queue. If the second is at least as long as the saved span, the chains differ and it is parked. If it is shorter, it looks just like an old disk. A batch name closes that.
+
+## The bookmark
+
+It has 24 spans of 42 bytes. Each update adds its leg's spans to the ledger's last bookmark, so clones extend one history.
+
+- **Joining spans at once was wrong.** Two clones that append to one saved file then saw a span that began in their shared lines and ended elsewhere, and the second parked its own 60 lines. Spans of the last four readings now stay apart.
+  Keeping them apart by round failed in the same way for a clone made in mid-round, so the key is the position at which the device last read.
+- **Skipped lines** would cut a file into hundreds of spans. A span runs across them and counts them. If another disk finds as many, they are those; otherwise it parks the span.
+- **Older files** share one sum, which proves them saved. With only that sum, one deleted old file would park tonight's new ones too, so a Bloom filter of first lines rules those out. A filter never calls anything saved.
+- **Forgotten queues.** Parking all that a too-old disk has would also park a new state folder's first examples. Each database has a random mark, and the bookmark the union of those that have trained, which tells the two apart. Batches have a filter too, since they may be given again.
+- **Parking a file whose path is known but whose content is not**, after a loss, was tried for every mode. The commonest loss is the whole disk, after which the application begins `day.jsonl` anew, and every such device needed a visit. It stays for `unique` alone, where the promise check showed that it must park more: 51 lines of an earlier version of a sorted file were trained twice.
+
+It costs more than before: about 1 KB a device after 24 daily files, where 0.1.0 had 241 bytes and its samples.
+
+The search for a depot device's former name by its last 16 lines was removed. It served only followed files, and only while those lines were unchanged.
+
+## What testing found
+
+`tests/device/test_histories.py` draws histories of 60 steps: adding, appending, rotating, copying, sorting, kills, images, clones and restores. Over 1,000 seeds were run.
+
+| Fault | Found by |
+| --- | --- |
+| A restore forgot the saved rows that were still sought, so a batch that came again was doubled | the histories, once they retried batches on old disks |
+| A backup that lacks an update takes the position back and keeps the bookmark, so 240 rows were called saved and never trained | a test of the real `restore`. The stand-in ledger lacked that step, and now has it |
+| Of two copies that were appended to differently, the second was wholly new | a written scenario. In the histories the copy was always read first |
+| Retrained rows were held back, and so measured a version that had been trained on them | the promise check |
+| Six examples at the edge of a window made a run too short to tell, and trained in the wrong cluster | an old test. Windows now overlap as they are placed |
+
+The converter was given 120 random state folders that 0.1.0's own code wrote. Nothing was doubled, or lost in silence.
+
+| The folder was | Histories with parked lines, of 120 |
+| --- | --- |
+| converted as it was, or converted and then lost | 2 |
+| lost, and met the old bookmark | 8 |
+| put back from its first night | 24 |
+
+The old inventory has no paths. So a file in which this release accepts other lines than 0.1.0 did counts as rewritten, and its saved lines are unsure until they are dropped. Aligning the two lists would have been a guess again.
+
+## A kill in mid-leg
+
+[Bug 147](bugs/147-passes-beyond-a-receipt-counted-twice.md)'s failed fix could not say which lines a dead leg had trained. The leg's rows are now committed first.
+
+| Option | Result |
+| --- | --- |
+| Hand in an update of zeros for the stored passes | Nothing is trained twice. But an acknowledged update has no weight, and those examples never train the device's layers. Built in "Hand in the stored passes of a leg in which the device was killed", and taken out |
+| Log each pass's gradient, and hand in the true update | Chosen. The update is the same, byte for byte. It writes 10 KB a pass with the small model, and 0.2 MB at 1B |
+| Sync that log | Would cover power cuts too, for a sync in every pass. Not tried |
+| Count a last pass whose reply never came, as one that the own layers skipped | Nothing is trained twice. It breaks the promise that a receipt counts only passes whose gradients the device has had. Built in the same commit, and taken out |
+| Give a receipt for just the passes that it has had | Chosen. One pass is trained again, where the whole leg was. The ledger has only sums, so the device's word, bounded by them, gives the counts |
+
+## A long queue
+
+`benchmarks/data/long_queue.py`, with short examples and the small model's tokenizer, without sketches. Times are the processor's, on a loaded machine, in one run.
+
+| Examples | Peak memory | `add` | Reading | Placing | A leg's bookkeeping | Disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000 queued | 40 MB | 0.06 s | 0.1 s | 0.01 s | 0.01 s | 0.2 MB |
+| 1,000,000 queued | 65 MB | 40 s | 86 s | 90 s | 0.5 s | 149 MB |
+| 1,000,000 in a file | 48 MB | | 107 s | 95 s | 0.6 s | 68 MB |
+
+Every waiting row is tokenized each night, and again whenever the clusters change. Storing that would help only a device that is far behind.
+At first SQLite chose the index of states, and sorted all the rest again for each window.
+
+## Wrong guesses
+
+The design expected about 550 lines in place of 1,500. About 2,100 came, with the inbox, retraining, retention and the converter, so the package is no shorter. What went is the thresholds.
