@@ -89,4 +89,4 @@ At first SQLite chose the index of states, and sorted all the rest again for eac
 
 ## Wrong guesses
 
-The design expected about 550 lines in place of 1,500. About 2,100 came, with the inbox, retraining, retention and the converter, so the package is no shorter. What went is the thresholds.
+The design expected about 550 lines in place of 1,500. About 2,000 came, with the inbox, retraining, retention and the converter, so the package is no shorter. What went is the thresholds.
