@@ -11,8 +11,8 @@ import json
 import subprocess
 import sys
 from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from functools import cache
-from multiprocessing import Pool
 from pathlib import Path
 from statistics import fmean
 from typing import Any
@@ -93,11 +93,10 @@ def judge(folder: Path, model: Path, cores: int) -> None:
             day.last_task, first_with.setdefault(weights.read_bytes(), weights.parent) if weights.exists() else None
         ] += 1
     rates = [FIRST_RATE * 128 / BaseModel(model).config.width * each for each in (0.5, 1, 2)]
-    with Pool(cores) as pool:
-        scores = dict(
-            zip(holders, pool.starmap(held_score, [(folder, model, *each) for each in holders], 1), strict=True)
-        )
-        references = pool.starmap(pooled_score, [(folder, model, task, rate) for task in placings for rate in rates], 1)
+    with ProcessPoolExecutor(cores) as pool:
+        asked = {key: pool.submit(held_score, folder, model, *key) for key in holders}
+        trained = [pool.submit(pooled_score, folder, model, task, rate) for task in placings for rate in rates]
+    scores, references = {key: each.result() for key, each in asked.items()}, [each.result() for each in trained]
     for task, own in zip(placings, np.reshape(references, (-1, len(rates))), strict=True):
         held = [scores[key] for key, count in holders.items() if key[0] == task for _ in range(count)]
         tried = ", ".join(f"{each:.1f}" for each in own)

@@ -86,7 +86,7 @@ def test_a_restore_keeps_a_retirement_that_was_killed_after_its_record(tmp_path,
     for _ in range(1 + is_given_again):
         ledger = SimpleNamespace(state=live.state, propose=propose, now=lambda: 0.0)
         monkeypatch.setattr(session, "on_ledger", lambda _, work, on=ledger: asyncio.run(work(deployment, None, on)))
-        assert CliRunner().invoke(retire, ["c1"]).exit_code and live.state.clusters["c1"].ended
+        assert CliRunner().invoke(retire, ["c1", "--into", "c2"]).exit_code and live.state.clusters["c1"].ended
         monkeypatch.undo()
     assert [(each.cluster, each.nearest) for each in retirements_since(deployment, backup)] == [("c1", "c2")]
 
