@@ -30,7 +30,7 @@ def main() -> None:
 @main.command(epilog="\b\n" + "\n".join(f"{name:9} {kind.__doc__}" for name, kind in nights.KINDS.items()))
 @click.argument("folder", type=click.Path(path_type=Path, resolve_path=True))
 @click.option("--seed", default=1, show_default=True, help="It fixes the data and the faults, but not their timing.")
-@click.option("--nights", "kinds", default="storm,closed,early,operator,single", show_default=True)
+@click.option("--nights", "kinds", default="storm,closed,early,operator,single,damage", show_default=True)
 @click.option("--devices", default=30, show_default=True)
 @click.option("--examples", "usual", default=200, show_default=True, help="Of a usual device, in a night.")
 @click.option("--model", help="A Hugging Face folder, or its name on the hub.  [default: the small model]")
