@@ -1,5 +1,6 @@
 """How long devices waited, and what became of a night's work. The ids are those of docs/promises.md."""
 
+import json
 import re
 from collections import Counter
 from collections.abc import Iterator
@@ -161,13 +162,14 @@ def verdicts_come(run: Run) -> Cases:
 
 
 def nothing_crashes(run: Run) -> Cases:
-    """F11. A join that fails ends the command, with one line."""
+    """F11. A join that fails ends the command, with one line. So does a key that a restore has withdrawn."""
+    withdrawn = {name for e in run.commands["restore"] if e["out"] for name in json.loads(e["out"])["enroll_again"]}
     for end in (each for each in run.strikes if each["fault"] == "ended"):
         [name] = end["on"]
-        calls = [each["call"] for each in run.calls.get(name, []) if each["t"] < end["t"]]
-        yield unless(
-            calls[-1:] == ["Join"] or name in run.revoked, f"{name} ended with {end['code']} at {end['t']:.0f}"
-        )
+        calls = [each for each in run.calls.get(name, []) if each["t"] < end["t"]]
+        last = calls[-1] if calls else {}
+        is_told = last.get("call") == "Join" or (name in withdrawn and last.get("refused") == "not_enrolled")
+        yield unless(is_told or name in run.revoked, f"{name} ended with {end['code']} at {end['t']:.0f}")
     for path in sorted(run.run.glob("logs/*.log")):
         errors = Counter(TRACEBACK.findall(path.read_text(errors="replace")))
         yield unless(not errors, f"{path.name} has tracebacks: {dict(errors)}")

@@ -88,6 +88,15 @@ class Fleet:
         tap = self.tap(name, **TROUBLES if n % 3 == 1 else {})
         self.processes.start(name, self.depot_of(name), [*self.tapped, "device", *options], tap)
 
+    def enroll_again(self, name: str) -> None:
+        """Restarts it with a new token, whatever key it has."""
+        with self.processes.reserve(name):
+            began = time.time()
+            self.processes.kill(name)
+            self._replaced_keys[name].add(_key_on(disks.of_device(name)))
+            self.start_device(name)
+            self.operator.note(fault="device_kill", on=[name], t0=began, disk="same")
+
     @property
     def tapped(self) -> list[str]:
         """`fleettune`, with its calls recorded."""

@@ -216,13 +216,15 @@ def restore(night: Night) -> None:
         for host in HUBS:
             disks.replace(disks.of_store(host), "empty")
             fleet.power_on(host, "--only", "store")
-        night.operator.run("restore", backup, "--json", tries=5)
+        said = json.loads(night.operator.run("restore", backup, "--json", tries=5))
         for host in HUBS:
             fleet.processes.kill(host)
         for host in HOSTS:
             fleet.power_on(host)
     manifest = json.loads(Path(backup, "manifest.json").read_text())
     night.operator.note(fault="restore", on=HOSTS, t0=began, backup=manifest)
+    for name in said["enroll_again"]:
+        fleet.enroll_again(name)
 
 
 def upgrade(night: Night) -> None:
