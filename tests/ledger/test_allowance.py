@@ -177,10 +177,11 @@ def test_the_rules_refuse_a_larger_allowance_than_the_rounds_first_leg_had_until
     assert not night.state.clusters["c1"].allowance
 
 
-def test_a_device_that_has_yet_to_call_counts_as_what_it_last_had():
-    night = Night("ann", "bob")
-    for name in "ann", "bob":
+@pytest.mark.parametrize("first_caller", [1, 10**7])
+def test_a_device_that_has_yet_to_call_counts_as_what_it_last_had(first_caller):
+    night = Night("ann", "bob", "cat")
+    for name in night.state.devices:
         night.report_backlog(name, 3000)
     night.write(r.CloseRound(1, "done")), night.write(r.OpenRound(2, 1000))
-    night.write(r.BacklogReport("ann", 2, "scanner", 10**7, "c1"))
+    night.write(r.BacklogReport("ann", 2, "scanner", first_caller, "c1"))
     assert FleetCensus.of(night.state).usual_examples("c1") == 3000

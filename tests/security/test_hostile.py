@@ -192,13 +192,15 @@ async def test_absurd_claims_shut_nobody_out_and_take_no_share(rig):
 
     for name in NAMES[2:]:
         await rig.ledger.propose(records.BacklogReport(name, 1, "scanner", 800, "c1"))
-    async with asyncio.timeout(120):  # until a census has seen them
-        while state.legs[boast.leg].assignment.allowance != ALLOWANCE_TIMES * 800:
-            await asyncio.sleep(0.5)
-            boast = (await eve.get_ticket(check_in(total=10**7))).ticket
-            await rig.ledger.propose(records.Tick())
-    assert boast.weight <= LEAST_WEIGHT and boast.weight * boast.max_examples <= ALLOWANCE_TIMES * 800
-    assert (await rig.light("d0").get_ticket(check_in())).ticket.weight > 0.99
+    boast = (await eve.get_ticket(check_in(total=10**7))).ticket
+    assert boast.weight <= LEAST_WEIGHT and boast.weight * boast.max_examples <= ALLOWANCE_TIMES * 100
+
+    await rig.ledger.propose(records.CloseRound(1, "done"))
+    await rig.open_round([])
+    boast = (await eve.get_ticket(check_in(total=10**7, night=2))).ticket
+    await rig.ledger.propose(records.Tick())
+    assert state.legs[boast.leg].assignment.allowance == ALLOWANCE_TIMES * 800 and boast.weight <= LEAST_WEIGHT
+    assert (await rig.light("d0").get_ticket(check_in(night=2))).ticket.weight > 0.99
 
 
 @with_rig

@@ -103,10 +103,10 @@ def _by_cluster(state: State) -> tuple[dict[str, Usual], dict[str, Company], dic
                 members[name].append(device)
     invited = {each.name for each in state.invitations.values() if not each.is_depot} - state.devices.keys()
     unplaced, usual, companies = members[None], {}, {}
+    choosing = [each for each in unplaced if each.backlog]
+    unknown = [each for each in unplaced if not each.backlog] + [Device() for _ in invited]
     for name in state.centres:
-        possible = [*members[name], *unplaced]
-        absent = [each for each in possible if not each.backlog] + [Device() for _ in invited]
-        usual[name] = usual_of([each for each in possible if each.backlog], absent)
+        usual[name] = usual_of([*members[name], *choosing], unknown)
         companies[name] = Company.of(state, name, members[name], len(unplaced))
     return usual, companies, {name: max((each.backlog for each in own), default=0) for name, own in members.items()}
 

@@ -1,13 +1,13 @@
 """What is usual for a cluster's devices in this round. Its allowance and the length of its steps go by that."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from statistics import median_low
 from typing import NamedTuple
 
 from fleettune.ledger.state import Device
 
-MOST_ABSENT = 16
-"""So many devices that have yet to call count towards a median. More would outvote the callers of a large cluster."""
+MOST_UNKNOWN = 16
+"""So many absent devices of no known cluster count towards a median. More would outvote a large cluster's own."""
 
 
 class Usual(NamedTuple):
@@ -21,15 +21,13 @@ UNKNOWN = Usual()
 """Stands for a device that has never said. Its examples are also the fewest that count as usual."""
 
 
-def usual_of(callers: Sequence[Device], absent: Sequence[Device]) -> Usual:
-    """The callers' medians. The absent count as what they last had and can only lower them, so that the first caller
-    is not its own measure."""
+def usual_of(devices: Sequence[Device], unknown: Sequence[Device]) -> Usual:
+    """The medians of a cluster's devices, with those that may be its own.
 
-    def median(of: Callable[[Device], float]) -> float:
-        own = [*map(of, callers)]
-        return min(median_low(own), median_low([*own, *map(of, absent[:MOST_ABSENT])]))
-
-    if not callers:
+    One that has yet to call counts as what it last had, so that the first caller is not its own measure.
+    """
+    if not (counted := [*devices, *unknown[:MOST_UNKNOWN]]):
         return UNKNOWN
-    examples = median(lambda device: device.backlog or device.earlier_backlog)
-    return Usual(max(examples, UNKNOWN.examples), median(lambda device: device.mean_answer or UNKNOWN.answer_tokens))
+    examples = median_low(each.backlog or each.earlier_backlog for each in counted)
+    answer_tokens = median_low(each.mean_answer or UNKNOWN.answer_tokens for each in counted)
+    return Usual(max(examples, UNKNOWN.examples), answer_tokens)

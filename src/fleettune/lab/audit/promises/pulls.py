@@ -24,23 +24,26 @@ def check_run(evidence: Evidence) -> Findings:
 
 
 def _allowances(evidence: Evidence) -> Findings:
-    """A usual device is the median of those that had called for the cluster, or for none yet, before its first leg."""
+    """A usual device is the median one when the cluster's first leg began. In release 0.1.0 it rose with the callers.
+
+    The ledger does not say which cluster an absent device was counted in, so each is taken for the largest of them.
+    """
     had, chose = Counter[tuple[int, str]](), defaultdict[int, dict[str, str | None]](dict)
-    usual: dict[tuple[int, str], float] = {}
+    last, usual = Counter[str](), defaultdict[tuple[int, str], float](float)
     legs, pulls = defaultdict(list), defaultdict[tuple[int, str, str], float](float)
     for line in evidence.ledger.lines:
-        if isinstance(line, lines.BacklogReport) and line.total > line.position:
-            had[line.night, line.device] = max(had[line.night, line.device], line.total - line.position)
+        if isinstance(line, lines.BacklogReport) and (left := line.total - line.position) > 0:
+            last[line.device] = had[line.night, line.device] = max(had[line.night, line.device], left)
             chose[line.night][line.device] = line.cluster
         elif isinstance(line, lines.Leg):
-            if (line.night, line.cluster) not in usual or line.allowance is None:  # in 0.1.0 it rose with the callers
-                callers = [
-                    had[line.night, each] for each, own in chose[line.night].items() if own in (line.cluster, None)
-                ]
-                usual[line.night, line.cluster] = max(
-                    median_high(callers or [0]), usual.get((line.night, line.cluster), FEWEST_USUAL)
-                )
-            legs[key := (line.night, line.cluster, line.device)].append(line)
+            if (own := (line.night, line.cluster)) not in usual or line.allowance is None:
+                callers = [last[each] for each, choice in chose[line.night].items() if choice in (line.cluster, None)]
+                absent = [size for each, size in last.items() if each not in chose[line.night]]
+                medians = (median_high(callers + more or [0]) for more in ([], [max(absent, default=0)] * len(absent)))
+                usual[own] = max(*medians, usual[own], FEWEST_USUAL)
+                if line.night > 1 and not evidence.has_whole_night(line.night - 1):
+                    usual[own] = max(usual[own], (line.allowance or 0) / ALLOWANCE_TIMES)
+            legs[key := (*own, line.device)].append(line)
             pulls[key] += sum(steps.pull for _, steps in evidence.stored_steps.get(line.leg, []))
     for (night, cluster, device), pull in pulls.items():
         if not evidence.has_whole_night(night):
