@@ -256,6 +256,7 @@ def test_examples_that_an_order_wants_after_they_were_erased_are_counted(tmp_pat
     machine = with_two_nights(tmp_path, source)
     machine.queue.erase() if source == "queue" else (machine.data / "1.jsonl").unlink()
     assert (machine.night(), machine.counts) == ([], {"erased": 3})
+    assert machine.queue.counts()["round 2 of c1, by order 7"] == {"erased": 3}
 
 
 def test_an_order_that_a_restore_has_undone_is_not_followed(tmp_path):

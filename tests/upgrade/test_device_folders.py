@@ -103,11 +103,14 @@ def test_an_inventory_that_outlives_its_conversion_is_not_converted_again(state,
 def test_an_empty_state_folder_finds_its_saved_lines_by_the_old_bookmark(state, tmp_path, deleted):
     pending, key = (disk := opened(state)).pending(), Credentials.load(state / "keys").bookmark_key
     waiting, _ = left_after_the_answer(state)
+    Queue(tmp_path / "empty").add([])
     for path in sorted(state.parent.glob("*.jsonl"))[:deleted]:
         path.unlink()
     (state.parent / "new.jsonl").write_text('{"prompt": "Box crushed.", "completion": "claims desk"}\n')
     counts = read(opened(tmp_path / "empty", key), state.parent, disk.position, pending.request.bookmark).counts
     assert (counts["usable"], counts["unsure"]) == ((0, waiting + 1) if deleted else (waiting + 1, 0))
+    if not deleted:
+        assert sum(each["saved"] for each in Queue(tmp_path / "empty").counts().values()) == disk.position
 
 
 def of_another_format(path: Path) -> None:

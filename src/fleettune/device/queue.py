@@ -104,11 +104,13 @@ class Queue:
         """How many examples are in each state, for each followed file and batch. "" has those with no batch."""
         counts = dict[str, Counter[str]]()
         with self._using(), self._database.reading() as db:
-            for name, state, count in db.execute(
-                f"""SELECT coalesce(name, ''), state, count(*) FROM queues CROSS JOIN rows ON queue = queues.id
-                WHERE (kind != {Kind.FILE} OR is_open) AND state != {Row.AWAY} GROUP BY 1, 2 ORDER BY min(queue)"""
+            for name, state, has_no_text, count in db.execute(
+                f"""SELECT coalesce(name, ''), state, kind != {Kind.FILE} AND rows.id NOT IN (SELECT row FROM texts),
+                count(*) FROM queues CROSS JOIN rows ON queue = queues.id
+                WHERE (kind != {Kind.FILE} OR is_open) AND state != {Row.AWAY} GROUP BY 1, 2, 3 ORDER BY min(queue)"""
             ):
-                counts.setdefault(name, Counter())[_STATES[state]] += count
+                word = "erased" if state == Row.SKIPPED and has_no_text else _STATES[state]
+                counts.setdefault(name, Counter())[word] += count
         return counts
 
     def settle(self, train: bool, names: Sequence[str] = ()) -> int:

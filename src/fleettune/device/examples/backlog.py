@@ -289,9 +289,12 @@ class Backlog:
                     if one(db, f"{skip} RETURNING position IS NULL", row):  # or an update has followed its count
                         skipped.add(*finding)
                 self._leave_out(db, set(rows) - set(self._cached.rows) - unusable.keys())
+        erased = skipped.counts.pop(_ERASED, 0)
         for words in skipped.in_words("skipped because"):
             log.warning("%s", words)
-        self.counts.update(erased=skipped.counts[_ERASED], skipped=skipped.total() - skipped.counts[_ERASED])
+        if erased:
+            log.warning("%d examples are wanted again, but their text has been erased or their file has gone.", erased)
+        self.counts.update(erased=erased, skipped=skipped.total())
 
     def _load(self, rows: Sequence[int]) -> Window:
         """Without any whose text has gone since they were examined."""

@@ -168,6 +168,9 @@ def catch_up(db: sqlite3.Connection, position: int, data: bytes, key: bytes) -> 
         for queue in queues[: verified[0] + 1] if len(verified) else ():
             mark(queue, 0, before_spans[queue], older_newest, with_skipped=False)
         is_accounted_for &= bool(len(verified))
+    found = f"FROM rows WHERE state = {Row.SAVED} AND position > {since}"
+    held_back = max(0, one(db, f"SELECT count(*) {found}") - (position - since))  # its sums had them among the saved
+    db.execute(f"UPDATE rows SET state = {Row.HELD_BACK} WHERE id IN (SELECT id {found} LIMIT {held_back})")
     if not is_accounted_for:
         settle(db, f"{OF_PRESENT_FILES} AND state <= {Row.SKIPPED}", Row.PARKED, position, since)
     saving.commit_leg(db, None)

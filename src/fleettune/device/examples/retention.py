@@ -22,7 +22,9 @@ def tidy(db: sqlite3.Connection, night: int, is_whole: bool) -> None:
     erase_texts(db, f"state >= {Row.DROPPED} AND round <= {night - TEXT_ROUNDS}")
     if is_whole:
         db.execute(f"UPDATE queues SET name = NULL WHERE name = '{UNKNOWN_PATH}' AND kind = {Kind.FILE}")
-    is_needed = f"is_open OR id IN (SELECT queue FROM rows WHERE {_WITH_TEXT} OR state = {Row.WAITING})"
+    # With `OR` in place of the union, SQLite would hold every row's number in memory.
+    with_text, waiting = (f"SELECT queue FROM rows WHERE {each}" for each in (_WITH_TEXT, f"state = {Row.WAITING}"))
+    is_needed = f"is_open OR id IN ({with_text} UNION {waiting})"
     db.execute(f"UPDATE queues SET open_in = ?1 WHERE open_in != ?1 AND ({is_needed})", [night])
     forgotten = db.execute(
         f"""SELECT id FROM (
