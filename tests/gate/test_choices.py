@@ -8,6 +8,7 @@ import pytest
 from fleettune.coordinator.releases.measurements import KEPT_ROUNDS
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
+from fleettune.ops.status.adoption import adoptions
 from tests.support.gate import BASE, OTHER, RIGHT, UNTRAINED, WRONG
 
 EVERYONE = ["d0", "d1", "d2", "d3", "d4"]
@@ -90,7 +91,9 @@ def test_a_device_with_no_release_to_fetch_is_told_so(new_fleet):
 
 def test_a_wiped_device_gets_the_release_of_each_of_its_tasks_under_numbers_that_do_not_go_back(fleet):
     fleet.night(RIGHT, {"d0": f"{OTHER}@c2"}), fleet.night(RIGHT, {"d0": RIGHT})
-    fleet.wipe("d0").wake()
+    fleet.wipe("d0")
+    assert adoptions(fleet.state, "c1")[0].taken == 4, "status does not count what it has lost"
+    fleet["d0"].wake()
     assert fleet["d0"].knows(RIGHT) and fleet["d0"].knows(OTHER, "c2") and not fleet.breaches()
 
 

@@ -22,14 +22,13 @@ def old(stored):
     return deepcopy(stored)
 
 
-def test_each_device_has_the_adapter_that_it_was_served_or_kept_and_votes_on_the_next(old):
+def test_only_an_adapter_that_a_device_was_known_to_keep_is_carried_over_and_all_vote_on_the_next(old):
     cluster = old.clusters["c1"]
     keeper, user, *_ = cluster.served
     cluster.withheld[keeper] = SimpleNamespace(number=3, generation=1, weights=(kept := f"version-c1.1.{'a' * 64}"))
     state = from_rules_4.convert(old)
     assert state.devices[keeper].adapters["c1"].sha256 == "a" * 64 and kept in needed_blobs(state)
-    assert state.devices[user].adapters["c1"].sha256 == state.clusters["c1"].released.sha256
-    assert state.devices[user].adapters["c1"].is_in_use and {keeper, user} <= state.clusters["c1"].voters.keys()
+    assert not state.devices[user].adapters and {keeper, user} <= state.clusters["c1"].voters.keys()
 
 
 def test_a_stand_in_is_no_release_and_can_still_be_measured_against(old):

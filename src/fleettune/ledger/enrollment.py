@@ -1,6 +1,7 @@
 """The rules for tokens, and for the devices that join with them. Each returns a reason to reject, or None."""
 
 from fleettune.ledger.records import Invite, Join, Withdraw
+from fleettune.ledger.release_records import Holding
 from fleettune.ledger.state import Device, Invitation, State
 
 FRESH_S = 300.0
@@ -50,6 +51,7 @@ def join(state: State, record: Join) -> str | None:
     state.invitations[record.token].used_by[record.key] = record.device
     if known := state.devices.get(record.device):  # it has forgotten what it fetched, and none may come under less
         known.highest_version = max(known.highest_version, state.highest_release)
+        known.adapters = dict.fromkeys(known.adapters, Holding())
     replace_key(state, state.devices.setdefault(record.device, Device(joined=state.number)), record.key)
     return None
 

@@ -14,10 +14,8 @@ def prepare(old: SimpleNamespace) -> list[str]:
         cluster.voters = cluster.left | cluster.served
         cluster.former_releases = [*{each.weights: each for each in cluster.withheld.values() if each.weights}.values()]
         cluster.ordered_in = cluster.released.number * cluster.is_chosen_by_hand
-        for each, device in old.devices.items():
-            if each in cluster.voters or each in cluster.withheld or device.uses == name:
-                weights = cluster.withheld.get(each, cluster.released).weights
-                device.adapters[name] = [weights[-64:], device.uses == name]
+        for each, kept in cluster.withheld.items():  # what any other device has is unknown until it says
+            old.devices[each].adapters[name] = [kept.weights[-64:], old.devices[each].uses == name]
         if cluster.stands_in:
             cluster.former_releases.append(cluster.released)
             cluster.released = SimpleNamespace(number=0, generation=0)
