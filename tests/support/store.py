@@ -22,6 +22,7 @@ from dataclasses import asdict
 from pathlib import Path
 
 import psutil
+import uvloop
 
 from fleettune.lab.emulator.faults.slow_disk import delay_syncs, seconds_in
 from fleettune.store.client import Store
@@ -244,4 +245,4 @@ if __name__ == "__main__":
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     if sys.argv[2:]:
         delay_syncs(lambda: seconds_in(Path(sys.argv[2])))
-    asyncio.run(_be_a_node(json.loads(sys.argv[1])))
+    uvloop.run(_be_a_node(json.loads(sys.argv[1])))

@@ -9,7 +9,6 @@ NODES_PER_GROUP = 3
 LOG_STREAM = "LOG"
 COMMITTED = "committed"  # where the leader repeats each entry to the nodes, once it has its place in the order
 STREAM_READ = f"$JS.API.DIRECT.GET.{LOG_STREAM}"
-STATUS = "status"  # where each node tells its peers how far it has synced
 ECHO = "echo"  # where a node repeats each entry to its own clients, once it is confirmed
 READ, NOTE = "read", "note"  # answered by the node that is asked
 BUS_PREFIX = "bus"
@@ -21,6 +20,11 @@ LARGEST_MESSAGE = 8 << 20
 def log_subject(generation: int) -> str:
     """An append names its generation, so a late copy of it cannot land in another."""
     return f"log.{generation}"
+
+
+def status_subject(index: int) -> str:
+    """Where a node tells its peers how far it has synced."""
+    return f"status.{index}"
 
 
 def copy_subject(index: int) -> str:

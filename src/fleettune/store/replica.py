@@ -78,7 +78,8 @@ class Replica:
 
     async def run(self) -> NoReturn:
         """Ends only with `OSError`, in a group, if the disk fails."""
-        await self._link.listen(layout.STATUS, self._on_status)
+        for peer in set(self._generation.members) - {self._node.index}:
+            await self._link.listen(layout.status_subject(peer), self._on_status)
         if not await self._shares_the_history():
             await self._disk.start_empty(identity_of(self._node.data_folder))
         async with asyncio.TaskGroup() as tasks:
@@ -151,10 +152,10 @@ class Replica:
         self._to_write.set()
 
     def _on_status(self, message: Msg) -> None:
-        if (status := decode_batch(message.data).status).node != self._node.index:
-            self._peers[status.node] = time.monotonic(), status
-            self._take(Note(status.trimmed, status.replaces))
-            self._confirm()
+        status = decode_batch(message.data).status
+        self._peers[status.node] = time.monotonic(), status
+        self._take(Note(status.trimmed, status.replaces))
+        self._confirm()
 
     def _take(self, note: Note) -> None:
         if note.trimmed > self._noted.trimmed or not note.replaces <= self._noted.replaces:
@@ -183,7 +184,7 @@ class Replica:
             if marks != self._marks:
                 await self._disk.run(self._disk.segments.write, entries, marks)
                 self._unconfirmed.extend(repeated)
-                await self._send(layout.STATUS, Batch(self._status(), []))
+                await self._send(layout.status_subject(self._node.index), Batch(self._status(), []))
                 self._confirm()
                 self._to_tell.set()
                 self._written.set()
@@ -231,7 +232,7 @@ class Replica:
 
     async def _keep_beating(self) -> NoReturn:
         while True:
-            for subject in (layout.STATUS, layout.ECHO):
+            for subject in (layout.status_subject(self._node.index), layout.ECHO):
                 await self._send(subject, Batch(self._status(), []))
             self._lately_confirmed.append(self.confirmed)
             await asyncio.sleep(BEAT_S)

@@ -62,6 +62,7 @@ class Gate:
         self._may_pair = False  # it has just run on this disk, beside a peer for which the operator vouches
         self._report: Report | None = None
         self._patience_s = _LEAST_PATIENCE_S  # for a peer's answer; it grows, since the peer may only be busy
+        self._answering = 0  # peers, at the last look while the server ran
         self._stalls = 0  # since the log last worked
 
     @asynccontextmanager
@@ -170,7 +171,9 @@ class Gate:
         assert me is not None and me.generation is not None
         while not await self._is_replaced(me):
             self._report = replace(me, marks=Marks(joined=me.generation.number, replaces=self._marks.replaces))
-            if reason := must_stop(me, peers := await self._ask_peers()):
+            peers = await self._ask_peers()
+            self._answering = sum(peer is not None for peer in peers)
+            if reason := must_stop(me, peers):
                 is_of_a_pair = len(me.generation.members) < NODES_PER_GROUP or is_called_to_pair(me, peers)
                 self._may_pair = is_of_a_pair and self._marks.level == me.generation.number
                 return reason
@@ -189,7 +192,7 @@ class Gate:
                 began = time.monotonic()
                 if replica.progress != progress:
                     stuck_s, progress, self._stalls = 0.0, replica.progress, 0
-                elif sum(peer is not None for peer in await self._ask_peers()) < len(generation.members) - 1:
+                elif self._answering < len(generation.members) - 1:
                     stuck_s = 0.0  # and it writes nothing: a cut-off leader takes seconds to undo each write
                 elif await _is_idle(stream, replica):
                     stuck_s, self._stalls = 0.0, 0
