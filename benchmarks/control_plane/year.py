@@ -117,8 +117,9 @@ async def store_night(deployment: Deployment, store: Store, folder: Path, ledger
 def disk_mb(deployment: Deployment) -> dict[str, int]:
     """Of one node."""
     disk: Counter[str] = Counter()
-    for file in deployment.folder(deployment.of_role("store")[0]).rglob("*.*"):
-        disk[next((part for part in file.parts if part in ("LOG", "BLOBS")), "other")] += file.stat().st_size
+    node = deployment.folder(deployment.of_role("store")[0])
+    for name, folder in ("LOG", node / "data"), ("BLOBS", node / "blobs"), ("BLOBS", node.parent / "blobs"):
+        disk[name] += sum(file.stat().st_size for file in folder.rglob("*.*"))
     return {name: size >> 20 for name, size in sorted(disk.items())}
 
 

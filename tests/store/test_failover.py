@@ -7,7 +7,7 @@ import pytest
 
 from fleettune.store.segments import Segments
 from tests.support.store import NODES, running_trio
-from tests.support.store_traffic import crash_at_random, read_log, traffic_on
+from tests.support.store_traffic import crash_at_random, read_log, strike_without_waiting, traffic_on
 
 
 @pytest.mark.parametrize("fault", ["killed", "paused", "cut off", "cut from its peers"])
@@ -92,4 +92,11 @@ async def test_random_crashes_with_old_and_empty_disks_lose_nothing(tmp_path):
     async with running_trio(tmp_path) as trio:
         async with traffic_on(await trio.connect()) as traffic:
             await crash_at_random(trio, traffic, seed=1, crashes=4)
+        await traffic.check(trio)
+
+
+async def test_faults_while_a_generation_begins_lose_nothing(tmp_path):
+    async with running_trio(tmp_path, relayed=True) as trio:
+        async with traffic_on(await trio.connect()) as traffic:
+            await strike_without_waiting(trio, seed=1, blows=8)
         await traffic.check(trio)

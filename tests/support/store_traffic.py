@@ -9,6 +9,8 @@ from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
 
+import psutil
+
 from fleettune.store.client import Store
 from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.log import Entry
@@ -143,6 +145,30 @@ async def crash_at_random(trio: Trio, traffic: Traffic, seed: int, crashes: int)
         await trio.wait_until_current()
         tally[f"{len(killed)} killed, {disk} disk"] += 1
     return tally
+
+
+async def strike_without_waiting(trio: Trio, seed: int, blows: int) -> None:
+    """Kills, pauses and cuts off nodes at short intervals, so also while they compare disks or begin a generation."""
+    draw = random.Random(seed)
+    for _ in range(blows):
+        struck, blow = draw.sample(NODES, draw.randint(1, 3)), draw.choice(["kill", "kill", "server", "pause", "cut"])
+        for index in struck:
+            if blow == "kill":
+                trio.kill(index)
+                trio.start(index)
+            elif blow == "server" and (server := trio.server(index)):
+                with suppress(psutil.NoSuchProcess):
+                    server.kill()
+            elif blow == "pause":
+                trio.pause(index)
+            elif blow == "cut":
+                trio.cut_off(index, from_clients=draw.random() < 0.5)
+            await asyncio.sleep(draw.uniform(0, 1))
+        await asyncio.sleep(draw.uniform(0, 3))
+        trio.heal(dropping=draw.random() < 0.5)
+        for index in NODES:
+            trio.resume(index)
+        await asyncio.sleep(draw.choice([0, 0, 1, 4]))
 
 
 async def get_when_served(store: Store, key: str) -> bytes:
