@@ -14,6 +14,7 @@ from fleettune.errors import UserError
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull
 from fleettune.store.node import run_store_node
+from fleettune.store.startup.gate import vouch_for_disk
 from fleettune.store.tls import STORE_NAME, tls_context
 from tests.support.store import running_trio
 from tests.support.store_traffic import read_log
@@ -38,7 +39,7 @@ async def test_followers_get_one_order_from_wherever_and_whenever_they_begin(tmp
             assert await anext(late) == log[4000]
 
 
-async def test_blobs_are_spread_over_groups_and_come_back(tmp_path):
+async def test_a_later_group_takes_its_share_of_the_blobs_and_is_watched_like_the_first(tmp_path):
     async with (
         running_trio(tmp_path / "a") as first,
         running_trio(tmp_path / "b", group=1, authority=first.authority) as second,
@@ -51,6 +52,15 @@ async def test_blobs_are_spread_over_groups_and_come_back(tmp_path):
         assert 0 < len(await (await first.connect()).blobs.keys()) < len(keys)
         await store.blobs.delete(*keys[1:])
         assert await store.blobs.keys() == keys[:1]
+
+        second.kill(0)
+        await first.wait_until_level()
+        async with asyncio.timeout(60):
+            while await store.reachable() != {*first.addresses, *second.addresses[1:]}:
+                await asyncio.sleep(0.1)
+        with pytest.raises(UserError, match="is that of store node 1 of group 2"):
+            await run_store_node(replace(second.nodes[0], group=0))
+        vouch_for_disk(second.nodes[0].folder)
 
 
 async def test_the_bus_delivers_once_and_in_order_to_every_subscriber(tmp_path):

@@ -15,7 +15,7 @@ from fleettune.store.blobs.node import BlobNode, check_blobs_place, running_blob
 from fleettune.store.disk_probe import LEAST_ROOM, DiskProbe
 from fleettune.store.folder_format import check_format, note_format
 from fleettune.store.generation import Generation, create_stream
-from fleettune.store.identity import identity_of
+from fleettune.store.identity import identity_of, join_store, new_stamp
 from fleettune.store.link import Link
 from fleettune.store.replica import Disk, Replica
 from fleettune.store.server import StoreNode, running_server, wait_for_exit, write_configuration
@@ -125,6 +125,8 @@ def _prepare_disk(node: StoreNode) -> str | None:
     try:
         note_format(node.folder)
         replace_file(node.folder / _PLACE_FILE, _place(node).encode())
+        if node.group and not identity_of(node.data_folder):  # it keeps no log, and this shows that the disk is in use
+            join_store(node.data_folder, new_stamp())
     except OSError as error:
         return f"the disk takes no writes ({error.strerror}); mend {node.folder}"
     return None

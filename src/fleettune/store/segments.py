@@ -75,12 +75,9 @@ class _File:
     def add(self, frame: _Frame, trimmed: int) -> None:
         first, last = frame.first, frame.first + frame.count - 1
         if frame.count and last > trimmed:
-            kept = (
-                (each for each in _decode_entries(frame.entries) if each.sequence > trimmed)
-                if first <= trimmed
-                else None
-            )
-            self.room += frame.room if kept is None else sum(room_for(each.data) for each in kept)
+            self.room += frame.room
+            if first <= trimmed:
+                self.room -= sum(room_for(each.data) for each in _decode_entries(frame.entries)[: trimmed + 1 - first])
             goes_on = self.spans and self.spans[-1][1] == first - 1
             self.spans = [*self.spans[:-1], (self.spans[-1][0], last)] if goes_on else [*self.spans, (first, last)]
 

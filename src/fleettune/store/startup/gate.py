@@ -23,7 +23,7 @@ from fleettune.store.identity import identity_of, new_stamp
 from fleettune.store.layout import NODES_PER_GROUP, Address
 from fleettune.store.log import status_of_node
 from fleettune.store.replica import Disk, Replica
-from fleettune.store.segments import Marks, files_in
+from fleettune.store.segments import Marks
 from fleettune.store.server import BLOBS_VOUCHED_FILE, DATA_FOLDER, StoreNode
 from fleettune.store.startup.routes import Routes
 from fleettune.store.startup.rules import Decision, Report, Step, decide, has_stalled, is_called_to_pair, must_stop
@@ -46,8 +46,8 @@ _LARGEST_REPORT = 16 << 20
 
 def vouch_for_disk(folder: Path) -> None:
     """Records the operator's word that this node's disk has lost nothing. It holds for one start."""
-    if not files_in(folder / DATA_FOLDER):
-        raise UserError(f"{folder} holds no log: vouch only for a node that still has its own disk.")
+    if not identity_of(folder / DATA_FOLDER):
+        raise UserError(f"{folder} holds no store: vouch only for a node that still has its own disk.")
     (folder / BLOBS_VOUCHED_FILE).touch()
     (folder / _VOUCHED_FILE).touch()
 
