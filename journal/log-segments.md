@@ -95,7 +95,8 @@ One of the two ended by the 18 s rule. My first guess, that a node with an empty
 - **The gate's watch for a stall wrote to the stream every second**, so it fed a cut-off leader with entries to undo. It now writes only while nothing moves and both peers answer.
   It also counted its own process's pause as a stall.
 - **The marks were only in the segments.** A review showed that two disks which had both lost their newest file passed for sound and shorter, where 0.1.0 had waited. A copy is now written every 2 s.
-  It is not synced, since an old copy only says less. What is left: two disks that both lose only their last 2 s look like two old disks.
+  What is left: two disks that both lose only their last 2 s look like two old disks.
+- **Asking for the log's end no longer touched a disk**, so `status` called an idle store well whose three disks hung. It now has two nodes sync a write that adds nothing.
 - **A vouch used to start a node with no peer at all**, which was of no use. It now waits for a partner.
 - **Blobs were repaired only for a store that a client had named**, so after a restart of all three an idle store kept two copies. A test of identities found it.
 

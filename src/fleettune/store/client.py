@@ -34,7 +34,7 @@ class Store:
 
     @classmethod
     async def connect(cls, groups: Sequence[Sequence[str]], credentials_folder: Path) -> "Store":
-        """Waits, for as long as it takes, until the log has a leader. The first group holds the log.
+        """Waits, for as long as it takes, until the log takes writes. The first group holds the log.
 
         The handle talks only to the store that it finds. Once another has taken its place, it raises `OtherStore`.
         """
@@ -43,7 +43,7 @@ class Store:
         store = cls([[Address.parse(text) for text in group] for group in groups], credentials_folder)
         try:
             await store._stream.watch_elections()
-            await _wait_for_leader(store._stream)
+            await store._wait_for_writes()
         except BaseException:
             await store.close()
             raise
@@ -88,11 +88,10 @@ class Store:
         await self.blobs.close()
         await asyncio.gather(*(link.close() for link in self._stream.links))
 
-
-async def _wait_for_leader(stream: Stream) -> None:
-    while True:
-        try:
-            await stream.find_leader(_COMPLAIN_AFTER_S)
-            return
-        except StoreUnavailable as error:
-            logger.warning("%s Still waiting.", error)
+    async def _wait_for_writes(self) -> None:
+        while True:
+            try:
+                await self._stream.find_leader(_COMPLAIN_AFTER_S)
+                return await self.log.check_writes()
+            except StoreUnavailable as error:
+                logger.warning("%s Still waiting.", error)

@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import NamedTuple
 
 from nats.aio.msg import Msg
@@ -108,6 +109,10 @@ class Log:
     async def last_sequence(self) -> int:
         return (await self.extent()).last
 
+    async def check_writes(self) -> None:
+        """Returns once two nodes have synced a write that adds nothing. A hint needs no disk, and shows less."""
+        await self._note(Note())
+
     async def follow(self, after: int) -> AsyncGenerator[Entry, None]:
         """Raises `Trimmed` if the next entry is gone."""
         async with aclosing(self._follow(after)) as entries:
@@ -176,13 +181,20 @@ class Log:
 
     async def _note(self, note: Note) -> None:
         """Returns once two nodes have synced it. They tell the third."""
-        give_up_at, links = time.monotonic() + PATIENCE_S, self._stream.links
-        while 2 * sum(
-            map(bool, await asyncio.gather(*(self._ask(each, layout.NOTE, encode(note)) for each in links)))
-        ) < len(links):
-            if time.monotonic() > give_up_at:
-                raise StoreUnavailable("The log is unavailable: two store nodes do not answer.")
-            await asyncio.sleep(RETRY_PAUSE_S)
+
+        async def tell(link: Link) -> None:
+            while not await self._ask(link, layout.NOTE, encode(note)):
+                await asyncio.sleep(RETRY_PAUSE_S)
+
+        tellings = [asyncio.create_task(tell(link)) for link in self._stream.links]
+        try:
+            for told in islice(asyncio.as_completed(tellings, timeout=PATIENCE_S), 2):
+                await told
+        except TimeoutError:
+            raise StoreUnavailable("The log is unavailable: two store nodes do not take a write.") from None
+        finally:
+            for each in tellings:
+                each.cancel()
 
     async def _follow(self, after: int) -> AsyncGenerator[Stored, None]:
         self._followers.add(follower := _Follower())

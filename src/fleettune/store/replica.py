@@ -65,7 +65,7 @@ class Replica:
         """The newest entry that is known to be synced on two nodes."""
         self._node, self._disk, self._generation, self._link = node, disk, generation, link
         self._peers: dict[int, tuple[float, Status]] = {}
-        self._noted = Marks()
+        self._noted, self._owes_a_sync = Marks(), False
         self._ordered: deque[Stored] = deque(maxlen=_WAITING_KEPT)
         self._unconfirmed: deque[Stored] = deque(maxlen=_WAITING_KEPT)
         self._lately_confirmed = deque([0], maxlen=round(_HEARD_WITHIN_S / BEAT_S))
@@ -187,11 +187,18 @@ class Replica:
                 await self._send(layout.status_subject(self._node.index), Batch(self._status(), []))
                 self._confirm()
                 self._to_tell.set()
-                self._written.set()
-                self._written.clear()
+                self._after_sync()
                 may_be_behind = not repeated
+            elif self._owes_a_sync:
+                await self._disk.run(self._disk.segments.copy_marks)
+                self._after_sync()
             else:
                 may_be_behind = not await is_set_within(self._to_write, BEAT_S)
+
+    def _after_sync(self) -> None:
+        self._owes_a_sync = False
+        self._written.set()
+        self._written.clear()
 
     def _next_ordered(self, last: int) -> list[Stored]:
         entries: list[Stored] = []
@@ -258,7 +265,11 @@ class Replica:
         return [each for each in await self._read(request) if each.sequence <= self.confirmed] if is_known else []
 
     async def _note(self, request: bytes) -> list[Stored]:
+        """Answers once the disk has the note, and has synced a write since it came."""
         self._take(note := msgspec.msgpack.decode(request, type=Note))
+        self._owes_a_sync = True
+        self._to_write.set()
+        await self._written.wait()
         while note.trimmed > self._marks.trimmed or not note.replaces <= self._marks.replaces:
             await self._written.wait()
         return []

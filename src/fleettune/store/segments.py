@@ -136,9 +136,17 @@ class Segments:
             self._current = None
             self.write()  # the marks may have been in one of them
             self._count()
-        if self._copied != self.marks:  # not synced: a copy that is old or torn only says less
-            (self._folder / MARKS_FILE).write_bytes(self._framed(_Frame(self.marks, 0, 0, 0, msgspec.Raw(encode([])))))
-            self._copied = self.marks
+        if self._copied != self.marks:
+            self.copy_marks()
+
+    def copy_marks(self) -> None:
+        """One synced write that takes no room. A copy that a power cut leaves old or torn only says less."""
+        (path := self._folder / MARKS_FILE).touch(0o600)
+        with path.open("r+b") as file:
+            file.write(self._framed(_Frame(self.marks, 0, 0, 0, msgspec.Raw(encode([])))))
+            file.flush()
+            os.fdatasync(file.fileno())
+        self._copied = self.marks
 
     def _framed(self, frame: _Frame) -> bytes:
         payload = encode(frame)

@@ -66,6 +66,7 @@ class Watch:
             with suppress(StoreUnavailable, TimeoutError):
                 async with asyncio.timeout(4 * POLL_S):  # `wait_for` may swallow the cancellation that ends this
                     await store.log.last_sequence()
+                    await store.log.check_writes()
                     self.store_answered_at = time.monotonic()
                     self.fullest_stream = await store.fullest()
             await asyncio.sleep(POLL_S)

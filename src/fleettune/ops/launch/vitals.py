@@ -116,7 +116,9 @@ def _slots(reading: Reading, member: Member) -> None:
 
 async def _lag(reading: Reading, context: Context, ledger: Ledger) -> None:
     try:
-        last = await asyncio.wait_for(context.store.log.last_sequence(), _PATIENCE_S)
+        async with asyncio.timeout(_PATIENCE_S):
+            last = await context.store.log.last_sequence()
+            await context.store.log.check_writes()
         reading.gauge("ledger_lag_records", "Written, and not yet read here.", max(0, last - ledger.state.sequence))
     except (StoreUnavailable, TimeoutError):
         reading.trouble = "the ledger takes no writes"
