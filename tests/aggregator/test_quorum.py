@@ -105,6 +105,20 @@ async def test_a_slow_step_that_is_long_in_ending_lets_no_quick_device_step_alon
     assert not cluster.steps
 
 
+async def test_a_slow_step_that_has_been_taken_is_no_company_for_a_later_quick_one():
+    cluster = Cluster("eve", "ann", "bob", slow=("ann", "bob"))
+    cluster.assign("ann", quorum=2), cluster.assign("bob", quorum=2)
+    async with running(cluster.stepper.run()):
+        await cluster.until(lambda: cluster.steps)
+        cluster.silent = {"ann", "bob"}
+        await cluster.until(lambda: not cluster.stepper._lanes[1].gathered.passes)
+        cluster.assign("eve", quorum=2)
+        await cluster.until(lambda: cluster.stepper._lanes[0].gathered.passes)
+        calls = cluster.calls
+        await cluster.until(lambda: cluster.calls > calls + 5)
+    assert ["eve"] not in cluster.steps
+
+
 async def test_a_device_gains_no_lone_step_by_being_slow(monkeypatch):
     monkeypatch.setattr(quorum, "HOLD_S", 0)
     monkeypatch.setattr(lanes, "MOST_PATIENCE_S", 0.1)

@@ -296,6 +296,7 @@ class Stepper:
             return await asyncio.sleep(IDLE_S)
         self._lanes[0].beside |= {each.device: each for each in lane.gathered.assignments}
         async with self._open:
+            self._lanes[0].beside = {}  # they were company only for the step that was open
             if self._weights - lane.fork.weights > lanes.MOST_AGE:
                 return lane.gathered.drop()
             await self._take_step(lane, partial(self._replica.add_slow_step, slow=lane.fork.replica))
