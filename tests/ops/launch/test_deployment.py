@@ -86,3 +86,29 @@ def test_a_machine_that_is_not_in_the_file_is_told_how_to_name_itself():
     assert several.this_host("b.invalid") == "b.invalid"
     with pytest.raises(UserError, match="--machine"):
         several.this_host(None)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "store", "when_new", "when_unset_in_a_file"),
+    [(["a"], {}, "folder", "nodes"), (["a", "b"], {}, "nodes", "nodes"), (["a"], {"blobs": "nodes"}, "nodes", "nodes")],
+)
+def test_only_a_new_store_on_one_machine_gets_one_copy_of_its_blobs(hosts, store, when_new, when_unset_in_a_file):
+    settings = {"machines": [{"hosts": hosts, "store": 3, "coordinator": 1, "aggregator": 1}], "store": store}
+    assert Deployment.new(settings, Path(), "").store.blobs == when_new
+    assert Deployment.of(settings, Path(), "").store.blobs == when_unset_in_a_file
+
+
+@pytest.mark.parametrize(
+    ("store", "advice"),
+    [
+        ({"blobs": "folder"}, "several machines"),
+        ({"blobs": "/mnt/blobs"}, "s3://BUCKET/PREFIX"),
+        ({"blobs": "s3://bucket/../up"}, "s3://BUCKET/PREFIX"),
+        ({"s3_endpoint": "https://s3.example.com"}, "names no bucket"),
+        ({"blobs": "s3://bucket", "s3_endpoint": "s3.example.com"}, "write a URL"),
+    ],
+)
+def test_a_place_for_blobs_that_cannot_work_is_refused(store, advice):
+    machines = [{"hosts": ["a", "b", "c"], "store": 1, "coordinator": 1, "aggregator": 1}]
+    with pytest.raises(UserError, match=advice):
+        Deployment.of({"machines": machines, "store": store}, Path(), "")

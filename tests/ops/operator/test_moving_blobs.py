@@ -36,7 +36,7 @@ def test_nights_scrubs_backups_and_restores_work_in_every_place(tmp_path_factory
         train_and_back_up(1)
         assert {path.parts[-3] for path in folder.glob("servers/**/version-*")} == {"blobs"}
 
-        site.edit("# blobs =", f'blobs = "s3://{BUCKET}/fleet"')
+        site.edit('blobs = "folder"', f'blobs = "s3://{BUCKET}/fleet"')
         site.edit("# s3_endpoint =", endpoint := f's3_endpoint = "{s3.endpoint}"')
         assert 'set store.blobs = "folder"' in site.run("up", code=1)
         shutil.rmtree(folder / "servers")

@@ -89,7 +89,7 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
     if options.model:
         settings["model"] = str(as_folder(options.model, Path.home() / ".cache" / "fleettune").resolve())
     override(settings, options.assignments)
-    deployment = Deployment.of(settings, folder, str(options.deployment_file or "--set"))
+    deployment = Deployment.new(settings, folder, str(options.deployment_file or "--set"))
     share = Share(run, workload, deployment, deployment.this_host(options.machine))
     _check(share)
 

@@ -23,7 +23,7 @@ from fleettune.model.tokens import SMALL_MODEL_LIMIT
 from fleettune.ops.launch.former_keys import with_current_keys
 from fleettune.ops.launch.reading import read_toml, validated
 from fleettune.split.settings import Settings as SplitSettings
-from fleettune.store.blobs.calls import FOLDER, NODES
+from fleettune.store.blobs.calls import FOLDER
 from fleettune.store.layout import NODES_PER_GROUP
 from fleettune.store.settings import Settings as StoreSettings
 
@@ -223,6 +223,14 @@ class Deployment(_Section):
         limit = {} if "token_limit" in settings else {"token_limit": default_limit(paths["model"])}
         return deployment.model_copy(update=paths | limit)
 
+    @classmethod
+    def new(cls, settings: dict[str, Any], folder: Path, source: str) -> Self:
+        """As `of`, for a deployment that has no store yet: on one machine, blobs get one folder unless they are set."""
+        deployment, store = cls.of(settings, folder, source), settings.get("store", {})
+        if deployment.has_store_on_one_machine and "blobs" not in store:
+            return cls.of(settings | {"store": store | {"blobs": FOLDER}}, folder, source)
+        return deployment
+
     @cached_property
     def servers(self) -> dict[str, Server]:
         return {each.name: each for role in SERVER_ROLES for group in self.machines for each in group.servers(role)}
@@ -241,8 +249,8 @@ class Deployment(_Section):
         return [[node.address for node in group] for group in self.store_groups]
 
     @property
-    def blobs_place(self) -> str:
-        return self.store.blobs or (NODES if len({node.host for node in self.of_role("store")}) > 1 else FOLDER)
+    def has_store_on_one_machine(self) -> bool:
+        return len({node.host for node in self.of_role("store")}) == 1
 
     def of_role(self, role: str) -> list[Server]:
         return [server for server in self.servers.values() if server.role == role]
@@ -312,6 +320,6 @@ class Deployment(_Section):
                 raise ValueError(f"no machine runs the role {role}: set {role} to 1 or more under [[machines]]")
         if (count := len(self.of_role("store"))) % NODES_PER_GROUP:
             raise ValueError(f"there are {count} store nodes: give the machines a multiple of {NODES_PER_GROUP} in all")
-        if self.store.blobs == FOLDER and len({node.host for node in self.of_role("store")}) > 1:
+        if self.store.blobs == FOLDER and not self.has_store_on_one_machine:
             raise ValueError('store.blobs is "folder", and the store is on several machines: write "nodes" or a bucket')
         return self

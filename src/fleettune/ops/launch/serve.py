@@ -169,7 +169,7 @@ def store_node_of(deployment: Deployment, server: Server, wiring: Wiring) -> Sto
         listen_host=server.listen_host,
         max_bytes=int(deployment.store.max_gb * 2**30),
         groups=groups,
-        blobs=deployment.blobs_place,
+        blobs=deployment.store.blobs,
         s3_endpoint=deployment.store.s3_endpoint or "",
         s3_region=deployment.store.s3_region,
     )

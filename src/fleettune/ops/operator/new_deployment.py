@@ -39,7 +39,7 @@ def found(
     if model:
         settings["model"] = str(as_folder(model, folder / "model").resolve())
     override(settings, assignments)
-    deployment = Deployment.of(settings, folder, "The options")
+    deployment = Deployment.new(settings, folder, "The options")
     check_whole(deployment.model)
     _check_sizes(deployment)
     unfinished = file.with_suffix(".unfinished")

@@ -48,7 +48,7 @@ _LINGER_S = 3.0
 async def upgrade(deployment: Deployment, host: str | None, archive: Path | None) -> str:
     """Returns what it did. `host` is None on an operator's machine that runs no server."""
     nodes = [server for server in deployment.of_role("store") if server.host == host]
-    shared = [deployment.data / BLOBS_FOLDER] if nodes and deployment.blobs_place == FOLDER else []
+    shared = [deployment.data / BLOBS_FOLDER] if nodes and deployment.store.blobs == FOLDER else []
     kept = deployment.data / KEPT
     with claimed(deployment, host or "operator", advice="stop it, on every machine"):
         staging = Staging(deployment.data, [*map(deployment.folder, nodes), *shared])
