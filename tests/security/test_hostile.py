@@ -155,10 +155,10 @@ async def test_a_size_is_judged_before_the_message_is_read(rig):
 @with_rig
 async def test_silent_uploads_hold_up_nobody_and_are_ended(rig):
     address, silent = rig.address("aggregator-1"), []
+    leg = await rig.light("ann").get_ticket(check_in())  # first, since a night's first ticket waits for other callers
     for name in NAMES[2:34]:
         line = await rig.light(name).dial(address, "aggregator")
         silent.append(line.send(calls.HAND_IN.path, framed(b"x", 20_000), whole=False))
-    leg = await rig.light("ann").get_ticket(check_in())
     await leg.hand_in(leg.update(await leg.train()))
     assert not any(reply.done() for reply in silent)
     replies = await asyncio.wait_for(asyncio.gather(*silent), 120)
