@@ -1,1 +1,56 @@
 # Versions by a budget
+
+## The problem
+
+An owner published a version every 0.5 to 5 s, whatever its size. That was tuned on an adapter of 1 MB. At 1B it asks for
+hundreds of MB a second. But versions cannot simply be rarer: a leg gets its receipt only once its passes are in one, so a
+device that has finished its leg stands idle until the next, and in a small cluster the others then lack a quorum.
+
+With a period T and legs of length L, devices idle for T / 2L of their time. No period suits both a pilot, where legs end
+a few at a time, and a fleet, where some leg is always ending.
+
+## What was chosen
+
+The owner is told, and does not guess. A split server says on the bus that a leg is closing, and an aggregator that a
+device has lost its server. Then ([the rules](../docs/blobs.md#how-often-versions-come)):
+
+- The budget is a bucket that holds three versions. A full bucket is spent, since it would overflow. The rest is kept for a
+  leg that waits, so in a pilot that leg usually gets its version at once.
+- An eighth of the legs waiting overrides the budget. That bounds the idle share in a large cluster, and covers a night's end.
+- A leg counts as waiting only once its last pass has reached the replica. A leg closes as soon as its own gradient is
+  in, while its step is still open, so at first many closings cost two versions.
+- After a version, the waiting legs are called at once. They had heard only with the next step.
+- Once the round has closed, one version takes all the updates, where each second of stacking had made one.
+
+## Figures
+
+`benchmarks.store.night_bytes`, SmolLM2-135M, three tasks, real links, two split servers, everything on four cores of a
+busy machine. One run each. "Outside steps" is a leg's time to open and to get its receipt, which on these cores includes much of a step of 2 to 5 s.
+
+| 18 devices, 1,388 examples | Night, s | Written, GB | Versions | Outside steps, s: median | Longest |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 71 | 31.95 | 30 | 5.9 | 9.6 |
+| Blobs as files, no optimizer in a version, and the first budget | 63 | 1.48 | 42 | 3.7 | 6.0 |
+| And no version for a pass that is on its way, or for a night's first step; waiting legs are called | 64 | 1.09 | 32 | 2.7 | 4.1 |
+
+| 42 devices, 8,061 examples | Night, s | Written, GB | Versions | Outside steps, s: median | Longest |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0, with 8,127 examples on 32 cores, from an earlier run | about 240 | 49 | | | |
+| The budget, before waiting legs were called | 359 | 3.11 | 81 | 7.0 | 21.6 |
+| The same, with legs' lengths not randomized (not kept) | 349 | 2.68 | 70 | 6.1 | 22.7 |
+| As shipped | 337 | 2.76 | 72 | 4.0 | 16.6 |
+
+So in the small night the gain is all from size: a version cost about 1 GB of writes, and now costs 35 MB. There are no fewer of them, since with
+six legs a cluster every closing gets one.
+
+**The aim of 2.5 GB is missed on four cores.** The budget alone is 2.0 GB in 337 s, and would be 1.4 GB in 240 s, so a night of that length may meet it. That is a
+projection. Three copies write three times as much. **And a device can still stand idle**: one leg of fourteen is under an eighth, and waited up to 17 s when the bucket was empty.
+
+## Other options
+
+- *A version at once for every closing.* Nobody waits, but the larger night has 118 closings: up to 4.3 GB, and a large fleet would publish without a pause. Not run.
+- *Legs that end together*, by dropping the random 20% from their lengths. It saved 14% of the bytes in one run, which is within what two runs differ by.
+  It would leave a one-task pilot's servers idle between legs, so it was not kept. It is one edit to `leg_examples`, and was not committed.
+- *The lead in eight bits* makes a version a quarter smaller, and passed the owner's tests. But the audit holds a new owner to 0.1% of the
+  acknowledged lead, and eight bits give about 0.6%. The audit was not loosened.
+- *A device that begins its next leg before it has its receipt* would end the trade. It needs two legs a device in the ledger. It is the thing to try next.
