@@ -29,6 +29,7 @@ def assert_is_as_reported(site: Site, moment: str) -> None:
     assert {task: exported(site, task) for task in TASKS} == facts["exports"]
     for name, reported in facts["devices"].items():
         assert site.json("status", "--device", name)["examples_saved"] == reported["examples_saved"]
+    assert "* In nats per answer" in site.run("versions")
     assert "revoked" in site.run("enroll", "stolen", code=1)
     assert {each["round"] for each in site.json("versions")} >= {each["round"] for each in facts["versions"]}
 
@@ -52,7 +53,8 @@ def files_of(folder: Path) -> dict[Path, bytes]:
 
 def test_a_deployment_killed_in_mid_round_is_upgraded_through_kills_and_trains_on(site):
     before = files_of(site.folder / "servers")
-    assert site.run("up", code=1).endswith("run `fleettune upgrade`.")
+    for command in ("up", "status", "versions"):
+        assert site.run(command, code=1).endswith("run `fleettune upgrade`.")
     assert files_of(site.folder / "servers") == before
     for stage in ("Backing up", "Filling the new store"):
         upgrading = site.start("upgrade", "upgrade", "--archive", "archive")

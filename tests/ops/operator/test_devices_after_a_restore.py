@@ -61,27 +61,35 @@ def test_a_corrected_host_name_is_refused_until_the_stores_folders_are_renamed_t
         assert site.json("status", "--device", "anna")["device"] == "anna"
 
 
-def test_a_device_whose_adapter_a_restore_withdraws_fetches_the_backups_before_it_trains_on(tmp_path):
-    """Once it has trained, that release is too old for it."""
+def test_a_device_whose_adapter_a_restore_withdraws_gets_the_backups_under_a_number_that_keeps_promise_2(tmp_path):
     link = tmp_path / "van/.fleettune/adapter"
+    weights = link / "adapter_model.safetensors"
     with running_site(tmp_path, "coordinator.download_mb_s=0.05") as site:
         site.write("van/day.jsonl", 200)
         site.device("van", "--not-now", "off")
         site.run("open", "--wait")
         until(link.exists)
-        backed_up = link.resolve()
+        backed_up = weights.read_bytes()
         (tmp_path / "off").touch()
         site.write("van/day.jsonl", 200)
         site.run("open")
         site.run("backup", "backup")
         (tmp_path / "off").unlink()
-        until(lambda: link.resolve() != backed_up)
-        tickets = len(site.history("van", "handed"))
+        until(lambda: weights.read_bytes() != backed_up)
+        (tmp_path / "off").touch()
         restore(site, "backup")
-        until(lambda: len(site.history("van", "handed")) > tickets)
-        first = site.history("van", "handed")[tickets]
-        lines = map(json.loads, (link.parent / "history.jsonl").read_text().split("\n")[:-1])
-        assert any("to_use" in line and line["version"] // EPOCH and line["t"] < first["t"] for line in lines)
+        (tmp_path / "absent").mkdir()
+        (tmp_path / "always").touch()  # the round stays open for this one, so there is no later release
+        site.device("absent", "--not-now", "always")
+        (tmp_path / "off").unlink()
+        until(lambda: int(site.history("van", "acked")[-1]["update"][1:]) > EPOCH and weights.exists())
+        until(lambda: weights.read_bytes() == backed_up)
+        assert site.json("status")["open"]
+        lines = [*map(json.loads, (link.parent / "history.jsonl").read_text().split("\n")[:-1])]
+        fetched = [line for line in lines if "to_use" in line][-1]
+        assert fetched["version"] >= max(
+            EPOCH, *(line["version"] for line in site.history("van", "handed") if line["t"] < fetched["t"])
+        )
 
 
 def test_a_device_that_misses_two_restores_keeps_its_account_of_what_is_saved(tmp_path):

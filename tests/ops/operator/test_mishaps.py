@@ -34,7 +34,7 @@ def test_an_imported_adapter_a_hold_a_revocation_a_rollback_a_retirement_and_a_r
         site.device("thief")
         site.run("open")
         until(lambda: site.history("thief", "acked"))
-        assert "no verdict yet" in site.run("release", "scales", code=1)
+        assert "what a later round has trained" in site.run("release", "scales", code=1)
         site.run("backup", "in-the-night")
         site.run("revoke", "thief"), site.run("retire", "scales"), site.run("task", "scales", "few/sums.jsonl")
 

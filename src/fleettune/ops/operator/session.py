@@ -15,6 +15,7 @@ from fleettune.ops.launch.health import reported_troubles
 from fleettune.ops.operator.notes import Note, drop_void_advances
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull, StoreUnavailable
+from fleettune.store.folder_format import check_format
 from fleettune.store.follower import Ledger
 
 T = TypeVar("T")
@@ -27,6 +28,8 @@ PATIENCE_S = 14.0
 async def store_of(deployment: Deployment) -> AsyncIterator[Store]:
     if not deployment.operator_keys.is_dir():
         raise UserError(f"There is no {deployment.operator_keys}: run this where you ran `fleettune init`.")
+    for node in deployment.of_role("store"):
+        check_format(deployment.folder(node))
     try:
         store = await asyncio.wait_for(Store.connect(deployment.store_addresses, deployment.operator_keys), PATIENCE_S)
     except TimeoutError:

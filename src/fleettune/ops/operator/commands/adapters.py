@@ -62,8 +62,8 @@ def versions(deployment_file: Path, as_json: bool) -> None:
     click.echo(heading if rows else "There is no version before the first round.")
     for row in rows:
         review = row["review"] or {"outcome": "", "losses": {}}
-        both = review["losses"].get("all") if review.get("unit") == UNIT else None
-        loss, before = (f"{both[each]:.3f}" if both else "-" for each in ("loss", "released_loss"))
+        both, star = review["losses"].get("all"), "*" * (review.get("unit") != UNIT)
+        loss, before = (f"{both[each]:.3f}{star}" if both else "-" for each in ("loss", "released_loss"))
         marks = ["released"] * row["released"] + ["on trial"] * row["on_trial"]
         marks += [review["outcome"]] if review["outcome"] in ("passed", "held", "unmeasured", "withdrawn") else []
         marks += ["ended" if row["ended"] else "newest"] if row["newest"] else []
@@ -73,6 +73,8 @@ def versions(deployment_file: Path, as_json: bool) -> None:
         )
     if rows:
         click.echo(f"Losses are in {UNIT}. `before` is that of its predecessor, on the same examples.")
+    for unit in {row["review"]["unit"] for row in rows if row["review"]} - {UNIT}:
+        click.echo(f"* In {unit}, as an earlier release recorded them.")
 
 
 @click.command()
