@@ -4,7 +4,7 @@ import random
 import re
 import tarfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from fleettune.lab.emulator.sizing import free_ports
@@ -49,8 +49,11 @@ def stored_site(release: str, folder: Path) -> Iterator[Site]:
     """The release's deployment as it was killed, moved to ports that are free."""
     skip_if_quick()
     site = Site(unpack(release, folder))
-    with free_ports() as port:
-        written = int(re.search(r"^port = (\d+)", (folder / "cluster.toml").read_text(), re.MULTILINE)[1])
+    written = int(re.search(r"^port = (\d+)", (folder / "cluster.toml").read_text(), re.MULTILINE)[1])
+    with ExitStack() as blocks:
+        # Every copy's unsent update is first offered at the old address, where no copy with its keys may answer.
+        while (port := blocks.enter_context(free_ports())) == written:
+            pass
         site.edit(f"port = {written}", f"port = {port}")
         for file in folder.glob("*/.fleettune/coordinators"):
             file.write_text(file.read_text().replace(f":{written + 30}", f":{port + 30}"))
