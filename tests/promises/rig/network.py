@@ -6,11 +6,11 @@ import sys
 import threading
 import time
 
-HOSTS = [f"10.77.0.{n}" for n in (1, 2, 3, 4)]
+HOSTS = [f"198.18.0.{n}" for n in (1, 2, 3, 4)]
 HUBS = HOSTS[:3]
 """These run every role. The fourth has only a split server."""
-DEPOTS = [f"10.77.0.{n}" for n in (11, 12, 13)]
-OPERATOR = "10.77.0.100"
+DEPOTS = [f"198.18.0.{n}" for n in (11, 12, 13)]
+OPERATOR = "198.18.0.100"
 FIRST_PORT = 10400
 PORTS = {
     "store": "10400-10429",
