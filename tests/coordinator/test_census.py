@@ -15,6 +15,8 @@ from fleettune.wire import fingerprint as wire
 from tests.coordinator.test_clustering import day_of, declare, tokens
 from tests.support.fleets import SKETCHER, Day, Fleet, noised
 
+WORDS = "card cash lost late rate bill book flight hotel alarm song order status change cancel weather"
+
 
 def labelled(labels: list[str], count: int, rng: Random, favour: float = 0.0) -> Day:
     """The first label is its favourite."""
@@ -142,6 +144,14 @@ def test_a_small_device_with_labels_of_its_own_trains_with_the_fleet(seed):
     days = {f"big{seed}.{row}": labelled(common, 400, rng) for row in range(3)}
     night = Fleet().night(days | {f"small{seed}": labelled(["warm store", "spill bay"], 48, rng)})
     assert night.trained == {("kind", "c1"): 1248}
+
+
+def test_depots_of_a_task_with_so_many_labels_that_they_share_no_favourite_get_one_cluster():
+    for seed in range(4):
+        rng = Random(seed)
+        labels = [" ".join(rng.choices(WORDS.split(), k=rng.randrange(1, 4))) for _ in range(300)]
+        days = {f"{seed}.{row}": labelled(rng.sample(labels, 300), 120, rng, favour=0.8) for row in range(6)}
+        assert Fleet().night(days).trained == {("kind", "c1"): 720}
 
 
 def test_a_depot_whose_labels_are_also_words_of_its_prompts_trains_with_its_task():

@@ -26,7 +26,8 @@ class Report(NamedTuple):
     @classmethod
     def of(cls, request: pb.CheckInRequest, grouping: int) -> "Report":
         seen = request.sighting
-        sighting = Sighting(seen.nearest, sorted(set(seen.overlaps)), seen.examples, sorted(set(seen.fits)))
+        overlaps, fits = sorted(set(seen.overlaps)), sorted(set(seen.fits))
+        sighting = Sighting(seen.nearest, overlaps, seen.examples, fits, seen.has_rare_labels)
         return cls(request.fingerprint, grouping, sighting if request.HasField("sighting") else None)
 
 

@@ -29,6 +29,8 @@ class Sighting(NamedTuple):
     examples: int
     fits: Sequence[int] = ()
     """Those that could be its task's, for all that noise and its own few examples can tell."""
+    has_rare_labels: bool = False
+    """Its task has so many labels that it may lack another depot's favourites by chance."""
 
 
 class Founding(NamedTuple):
@@ -57,6 +59,10 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
     def examples_of(group: Sequence[int]) -> int:
         return sum(sightings[name].examples for index in group for name in witnesses[index])
 
+    def has_rare_labels(index: int) -> bool:
+        said = [sightings[name].has_rare_labels for name in witnesses[index]]
+        return 2 * sum(said) > len(said)
+
     kept, founded, founders, proposed = dict[str, list[bytes]](), list[NewCluster](), list[str](), list[int]()
     taken = set(owned)
     for group in sorted(_connected(is_near_CC | overlap_CC), key=examples_of, reverse=True):
@@ -66,7 +72,8 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
             middle_F = forms_CF[[sightings[name].nearest for name in heard]].mean(axis=0)
             is_within_C = np.linalg.norm(forms_CF - middle_F, axis=1) < reaches_C
             old = [index for index in owned if is_within_C[index]]
-        doubters = sum(_doubts(sightings[name], new, taken) for name in heard)
+        is_rare = any(has_rare_labels(index) for index in taken)
+        doubters = sum(_doubts(sightings[name], new, taken, is_rare) for name in heard)
         is_apart = 2 * doubters <= len(heard) or has_twin_C[new].any()
         if old:
             for index in new:
@@ -82,13 +89,15 @@ def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Found
     return Founding(Regroup(state.grouping, kept, founded, why, [centres[at] for at in sorted(proposed)]), founders)
 
 
-def _doubts(sighting: Sighting, own: Sequence[int], taken: Set[int]) -> bool:
+def _doubts(sighting: Sighting, own: Sequence[int], taken: Set[int], has_rare_labels: bool) -> bool:
     """Whether a witness of the centres `own` could be of a cluster that has those `taken`.
 
+    With rare labels, it could be of any that `has_rare_labels` too, since an overlap may not have shown.
     One that has the favourite labels of two more of its own group's centres, and of none of theirs, could not.
     """
     has_shown = taken.isdisjoint(sighting.overlaps) and len({*own} & {*sighting.overlaps} - {sighting.nearest}) >= 2
-    return not (has_shown or taken.isdisjoint(sighting.fits))
+    could_be = not taken.isdisjoint(sighting.fits) or (sighting.has_rare_labels and has_rare_labels)
+    return could_be and not has_shown
 
 
 def _why(clusters: int, devices: int) -> str:

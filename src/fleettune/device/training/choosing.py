@@ -163,16 +163,18 @@ class Chooser:
         is_owned_C = names_C != ""
         apart_C = np.linalg.norm(likeness.form_F - wire.decode_centres(centres.centres)[:, wire.FORM], axis=1)
         fits_C[[*sighting.overlaps] if sighting else []] = True
-        is_candidate_C = is_owned_C & (fits_C | (apart_C <= DOUBT * apart_C[is_owned_C].min()))
+        is_eligible_C = is_owned_C
+        if likeness.form_F[wire.REPEATS] > wire.LABELLED and not (fits_C & is_owned_C).any():
+            fits_C |= wire.may_be_labelled(centres.centres)  # a depot with its own labels is as far as any task
+            is_eligible_C = fits_C & is_owned_C if (fits_C & is_owned_C).any() else is_owned_C
+        is_candidate_C = is_eligible_C & (fits_C | (apart_C <= DOUBT * apart_C[is_eligible_C].min()))
         others = [str(names_C[index]) for index in apart_C.argsort() if is_candidate_C[index]]
-        candidates = [*dict.fromkeys([nearest_cluster(likeness, centres), *others])][:MOST_CANDIDATES]
+        candidates = [*dict.fromkeys([nearest_cluster(likeness, centres, names_C[is_eligible_C].tolist()), *others])][
+            :MOST_CANDIDATES
+        ]
         is_at_an_end = run.start == 0 or run.stop == len(self._examples)  # so more of it may lie beyond
         if not (sighting or (is_at_an_end and run.stop - run.start >= wire.TELLING)):
             return Choice(candidates, is_stray=not is_owned_C[nearest])
-        if (
-            likeness.form_F[wire.REPEATS] > wire.LABELLED
-        ):  # a depot with labels of its own is as far from its task as another task is
-            fits_C |= wire.may_be_labelled(centres.centres)
         is_sure = not (fits_C & is_owned_C).any()
         is_stray = is_sure or not is_owned_C[nearest] or (sighting and apart_C[nearest] > FAR)
         return Choice(candidates, sighting, bool(is_stray), is_sure)
@@ -220,6 +222,7 @@ class Chooser:
         repeats_so_C = repeats_C > repeats(rest_E) / max(1, len(rest_E)) - MORE_REPEATS
         fits = np.flatnonzero(fits_C & (repeats_so_C | wire.may_be_labelled(centres))).tolist()
         sighting = pb.Sighting(nearest=nearest, examples=run.stop - run.start, fits=fits)
+        sighting.has_rare_labels = bool(own_repeats > wire.LABELLED and 2 * np.sum(counts_L == 1) > len(rest_E))
         # One whose answers repeat far more than its nearest centre's is not that centre's, so it shows no overlap.
         if counts_L.max() >= FAVOURED * len(labels_E) and own_repeats < repeats_C[nearest] + wire.LABELLED:
             alike = np.flatnonzero(repeats_so_C & like(self._forms_EF[start + firsts_L[counts_L == 1]], centres))
