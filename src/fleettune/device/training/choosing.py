@@ -169,9 +169,8 @@ class Chooser:
             is_eligible_C = fits_C & is_owned_C if (fits_C & is_owned_C).any() else is_owned_C
         is_candidate_C = is_eligible_C & (fits_C | (apart_C <= DOUBT * apart_C[is_eligible_C].min()))
         others = [str(names_C[index]) for index in apart_C.argsort() if is_candidate_C[index]]
-        candidates = [*dict.fromkeys([nearest_cluster(likeness, centres, names_C[is_eligible_C].tolist()), *others])][
-            :MOST_CANDIDATES
-        ]
+        best = nearest_cluster(likeness, centres, names_C[is_eligible_C].tolist())
+        candidates = [*dict.fromkeys([best, *others])][:MOST_CANDIDATES]
         is_at_an_end = run.start == 0 or run.stop == len(self._examples)  # so more of it may lie beyond
         if not (sighting or (is_at_an_end and run.stop - run.start >= wire.TELLING)):
             return Choice(candidates, is_stray=not is_owned_C[nearest])
