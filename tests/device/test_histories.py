@@ -196,7 +196,7 @@ def check(folder: Path, scenario: str, seed: int) -> Counter[int]:
     weights, files, may_be_unsure = SCENARIOS[scenario]
     (history := History(folder, seed, files)).run(weights)
     done, states = Counter(history.ledger.trained + history.ledger.held_back), Counter[int]()
-    assert max(done.values(), default=0) <= 1, "trained twice"
+    assert max(done.values()) == 1, "trained twice"
     for machine in history.machines:
         for number, state in history.examples_on(machine).items():
             states[state] += 1
@@ -212,4 +212,4 @@ def check(folder: Path, scenario: str, seed: int) -> Counter[int]:
 @pytest.mark.parametrize("seed", range(6))
 @pytest.mark.parametrize("scenario", SCENARIOS)
 def test_no_example_is_trained_twice_or_lost_in_silence(tmp_path, scenario, seed):
-    assert check(tmp_path, scenario, seed)[Row.SAVED]
+    assert check(tmp_path, scenario, seed).total()

@@ -9,7 +9,9 @@ import sys
 from unittest.mock import Mock
 
 import pytest
+from click.testing import CliRunner
 
+from fleettune.cli import main
 from fleettune.device.disk import Disk
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
@@ -102,3 +104,10 @@ def test_a_disk_that_fills_after_the_last_night_is_named_in_one_line(tmp_path, m
     monkeypatch.setattr(Trainer, "_take_part", Mock(return_value=(1, Mock(morning=Mock(side_effect=FULL)))))
     with Trainer(tmp_path) as trainer, pytest.raises(UserError, match="No space"):
         trainer.train_nightly(tmp_path / "data", nights=1)
+
+
+def test_a_device_that_starts_on_a_full_disk_says_so_once_and_waits_for_room(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr("fleettune.device.trainer.FIRST_RETRY_S", 0)
+    monkeypatch.setattr(Disk, "prepare", Mock(side_effect=[FULL, FULL, None]))
+    result = CliRunner().invoke(main, ["device", "--state", str(tmp_path)])
+    assert "has not joined yet" in result.output and caplog.text.count("No space left") == 1

@@ -6,7 +6,9 @@ import logging
 import os
 import pkgutil
 import signal
+import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -150,12 +152,13 @@ def device(
     On SIGTERM it hands in the steps that it has done, and ends. Another, a second or more later, ends it at once.
     """
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    from fleettune.device.trainer import Trainer
+    from fleettune.device.trainer import FIRST_RETRY_S, DiskFull, Trainer
 
     if not (state := state or next((each / ".fleettune" for each in (data, inbox) if each), None)):
         raise UserError("Say where the examples are: --state for a queue, --inbox or --data.")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%F %T")
-    with Trainer(
+    start = partial(
+        Trainer,
         state,
         token,
         memory_mb,
@@ -167,7 +170,16 @@ def device(
         files=files,
         fields=fields,
         queue_mb=queue_mb,
-    ) as trainer:
+    )
+    trainer, said = None, ""
+    while trainer is None:
+        try:
+            trainer = start()
+        except DiskFull as error:
+            if str(error) != said:
+                logging.getLogger(__name__).error("%s", said := str(error))
+            time.sleep(FIRST_RETRY_S)
+    with trainer:
 
         def stop(*_: object) -> None:
             signal.signal(signal.SIGTERM, signal.SIG_IGN)  # `timeout` sends its one signal twice

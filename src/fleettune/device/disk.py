@@ -19,7 +19,7 @@ from fleettune.device.download import remove_parts
 from fleettune.device.examples import catching_up, from_0_1, saving
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
-from fleettune.device.examples.following import Followed, settle_twins
+from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.retention import withdraw_retraining
 from fleettune.device.queue import Queue
@@ -157,7 +157,7 @@ class Disk:
                     Bookmark.of_anything(position) if position > since else saving.bookmark_of_rows(db, position)
                 )
                 catching_up.catch_up(db, position, known, followed.files, followed.is_whole)
-            settle_twins(db, followed.files)
+            settle_alike(db, followed.files)
             found = one(db, f"SELECT count(*) FROM rows WHERE state = {Row.SAVED} AND position > ?", since)
         return int(max(0, position - since - found))
 

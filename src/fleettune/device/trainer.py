@@ -4,6 +4,7 @@ with Trainer("/var/lib/fleettune", token) as trainer:
     trainer.train_nightly()  # on what the application adds to `Queue("/var/lib/fleettune")`
 """
 
+import errno
 import logging
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -90,7 +91,9 @@ class Trainer:
                 self._credentials = self._identify(Path(data) if data else None)
                 self._coordinators = (self._folder / "coordinators").read_text().split()
             except OSError as error:
-                raise UserError(self._disk_trouble(error)) from None
+                raise (DiskFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else UserError)(
+                    self._disk_trouble(error)
+                ) from None
             self.close = stack.pop_all().close
 
     def __enter__(self) -> Self:
@@ -270,6 +273,10 @@ class Trainer:
     def _disk_trouble(self, error: OSError) -> str:
         place = error.filename or self._folder
         return f"Cannot use {place} ({error.strerror}): make room or allow access. No example is lost meanwhile."
+
+
+class DiskFull(UserError):
+    """The trainer could not start. It can once there is room."""
 
 
 class _Setback(UserError):

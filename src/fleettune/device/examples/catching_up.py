@@ -8,7 +8,7 @@ from dataclasses import replace
 
 from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
 from fleettune.device.examples.database import OF_FILES, OF_PRESENT_FILES, Kind, Row, one
-from fleettune.device.examples.following import Files, settle_twins
+from fleettune.device.examples.following import Files, settle_alike
 from fleettune.device.examples.saving import GAPS, commit_leg, name_of, outside, queues_with
 
 UNTRAINED = f"+state < {Row.SKIPPED}"
@@ -54,7 +54,7 @@ def seek(db: sqlite3.Connection, files: Files, is_whole: bool, since: int = 0) -
         left = Bookmark(left.spans)
     if left != sought:
         db.execute("UPDATE device SET sought = ?", [left.to_bytes()])
-        settle_twins(db, files)
+        settle_alike(db, files)
 
 
 def settle(db: sqlite3.Connection, which: str, state: Row, position: int, since: int) -> int:

@@ -152,11 +152,17 @@ def _compare(db: sqlite3.Connection, files: Files) -> None:
     """Decides which of the followed files' untrained lines wait, and which are the same example as another line."""
     if files != "append":
         db.execute(f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE state = {Row.REWRITTEN}")
+    # One statement for each state: with `OR`, SQLite would hold every waiting row's number in memory.
+    db.execute(f"UPDATE rows SET state = {Row.WAITING} WHERE state = {Row.TWIN}")
+    db.execute(f"UPDATE rows SET state = {Row.WAITING} WHERE state = {Row.AWAY} AND {OF_PRESENT_FILES}")
     db.execute(
-        f"""UPDATE rows SET state = iif({OF_PRESENT_FILES}, {Row.WAITING}, {Row.AWAY}) WHERE {OF_FILES}
-        AND (state IN ({Row.WAITING}, {Row.AWAY}) AND (state = {Row.WAITING}) != ({OF_PRESENT_FILES})
-            OR state = {Row.TWIN})"""
+        f"UPDATE rows SET state = {Row.AWAY} WHERE state = {Row.WAITING} AND {OF_FILES} AND NOT {OF_PRESENT_FILES}"
     )
+    settle_alike(db, files)
+
+
+def settle_alike(db: sqlite3.Connection, files: Files) -> None:
+    """Takes out the waiting lines that are, or may be, the same as others. Call whenever more are found saved."""
     settle_twins(db, files)
     if files == "append":
         db.execute(
