@@ -25,6 +25,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 ## Learning
 
+- [No step is one device's](company.md): a quorum and rehearsal in place of cautious steps, and what ten late thieves now cost.
+- [Versions without the optimizer](versions-without-the-optimizer.md): half of the bytes, and what a failover costs.
 - [One recipe](one-recipe.md): one replica's optimizer, a published mean, how hard a pass pulls, and what the devices' layers earn.
 - [A cluster trains as one](one-replica.md): the third design. Who holds the weights, a tree beside Gloo, lost passes, and one device's pull.
 - [The full night](full-night.md): steps that ran too hot, why more servers learn less, and 1,000 machines.

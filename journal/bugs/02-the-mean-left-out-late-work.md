@@ -1,6 +1,6 @@
 # 02. The published mean left out slow, late and small work
 
-**Open** in part: a row of latecomers can undo some of what the first taught.
+**Mended** in 0.2.0, by [company](../company.md). Late and slow devices train in steps that others fill by rehearsal. What follows is of 0.1.0.
 
 **Showed.** Slow devices that were merged in full got 0 of 64 of their own labels right, against 64 on usual links. So did a late one, and a small second night hardly showed in its release. A tiny step could change no bit of a version.
 

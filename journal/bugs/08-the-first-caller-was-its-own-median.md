@@ -1,5 +1,7 @@
 # 08. The first caller was its own median
 
+**Mended** in 0.2.0, by [company](../company.md). The allowance is fixed by a cluster's first leg, so no later crowd changes it. What follows is of 0.1.0.
+
 **Showed.** A device that called first counted for 481 honest ones. Lost legs raised everyone's allowance by 48%. A device that never handed in taught the same examples 24 times.
 
 **Found by.** The review of `850ef65`.

@@ -1,6 +1,6 @@
 # 145. A thief that makes up labels spoils a night's tail
 
-**Open** in part: where devices train one at a time, there is no tail to cut off, and a thief can undo the honest part of a long tail. [Bug 2's fixes](02-the-mean-left-out-late-work.md) caused it, and the second made it worse.
+**Mended** in 0.2.0, by [company](../company.md). A lone thief trains only among devices that rehearse. Several together, or one against the only device with a label, remain [limits](../../docs/threat-model.md). What follows is of 0.1.0.
 
 **Showed.** In simulation, 1% of the damage task's devices came last, and gave the fleet's prompts answers that the fleet never gives, up to their allowance. With the first fix, six such lies raised the held-out loss
 by 0.01 to 1.1 among 100 devices, and by 0.00 to 2.0 among 400. With the second, the lie that had cost 0.08 among 100 costs 2.0, and the test's, which had failed, succeeds.

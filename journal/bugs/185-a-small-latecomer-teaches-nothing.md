@@ -1,6 +1,6 @@
 # 185. A small latecomer's labels are acknowledged and not taught
 
-**Open** in part: one with only a few dozen examples is still taught in part. It is what [bug 2's fixes](02-the-mean-left-out-late-work.md) left.
+**Mended** in 0.2.0, by [company](../company.md). A latecomer of 48 examples got 64 of 64 of its labels right. That a dozen examples of a label may teach little is [a limit](../../docs/learning.md#company). What follows is of 0.1.0.
 
 **Showed.** With real servers and the shipped settings, 40 devices of 120 examples trained four labels. One more had two labels of its own, in a third of its 120. Every night was released. These are its own labels in the adapter that a device fetched, in one night each:
 

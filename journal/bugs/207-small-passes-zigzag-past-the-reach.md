@@ -1,6 +1,6 @@
 # 207. A thief's small passes zigzag past the cautious reach
 
-**Open.**
+**Mended** in 0.2.0, by [company](../company.md). Cautious steps are gone, and a lone device takes no step. What follows is of 0.1.0.
 
 **Showed.** On a made-up loss, one device pushed one way with passes of a twenty-fifth of a usual step, whose noise was three times their pull. It got 5.5 usual steps that way in 20 passes, 13 in 60 and 24 in 200. The reach is 4.
 

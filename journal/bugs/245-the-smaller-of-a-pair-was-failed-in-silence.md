@@ -1,6 +1,6 @@
 # 245. The smaller of a pair was given an adapter that failed it, with no notice
 
-**Open** in part: its labels are forgotten if the larger one comes later in the night, and now and then if it only goes on for much longer.
+**Mended** in 0.2.0, by [company](../company.md). The smaller of a pair rehearses while the larger trains, if it stays on. What follows is of 0.1.0.
 
 **Showed.** Two honest devices with different labels shared a cluster, since `discover_tasks` was off. One had 1,200 examples and the other 300. The night was released, the smaller got 0 of 32 right with the adapter that it
 fetched, and nothing said so. That was so in two nights of two with real servers, in one where it had 60, and in one where it gave the same prompts other answers.

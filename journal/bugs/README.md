@@ -6,13 +6,13 @@ The rest were found while those were mended, or were known limits. What is open 
 | | Bug | State |
 | --- | --- | --- |
 | 1 | [Examples were saved at no weight](01-examples-were-saved-at-no-weight.md) | mended |
-| 2 | [The published mean left out slow, late and small work](02-the-mean-left-out-late-work.md) | open in part |
+| 2 | [The published mean left out slow, late and small work](02-the-mean-left-out-late-work.md) | mended |
 | 3 | [An owner's restart dropped acknowledged training](03-a-restart-dropped-the-lead.md) | mended |
 | 4 | [Carried updates, and a night's last, hardly moved the devices' layers](04-carried-updates-moved-nothing.md) | mended |
 | 5 | [A hold dropped a carried update, and did not count it](05-a-hold-dropped-a-carried-update-uncounted.md) | mended |
 | 6 | [A slow lane's gradient was applied to later weights](06-slow-gradients-met-later-weights.md) | mended |
 | 7 | [An owner took a rollback for its own version](07-an-owner-took-a-rollback-for-its-own.md) | mended |
-| 8 | [The first caller was its own median](08-the-first-caller-was-its-own-median.md) | open in part |
+| 8 | [The first caller was its own median](08-the-first-caller-was-its-own-median.md) | mended |
 | 9 | [A new replica forgot how many passes are usual](09-a-new-replica-forgot-the-usual-passes.md) | mended |
 | 10 | [A revocation missed a cluster that its device had left](10-a-revocation-missed-a-cluster-that-its-device-had-left.md) | open in part |
 | 11 | [A disk from before a restore overwrote the store](11-a-disk-from-before-a-restore-overwrote-the-store.md) | mended |
@@ -149,7 +149,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 142 | [A fetch could fail beside another, or after a kill or a power cut](142-fetches-broke-one-another.md) | mended |
 | 143 | [Examples that `forget` erased could be written back](143-forgotten-examples-could-come-back.md) | mended |
 | 144 | [After a lost disk, held-back lines counted as saved, and hid missing ones](144-held-back-lines-hid-missing-ones.md) | mended |
-| 145 | [A thief that makes up labels spoils a night's tail](145-made-up-labels-spoil-a-tail.md) | open in part |
+| 145 | [A thief that makes up labels spoils a night's tail](145-made-up-labels-spoil-a-tail.md) | mended |
 | 146 | [Among hundreds of old files, new ones were unsure after a lost disk](146-new-files-are-unsure-among-hundreds-of-old-ones.md) | mended |
 | 147 | [Passes beyond a receipt counted twice](147-passes-beyond-a-receipt-counted-twice.md) | open in part |
 | 148 | [`plan` did not know what a version takes in the store](148-plan-did-not-know-what-a-version-takes.md) | mended |
@@ -189,7 +189,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 182 | [A retirement moved a fleet to a far worse adapter with no comparison](182-a-retirement-moved-a-fleet-with-no-comparison.md) | mended |
 | 183 | [A rollback was confirmed, and devices kept the withdrawn adapter](183-a-rollback-did-not-reach-devices.md) | mended |
 | 184 | [A reply that was lost after a long wait was not asked for again](184-a-slow-reply-that-was-lost-was-not-asked-for-again.md) | mended |
-| 185 | [A small latecomer's labels are acknowledged and not taught](185-a-small-latecomer-teaches-nothing.md) | open in part |
+| 185 | [A small latecomer's labels are acknowledged and not taught](185-a-small-latecomer-teaches-nothing.md) | mended |
 | 186 | [A part-trained file that was sorted became a copy of its own copy](186-a-sorted-original-became-its-copys-copy.md) | mended |
 | 187 | [A cluster that spoilt work founded is released on its first night](187-a-spoilt-first-night-is-released.md) | open in part |
 | 188 | [One spoilt night took a device back to the task that it had left](188-a-spoilt-night-took-a-device-back-to-its-former-task.md) | mended |
@@ -211,7 +211,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 204 | [One repeated line hid all of a bookmark's samples](204-one-repeated-line-hid-every-sample.md) | mended |
 | 205 | [Lines that had been put off moved a device's `adapter`](205-put-off-lines-moved-a-refused-device.md) | mended |
 | 206 | [A fleet of small devices took up a new task, and its first night was thrown away](206-small-devices-held-a-new-task.md) | mended |
-| 207 | [A thief's small passes zigzag past the cautious reach](207-small-passes-zigzag-past-the-reach.md) | open |
+| 207 | [A thief's small passes zigzag past the cautious reach](207-small-passes-zigzag-past-the-reach.md) | mended |
 | 208 | [`status` named a revoked device night after night](208-status-named-a-revoked-guest.md) | mended |
 | 209 | [The rule for copies ignored order, and took a list's days for copies](209-the-rule-for-copies-ignored-order.md) | mended |
 | 210 | [`status` called a first night's tail that of round 0](210-a-first-nights-tail-was-called-round-0s.md) | mended |
@@ -249,7 +249,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 242 | [Under a cap with room for one download a night, the same task always had it](242-one-task-took-every-nights-allowance.md) | mended |
 | 243 | [The adapter that does nothing was not synced](243-the-adapter-that-does-nothing-was-not-synced.md) | mended |
 | 244 | [The gate copied a peer's files with a hole that a power cut had left](244-the-gate-copied-a-hole.md) | mended |
-| 245 | [The smaller of a pair was given an adapter that failed it, with no notice](245-the-smaller-of-a-pair-was-failed-in-silence.md) | open in part |
+| 245 | [The smaller of a pair was given an adapter that failed it, with no notice](245-the-smaller-of-a-pair-was-failed-in-silence.md) | mended |
 | 246 | [Two examples moved a device from a retired cluster's adapter to a worse one](246-two-examples-moved-a-device-from-a-better-adapter.md) | mended |
 | 247 | [Two nodes that were only fetching passed for shortened, and every blob was declared deleted](247-two-fetching-disks-passed-for-shortened.md) | mended |
 | 248 | [A speaker's number passed the rules for secrets, and a second finder of the same name erased nothing](248-two-ways-past-the-rules-for-secrets.md) | mended |

@@ -23,7 +23,7 @@ class Recipe:
     """How many of the model's first layers the devices run."""
     batch: int = 16
     """The most examples in one device's pass, if it has the memory for them."""
-    # Three took ten devices of 300 banking77 examples from 56 to 75% right. At 1, since each takes as long as the
+    # Three took twenty devices of 200 banking77 examples from 84 to 89% right. At 1, since each is as much work as the
     # first, text is past its best after two, and repeats memorise. Raise it for small labelling tasks
     # (journal/company.md).
     epochs: int = 1
