@@ -82,6 +82,7 @@ A failover is NATS's, as before: 4.1 to 7.5 s in 20, each just after another nod
 | Run | Result |
 | --- | --- |
 | 87 real power cuts on ext4, of one to three nodes, with a trim every second or so; most with a partition or an earlier cut, and an old, empty or damaged disk | None of 48,737 entries lost or doubled, and no wait for an operator |
+| 50 more such cuts, after the last fix below | None of 23,263 lost or doubled. The longest pause was 18 s |
 | 50 random crashes with old and empty disks, seeds 2 and 3 | None of 25,580 lost or doubled. The longest pause was 10.5 s; on 0.1.0 it was 14 to 21 s |
 | 126 kills, pauses and partitions with no wait between them, so also while a generation began | None of 17,957 lost or doubled. Writes went on at most 9 s after the last of each six |
 | A file system really full for 15 s, under the leader, under two nodes and under all three | None of 3,158 lost or doubled. With one full, appends went on. All were level at most 4 s after there was room |
