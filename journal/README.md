@@ -22,6 +22,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The faults that were known](known-faults.md): what became of each, and of the tests that had been loosened.
 - [Faults](faults.md): an independent check of the promises, and what it found.
 - [The promise check](promise-check.md): two lists and two harnesses become one, and its runs. Before that: [runs](promise-runs.md) and [results](promise-results.md).
+- [A second reading](second-reading.md): where that check had become looser, and an upgrade tried by the manual alone.
 
 ## Learning
 
