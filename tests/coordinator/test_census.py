@@ -93,6 +93,14 @@ def test_a_stray_that_calls_during_a_census_waits_for_the_next():
     assert not awaits_census(fleet.state, fleet.state.devices["late"])
 
 
+def test_a_blurred_proposal_for_one_task_keeps_no_other_from_its_cluster():
+    for seed in range(8):
+        days = {f"damage{seed}.{row}": day_of("damage", 200, row) for row in range(3)}
+        days |= {f"chat{seed}.{row}": day_of("chat", 24, row) for row in range(3)}
+        night = Fleet().night(days | {f"route{seed}": day_of("route", 400, seed)})
+        assert f"route{seed}" not in night.unplaced and night.largest("route") != night.largest("damage")
+
+
 def test_two_strays_of_different_tasks_are_not_proposed_as_one():
     declare(fleet := Fleet(), "damage", day_of("damage", 200))
     strays = [noised(tokens(day_of(task, 200)), seed) for seed, task in enumerate(("chat", "route"))]

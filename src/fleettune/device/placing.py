@@ -46,8 +46,10 @@ class Placing:
         self._night, self._token_limit, self._sketcher = hello.round, hello.token_limit, Sketcher(base)
         self._fingerprints = Fingerprints(self._sketcher, disk.fingerprint)
         self._known: Known = {}
-        self._waiting: dict[int, str] = {}
-        """For what each run last waited, by its first example's digest."""
+        self._standing = 0, False
+        """The digest of the next run's first example, and whether that run is surely no cluster's."""
+        self._waiting: dict[tuple[int, bool], str] = {}
+        """For what each run last waited. One that a new cluster has left in doubt asks for another census."""
         self._cluster = ""
         """That in which the examples in memory were placed, if any."""
         self._latest: _Latest | None = None
@@ -85,15 +87,16 @@ class Placing:
             request.cluster, request.is_surely_stray = self._cluster, False
         if request.backlog.total == request.backlog.position and self._latest and self._latest.cluster:
             request.cluster = self._latest.cluster  # earlier work that waited for a census was trained after it
-        request.has_waited = examples.digests[run.start] in self._waiting
+        self._standing = examples.digests[run.start], request.is_surely_stray
+        request.has_waited = self._standing in self._waiting
         waits = request.is_surely_stray
         request.fingerprint = fingerprints.latest(examples, first, run.stop, waits)
 
     def wait(self, reply: pb.CheckInReply, backlog: Backlog, first: int) -> None:
         """Rests while a cluster may be founded for its next examples. The history says why, once for each reason."""
         run = self.chooser.run_at(first)
-        if self._waiting.get(digest := backlog.examples.digests[run.start]) != reply.why:
-            self._waiting[digest] = reply.why
+        if self._waiting.get(self._standing) != reply.why:
+            self._waiting[self._standing] = reply.why
             self._disk.record(self._night, "waiting", why=reply.why, examples=run.stop - first)
             log.info("Round %d: %d examples wait for %s.", self._night, run.stop - first, reply.why)
         self._servers.rest(reply.stray_wait_s)

@@ -99,7 +99,9 @@ def _with_new_groups(centres: list[_Centre], fleet: Points, fewest: int) -> list
             _sharpen(centre, [core for core in cores if len(core) >= fewest])
             for whole, core in zip(groups, cores, strict=True):
                 group = whole if len(core) < fewest and _may_be_one_task(whole) else core
-                if _is_apart(group, centres) and len(own := _without_strangers(group, centres)) >= fewest:
+                # A proposal that is mostly noise could be any task, and must not keep a sharper one out.
+                rivals = [each for each in centres if each.cluster or each.blur < 2 * blur_of(group)]
+                if _is_apart(group, rivals) and len(own := _without_strangers(group, rivals)) >= fewest:
                     centres.append(_Centre.of(own))
     used = [each for each, own in _members(centres, fleet) if each.cluster or len(own)]
     if not all(each.cluster for each in used):  # a blend that has lost its devices to its parts would bridge them
