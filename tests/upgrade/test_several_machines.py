@@ -1,6 +1,8 @@
-"""An upgrade of a store on three machines, each with a folder of its own, from an operator's machine that has none."""
+"""An upgrade of a store on three machines, from an operator's machine that has none. All may have the authority."""
 
 import shutil
+
+import pytest
 
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.model.base import SMALL_MODEL
@@ -11,7 +13,8 @@ from tests.upgrade.fixture import FROZEN
 HOSTS = "127.0.0.2", "127.0.0.3", "127.0.0.4"
 
 
-def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path):
+@pytest.mark.parametrize("left_out", ["authority", "nothing"])
+def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path, left_out):
     skip_if_quick()
     (operator := Site(tmp_path / "operator", FROZEN)).folder.mkdir()
     machines = {host: Site(tmp_path / host, FROZEN, operator.processes) for host in HOSTS}
@@ -28,7 +31,7 @@ def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path):
                 "init", *(f"--host={host}" for host in HOSTS), "--port", port, "--cores", 1, "--model", SMALL_MODEL
             )
             for machine in machines.values():
-                shutil.copytree(operator.folder, machine.folder, ignore=shutil.ignore_patterns("authority"))
+                shutil.copytree(operator.folder, machine.folder, ignore=shutil.ignore_patterns(left_out))
             everywhere("up", then="are up")
             token = operator.run("enroll", "scanner")
             for process in operator.processes.values():

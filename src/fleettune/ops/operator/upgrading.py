@@ -6,6 +6,7 @@ swap the folders. Every step can be repeated, so a killed upgrade is finished by
 """
 
 import asyncio
+import fcntl
 import logging
 import secrets
 import tempfile
@@ -100,12 +101,19 @@ async def _wait_for_ledger(deployment: Deployment, nodes: Sequence[Server], old_
     is_operator = deployment.operator_keys.is_dir()
     keys = deployment.operator_keys if is_operator else deployment.keys_of(nodes[0])
     store = await Store.connect(deployment.store_addresses, keys)
+    carrying: asyncio.Task[None] | None = None
     try:
-        while not await _holds_a_ledger(store):
-            if is_operator:
-                await _carry_over(store, old_file, deployment.data / KEPT, archive)
+        while True:  # another machine with the authority may finish first, and this one's failure then means nothing
+            ended = carrying if carrying and carrying.done() else None
+            if await _holds_a_ledger(store):
+                break
+            if is_operator and (carrying is None or (ended and ended.result() is None)):
+                carrying = asyncio.create_task(_carry_over_alone(store, old_file, deployment.data, archive))
             await asyncio.sleep(0.2)
     finally:
+        if carrying:
+            carrying.cancel()
+            await asyncio.gather(carrying, return_exceptions=True)
         await store.close()
     if len(nodes) < len(deployment.of_role("store")):
         await asyncio.sleep(_LINGER_S)
@@ -117,6 +125,13 @@ async def _holds_a_ledger(store: Store) -> bool:
             await snapshots.check_is_whole(store)
             return True
     return False
+
+
+async def _carry_over_alone(store: Store, old_file: Path, data: Path, archive: Path) -> None:
+    """Does nothing while a machine that shares this folder is at it."""
+    with (data / "upgrade.pid").open("a") as lock, suppress(BlockingIOError):
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        await _carry_over(store, old_file, data / KEPT, archive)
 
 
 async def _carry_over(store: Store, old_file: Path, kept: Path, archive: Path) -> None:
