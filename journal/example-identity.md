@@ -49,6 +49,7 @@ The search for a depot device's former name by its last 16 lines was removed. It
 | A restore forgot the saved rows that were still sought, so a batch that came again was doubled | the histories, once they retried batches on old disks |
 | A backup that lacks an update takes the position back and keeps the bookmark, so 240 rows were called saved and never trained | a test of the real `restore`. The stand-in ledger lacked that step, and now has it |
 | Of two copies that were appended to differently, the second was wholly new | a written scenario. In the histories the copy was always read first |
+| After a restore to a later backup, lines that the bookmark found in a gone version of a file were trained again in the present one | the histories |
 | Retrained rows were held back, and so measured a version that had been trained on them | the promise check |
 | Six examples at the edge of a window made a run too short to tell, and trained in the wrong cluster | an old test. Windows now overlap as they are placed |
 
@@ -76,16 +77,17 @@ The old inventory has no paths. So a file in which this release accepts other li
 
 ## A long queue
 
-`benchmarks/data/long_queue.py`, with short examples and the small model's tokenizer, without sketches. Times are the processor's, on a loaded machine, in one run.
+`benchmarks/data/long_queue.py`, with short examples and the small model's tokenizer, without sketches. Times are the processor's, on a loaded machine, and each row is one run.
 
 | Examples | Peak memory | `add` | Reading | Placing | A leg's bookkeeping | Disk |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1,000 queued | 40 MB | 0.06 s | 0.1 s | 0.01 s | 0.01 s | 0.2 MB |
-| 1,000,000 queued | 65 MB | 40 s | 86 s | 90 s | 0.5 s | 149 MB |
-| 1,000,000 in a file | 48 MB | | 107 s | 95 s | 0.6 s | 68 MB |
+| 1,000,000 queued | 46 MB | 41 s | 85 s | 87 s | 0.5 s | 149 MB |
+| 1,000,000 in a file | 47 MB | | 96 s | 85 s | 0.5 s | 68 MB |
 
 Every waiting row is tokenized each night, and again whenever the clusters change. Storing that would help only a device that is far behind.
 At first SQLite chose the index of states, and sorted all the rest again for each window.
+And a million queued took 65 MB, because two statements with `OR` each held every row's number. Mending one showed no gain until both were.
 
 ## Wrong guesses
 
