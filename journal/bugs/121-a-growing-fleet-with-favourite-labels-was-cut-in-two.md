@@ -1,6 +1,6 @@
 # 121. A small fleet that grew by depots with favourite labels was cut in two
 
-**Mended** for depots that share their rarer labels, by [the census](../census.md): a group founds a cluster only if most of its devices fit no other, and one that founds none is no longer refused. Depots with hardly a label in common still look like tasks, and need `retire --into`. What follows is from before.
+**Mended** for the most part, by [the census](../census.md): a group founds a cluster only if most of its devices fit no other, and one that founds none is no longer refused. Depots with hardly a label in common still look like tasks, and need `retire --into`. What follows is from before.
 
 **Showed.** Two simulated devices of one labelling task, with 80 examples a night and favourite labels of their own, were joined by one more on each of ten nights. Seven of sixteen
 such fleets ended with a second cluster, in which two of those had no device. Before [repeats were counted](107-tasks-were-wrongly-joined.md), nine did.
