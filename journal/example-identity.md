@@ -61,7 +61,8 @@ The converter was given 120 random state folders that 0.1.0's own code wrote. No
 | lost, and met the old bookmark | 8 |
 | put back from its first night | 24 |
 
-The old inventory has no paths. So a file in which this release accepts other lines than 0.1.0 did counts as rewritten, and its saved lines are unsure until they are dropped. Aligning the two lists would have been a guess again.
+The old inventory has no paths, and this release accepts other lines than 0.1.0 did. Such a file at first counted as rewritten, and a tester who followed the advice, `--files replace`, had 381 examples saved of 300.
+Aligning the two lists had seemed a guess. It is not: the inventory has a checksum of each line that was refused. Where they still do not align, the lines are parked, and `replace` is not advised.
 
 ## A kill in mid-leg
 

@@ -20,7 +20,9 @@ from fleettune.device.queue import Queue
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
+from fleettune.upgrade import frozen
 from fleettune.wire.identity import Credentials
+from tests.support.examples import KEY, Ledger, Machine, numbered
 from tests.upgrade.fixture import EXAMPLES_A_NIGHT, unpack
 
 LINES = 3 * EXAMPLES_A_NIGHT
@@ -111,6 +113,49 @@ def test_an_empty_state_folder_finds_its_saved_lines_by_the_old_bookmark(state, 
     assert (counts["usable"], counts["unsure"]) == ((0, waiting + 1) if deleted else (waiting + 1, 0))
     if not deleted:
         assert sum(each["saved"] for each in Queue(tmp_path / "empty").counts().values()) == disk.position
+
+
+SAVES_ALL = """
+import pathlib, sys, types
+from fleettune.device.disk import Disk
+from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.sources import folder_sources
+from fleettune.device.forerunners import Bookmarks
+from fleettune.model.tokens import Encoded
+folder = pathlib.Path(sys.argv[1])
+anything = types.SimpleNamespace(encode_or_explain=lambda _: Encoded([1, 0], 1, False))
+disk = Disk(folder / "state")
+total = Backlog(disk.inventory, folder_sources(folder / "data"), anything).total
+disk.save_inventory()
+print(total, Bookmarks(bytes.fromhex(sys.argv[2]), folder).write(disk.inventory, total).hex())
+disk.advance(total)
+(folder / "state/fleettune.lock").touch()
+"""
+
+
+@pytest.mark.parametrize("habit", ["appends", "rewrites", "replaces"])
+def test_a_file_whose_lines_the_two_releases_accept_differently_trains_none_again(tmp_path, habit):
+    def write(lines: list) -> None:
+        (machine.data / "log.jsonl").write_text("".join(json.dumps(each) + "\n" for each in lines) + "{cut\n")
+
+    machine, now_accepted = Machine(tmp_path), [{"question": str(number), "answer": "yes"} for number in (50, 51)]
+    now_refused = {"prompt": "", "completion": "yes"}
+    write(lines := [now_accepted[0], *numbered([1, 2]), now_refused, *numbered([1]), now_accepted[1], *numbered([3])])
+    command = [sys.executable, "-c", SAVES_ALL, tmp_path, KEY.hex()]
+    position, bookmark = subprocess.check_output(command, env=os.environ | frozen.environment(), text=True).split()
+    assert position == "5"
+    machine.ledger = Ledger(int(position), bytes.fromhex(bookmark))
+    if habit == "replaces":
+        machine.files = "replace"
+        assert machine.night() == [50, 51]
+        return
+    write([*numbered([4] * (habit == "rewrites")), *lines, *numbered([2, 5])])
+    if habit == "rewrites":
+        assert (machine.night(), machine.counts["unsure"], machine.counts["rewritten"]) == ([4, 50, 51, 5], 5, 0)
+        return
+    assert (machine.night(), machine.counts["unsure"]) == ([50, 51, 2, 5], 0)
+    machine.wipe()
+    assert (machine.night(), machine.counts["unsure"]) == ([], 0)
 
 
 def of_another_format(path: Path) -> None:

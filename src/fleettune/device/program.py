@@ -330,7 +330,7 @@ class Device:
             log.warning(
                 "%d lines of rewritten files equal lines that were saved from them, so they are neither trained nor "
                 "saved. If each rewrite is new data, give --files replace. If equal lines are one example, give "
-                "--files unique.",
+                "--files unique. If a file was only edited or mended, run `fleettune queue drop`.",
                 counts["rewritten"],
             )
         if parked := counts["unsure"] - counts["rewritten"]:

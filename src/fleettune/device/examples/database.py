@@ -17,6 +17,8 @@ FILE = "examples.db"
 FORMAT = 1
 CHAIN_BYTES = 6
 CHAIN_MASK = 2 ** (8 * CHAIN_BYTES) - 1
+UNKNOWN_PATH = ""
+"""That of a file which release 0.1.0 had read, until the folder is read again."""
 BUSY_S = 300.0
 """How long a writer waits for another, such as one that adds a million examples."""
 
@@ -94,6 +96,7 @@ CREATE TABLE rows (
 );
 CREATE INDEX rows_by_state ON rows (state, cluster);
 CREATE TABLE texts (row INTEGER PRIMARY KEY, json TEXT NOT NULL);
+CREATE TABLE refused (checksum INTEGER PRIMARY KEY /* of a line that release 0.1.0 left out */);
 CREATE TABLE held_back (night INTEGER, cluster TEXT, position INTEGER, tokens TEXT)
 """
 

@@ -14,6 +14,7 @@ from fleettune.device.examples.database import (
     CHAIN_MASK,
     OF_FILES,
     OF_PRESENT_FILES,
+    UNKNOWN_PATH,
     Database,
     Kind,
     Row,
@@ -26,6 +27,7 @@ from fleettune.device.examples.database import (
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import why_unreadable
 from fleettune.device.examples.findings import Findings
+from fleettune.device.examples.realigning import realign
 from fleettune.device.examples.sources import Source
 from fleettune.model.shapes import Broken, parse_example
 
@@ -33,8 +35,6 @@ log = logging.getLogger(__name__)
 
 Files = Literal["append", "replace", "unique"]
 """What the application does with its files."""
-UNKNOWN_PATH = ""
-"""That of a file which release 0.1.0 had read, until the folder is read again."""
 MOST_READINGS = 3
 """Of files that keep moving as they are read. The last is trained as it is."""
 
@@ -81,7 +81,7 @@ class Followed:
         reported = 0
         if length > 0:
             with transaction(db):
-                self.sources[queue := self._queue_for(db, printable(source.name), length)] = source
+                self.sources[queue := self._queue_for(db, source, length)] = source
                 db.execute("UPDATE queues SET task = ?, broken = ? WHERE id = ?", [source.task, broken.total(), queue])
                 reported = one(db, "SELECT reported FROM queues WHERE id = ?", queue)
         if broken.total() > reported:
@@ -89,8 +89,9 @@ class Followed:
             for words in broken.in_words("left out as broken, because"):
                 log.warning("%s", words)
 
-    def _queue_for(self, db: sqlite3.Connection, path: str, length: int) -> int:
+    def _queue_for(self, db: sqlite3.Connection, source: Source, length: int) -> int:
         """The queue of the file that was scanned, with rows for its new lines."""
+        path = printable(source.name)
         chain = one(db, "SELECT chain FROM scan WHERE seq = ?", length - 1)
         is_unchanged = f"""ends.length = :length AND NOT EXISTS (SELECT 1 FROM queues AS later WHERE kind = {Kind.FILE}
             AND later.name = queues.name AND later.name != '{UNKNOWN_PATH}' AND later.id > queues.id)"""
@@ -125,6 +126,8 @@ class Followed:
             [queue, salt, start],
         )
         db.execute("INSERT INTO ends VALUES (?, ?, ?)", [queue, length, chain])
+        if not known:
+            realign(db, queue, source, may_have_grown=self.files != "replace")
         return int(queue)
 
     def _note_presence(self, db: sqlite3.Connection) -> None:
@@ -166,13 +169,16 @@ def settle_alike(db: sqlite3.Connection, files: Files) -> None:
     settle_twins(db, files)
     if files == "append":
         db.execute(
-            f"""UPDATE rows SET state = {Row.REWRITTEN}, position = earlier.position FROM (
-                SELECT present.id AS queue, digest, max(position) AS position FROM queues AS present
+            f"""UPDATE rows SET state = earlier.doubt, position = earlier.position FROM (
+                SELECT present.id AS queue, digest, max(position) AS position,
+                    iif(max(gone.name = present.name), {Row.REWRITTEN}, {Row.PARKED}) AS doubt
+                FROM queues AS present
                 CROSS JOIN queues AS gone ON gone.name IN (present.name, '{UNKNOWN_PATH}')
                 CROSS JOIN rows ON queue = gone.id
                 WHERE present.kind = {Kind.FILE} AND present.id IN (SELECT queue FROM rows WHERE state = {Row.WAITING})
                 AND gone.kind = {Kind.FILE} AND NOT gone.is_open AND +state >= {Row.REWRITTEN} GROUP BY 1, 2
-            ) AS earlier WHERE state = {Row.WAITING} AND rows.queue = earlier.queue AND rows.digest = earlier.digest"""
+            ) AS earlier
+            WHERE rows.state = {Row.WAITING} AND rows.queue = earlier.queue AND rows.digest = earlier.digest"""
         )
 
 

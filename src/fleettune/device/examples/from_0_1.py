@@ -17,6 +17,7 @@ from fleettune.device.examples import saving
 from fleettune.device.examples.catching_up import settle
 from fleettune.device.examples.database import (
     OF_PRESENT_FILES,
+    UNKNOWN_PATH,
     Database,
     Kind,
     Row,
@@ -25,7 +26,6 @@ from fleettune.device.examples.database import (
     one,
     unknown_format,
 )
-from fleettune.device.examples.following import UNKNOWN_PATH
 from fleettune.device.examples.held_back import hold
 from fleettune.wire.files import erase_file
 
@@ -51,16 +51,18 @@ def convert(database: Database, unsent: tuple[int, str] | None) -> None:
             erase_file(folder / name)
 
 
-def _read_inventory(path: Path) -> tuple[int, list[np.ndarray], list[np.ndarray], bool]:
-    """Its position, the files that were there and those that had gone, and whether saved lines were still sought."""
+def _read_inventory(path: Path) -> tuple[int, list[np.ndarray], list[np.ndarray], bool, list[int]]:
+    """Its position, the files that were there and those that had gone, whether saved lines were still sought, and the
+    checksums of the lines that it left out."""
     stored = path.read_bytes()
     end = 40 + int.from_bytes(stored[:8])
     if hashlib.sha256(stored[40:end]).digest() != stored[8:40]:
         raise damaged(path)
     try:
         heading, _, body = stored[40:end].partition(b"\n")
-        position, _, present, sizes, _, _, _, _, _, search = json.loads(heading)
+        position, _, present, sizes, _, left_out, _, _, _, search = json.loads(heading)
         lines = np.frombuffer(body, _LINE, sum(sizes)).copy()
+        refused = np.frombuffer(body, "<u4", left_out, lines.nbytes).tolist()
         files = [lines[start:stop] for start, stop in itertools.pairwise(np.cumsum([0, *sizes]))]
         if lines["status"].max(initial=0) >= len(_STATES):
             raise unknown_format(path)
@@ -68,7 +70,7 @@ def _read_inventory(path: Path) -> tuple[int, list[np.ndarray], list[np.ndarray]
         raise unknown_format(path) from None
     position = max([position, *map(int, re.findall(rb"\n(\d+)\.", stored[end:]))])
     lines["status"][(lines["status"] == _QUEUED) & (lines["position"] < position)] = _SAVED
-    return position, files[:present], files[present:], bool(search)
+    return position, files[:present], files[present:], bool(search), refused
 
 
 def _read_held_back(path: Path) -> list[tuple[int, str, int, list[Any]]]:
@@ -85,10 +87,12 @@ def _import(
     present: list[np.ndarray],
     gone: list[np.ndarray],
     is_searching: bool,
+    refused: list[int],
     nights: list[tuple[int, str, int, list[Any]]],
     unsent: tuple[int, str] | None,
 ) -> None:
     """The inventory had no paths, so its files are known by their content alone until they are next read."""
+    db.executemany("INSERT OR IGNORE INTO refused VALUES (?)", zip(refused))
     queued, to_hold = dict[int, int](), list[int]()
     for lines, path in [*((each, None) for each in gone[::-1]), *((each, UNKNOWN_PATH) for each in present)]:
         if not len(lines):

@@ -3,8 +3,7 @@
 import sqlite3
 from collections.abc import Iterable
 
-from fleettune.device.examples.database import Kind, Row, chained, hashed, one
-from fleettune.device.examples.following import UNKNOWN_PATH
+from fleettune.device.examples.database import UNKNOWN_PATH, Kind, Row, chained, hashed, one
 from fleettune.wire import fleet_pb2 as pb
 
 TEXT_ROUNDS = 14
