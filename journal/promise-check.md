@@ -71,13 +71,52 @@ Another model, which wrote none of this, compared the old checks with the new. I
 F4 allowed eight held-back examples in a run that holds none back, and took a refusal for want of company on the server's word; G6 allowed the larger of the old and the new median;
 any slow step of a night excused any lone step; and four rows had lost words of the second list. It also found that a fix of bug 147 had exempted empty updates from U3 and U13, and an unanswered pass from G4. Those exemptions were taken out.
 
+## Fault tests that were replaced
+
+Each was read beside the one that it replaced, and not run.
+
+| Tests | Finding |
+| --- | --- |
+| The gate's state machine | Weaker: it forgot a device's numbers with its disk, and had 16 seeds for 40. Both were put back. |
+| The log's | Every scenario was kept. The controls that show they can fail, and a damaged follower, were put back. The loss of both holders' newest files had become silent, and now is only if it is confined to the last 2 s. |
+| A store outage under strays | Its outage had become a quarter as long. Put back. |
+| Blobs; silent uploads; absurd claims; recounts; a restore that withdraws an adapter | As strict, for what is now promised. |
+| A depot's device that loses every note of its name | **Weaker, with its design**: it now covers only the queue. Followed files are trained again under the new name. |
+
 ## What nothing here checks
 
 - Only their authors' tests check: that a replica's update holds just the steps that it names; that padding adds no weight; the scaling of a pass; who may call a step;
   that a fingerprint hides its text; a retry's answer beyond a run's rounds; one vote for each device; that each outcome's reason is true; that a step equals PEFT's; and tokens' expiry.
 - Only benchmarks check: colluding devices' cost; stalls on separate machines at peak; slow devices' delay to others; coverage at 40,000 devices; and data efficiency.
 - Nothing checks that split servers store no activations: P3 looks for text and token ids.
-- The harness's later extras ([the table after "a plus"](promise-runs.md)) were never saved. Of those, damage is back.
+- The harness's later extras ([the table after "a plus"](promise-runs.md)) were never saved. Of those, damage and latecomers are back. Clones, thieves, garbage, floods, secrets, byte caps, `reload` and `rekey` are not.
+- The rig has no night with blobs in a folder or a bucket, manual approval or a trial release. A model has been given to it only as a folder, never by name.
 
 ## Runs
 
+Three to five ran at once on five cores of an overloaded host, while the designs of 0.2.0 were landing. "Held" means every row that had a case; P2 is broken against the brief in all.
+The checks grew meanwhile, so an early run was judged on fewer rows. Each run ends with a quiet night and the audit.
+
+| Commit | Seed | Devices | Nights | Faults | Acknowledged | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9381174e | 202 | 6 | calm | 0 | 11 | Held |
+| 9381174e | 13 | 4 | clock, clock | 32 | 36 | Held |
+| 9381174e | 203 | 9 | closed, restore | 38 | 31 | **R3**: a device was not given a stand-in, a mechanism that has since gone |
+| 2d5aaf58 | 204 | 9 | damage, operator, blackout | 54 | 48 | Held |
+| a5e043ef | 205 | 8 | calm, upgrade, storm | not kept | 35 | R17 and R18 were flagged by the new checks' mistakes: they compared two different versions, and sought the wrong word |
+| a5e043ef | 206 | 6 | calm, on SmolLM2-135M | 0 | 8 | **D5, R10**: three tasks in one cluster, before the census |
+| 22edb112 | 207 | 12 | calm, wrong, wrong, operator | 122 | 111 | Both wrong nights were held. **F11**: a traceback for a step's upload that was cut off, since mended. **F10**: `status` did not name a full disk, in the store that was then replaced. **F4**: `too_few_examples`, since gone |
+| 65a10e7a | 208 | 10 | damage, blackout, storm | 66 | 64 | **F4**: `too_few_examples` |
+| edc2bc89 | 209 | 9 | census, examined, rolling | 10 | 49 | Held |
+| edc2bc89 | 210 | 8 | early, closed, upgrade, retire | 73 | 62 | F4 and F13 were flagged: a round that is open at an upgrade closes once its old devices have been told so, and their examples wait a night |
+| c482fd0a | 11 | 20 | the emulator's, of CI | | | **G7, U21**: a step had several turns, which the ledger did not show, and a quick device could step alone beside a slow lane. Mended |
+| c482fd0a | 211 | 14 | calm, late, epochs | 76 | 87 | Held, but U21's steps could not yet be judged |
+| f2354c2b | 212 | 10 | calm, devices, retrain | 142 | 68 | **P6**: examples that were ordered again were held back and voted on. Mended. The checks took placing for measuring, and an unopened leg for a kept slot |
+| f2354c2b | 13 | 4 | clock, clock | 21 | 39 | Held |
+| 63208a7b | 213 | 12 | storm, closed, marooned | 58 | 75 | **D1, D3, P6**: under `--files unique`, 51 saved lines of a sorted file were trained again after a lost disk. Mended |
+| 908864bf | 214 | 10 | calm, devices, restore | | | Stopped: the rig gave no token to the devices that `restore` names. It now does |
+| 908864bf | 215 | 8 | calm, closed, upgrade, devices | 131 | 70 | **U14, U19, G1, R8**: a killed leg was acknowledged with an empty update, and with a pass too many. **F11**: devices ended on a full disk, probably as they started. Both mended |
+| 908864bf | 216 | 8 | machines, machines | 9 | 34 | Held |
+| e76810f9 | 217 | 14 | early, late, single, blackout | 16 | 107 | Held |
+| d5285556 | 218 | 10 | devices, restore, retrain | 145 | 68 | **D5**: two strays trained 330 examples in another task's cluster, just after a third was founded. The audit wrongly called an allowance passed, since it counted unplaced callers |
+| d5285556 | 219 | 6 | calm, storm, on SmolLM2-135M | 39 | 23 | **D5, R10**: a task of 64 examples got no cluster. Founding now takes 100, by design, and neither row allows for that |
