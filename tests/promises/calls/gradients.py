@@ -55,12 +55,14 @@ def repeats_get_the_same_reply(run: Run) -> Cases:
 def no_step_is_skipped(run: Run) -> Cases:
     """G4."""
     for leg in list(run.legs):
-        due = 0
+        due, asked = 0, None
         for call in (each for each in _own_calls(run, leg) if each.get("got")):
             step = call["sent"]["stamp"][2]
             if call["call"] == "Forward":
-                yield unless(step <= due and call["got"]["stamp"][2] <= step, f"leg {leg} skipped to step {step}")
-                due = call["got"]["stamp"][2]
+                is_sent_back_again = step == asked and "mean_row" not in call["got"]  # the first reply was lost
+                is_in_turn = (step <= due or is_sent_back_again) and call["got"]["stamp"][2] <= step
+                yield unless(is_in_turn, f"leg {leg} skipped to step {step}")
+                due, asked = call["got"]["stamp"][2], step
             elif call["call"] == "Backward":
                 due = step + 1
     for each in merged(run):
@@ -90,10 +92,12 @@ def pulls_are_within_the_allowance(run: Run) -> Cases:
 
 
 def nobody_trains_alone(run: Run) -> Cases:
-    """U21, in nights with no fault: a cluster of three or more that are not slow has a quorum."""
+    """U21, in nights with no fault: a cluster that three or more chose first, none of them slow, has a quorum."""
+    first = {(e["night"], e["device"]): e["cluster"] for e in run.lines("backlog")[::-1] if e["cluster"]}
     legs = (leg for leg in run.lines("leg") if run.nights[leg["night"]] in ("calm", "early") and "quorum" in leg)
     for its in grouped(legs, lambda leg: (leg["night"], leg["cluster"])).values():
-        if len({leg["device"] for leg in its if not run.is_slow(leg["device"]) and run.saved[leg["leg"]]}) >= 3:
+        own = [leg for leg in its if first.get((leg["night"], leg["device"])) == leg["cluster"]]
+        if len({leg["device"] for leg in own if not run.is_slow(leg["device"]) and run.saved[leg["leg"]]}) >= 3:
             for leg in (each for each in its if run.saved[each["leg"]]):
                 what = (
                     f"leg {leg['leg']} of {leg['device']} trained {leg['cluster']} with no quorum, night {leg['night']}"

@@ -14,7 +14,10 @@ ALLOWANCE_TIMES, FEWEST_USUAL = 4, 100
 
 
 def server_halves_first(record: Record) -> Breaches:
-    """U5: a saved leg counts exactly what some version had stored of it by then; and all, if it closed in peace."""
+    """U5: a saved leg counts exactly what some version had stored of it by then; and all, if it closed in peace.
+
+    It leaves out the last pass if that one's gradient never reached its device.
+    """
     stored, legs, served = record.stored_steps(), record.by("leg", "leg"), record.served()
     closes = record.by("closed", "night")
     for line in record.updates():
@@ -22,7 +25,8 @@ def server_halves_first(record: Record) -> Breaches:
         earlier = [part for update, part in parts if update["sequence"] < line["sequence"]]
         steps = [0, *accumulate(len(part["steps"]) for part in earlier)]
         examples = [0, *accumulate(part["examples"] for part in earlier)]
-        if (line["steps"], line["examples"]) not in zip(steps, examples, strict=True):
+        is_all_but_one = line["steps"] + 1 == steps[-1] and examples[-2] <= line["examples"] <= examples[-1]
+        if (line["steps"], line["examples"]) not in zip(steps, examples, strict=True) and not is_all_but_one:
             yield f"{line['update']} was saved when {steps[-1]} of its {line['steps']} steps of the server half were"
         end = served.get(line["leg"], {})
         if end.get("outcome") == "closed" and not record.is_troubled(leg["t"], line["t"]):
@@ -72,21 +76,28 @@ def retraining_is_bounded(record: Record) -> Breaches:
 def allowances(record: Record) -> dict[tuple[int, str], float]:
     """By night and cluster: four times the median of its devices' examples, and no more than its first leg says.
 
-    That is as they were known at that leg, when a device that had yet to call counted as what it last had.
+    That is as they were known at that leg, when a device that had yet to call counted as what it last had,
+    and one that had chosen another cluster did not count.
     Release 0.1.0, whose legs say nothing, went by the whole night.
     """
+    chose, names = {}, {line["device"] for line in record.lines("leg")}
     sizes, last, firsts, members = Counter[tuple[str, int]](), Counter[str](), {}, defaultdict(set)
     for line in record.ledger:
         if line["kind"] == "backlog" and (size := line["total"] - line["position"]):
             key = line["device"], line["night"]
             last[line["device"]] = sizes[key] = max(sizes[key], size)
+            chose[key] = line["cluster"]
         elif line["kind"] == "leg":
             members[key := (line["night"], line["cluster"])].add(line["device"])
             if key not in firsts:
-                firsts[key] = line.get("allowance"), last.copy()
+                own = {name: size for name, size in last.items() if chose.get((name, key[0])) in (None, key[1])}
+                firsts[key] = line.get("allowance"), own | dict.fromkeys(names - last.keys(), 0)
     allowed = {}
     for (night, cluster), (said, known) in firsts.items():
-        usual = median_high(known[each] if said else sizes[each, night] for each in members[night, cluster])
+        devices = members[night, cluster]
+        usual = median_high(
+            [known[each] for each in devices & known.keys()] if said else [sizes[e, night] for e in devices]
+        )
         allowed[night, cluster] = min(said or inf, ALLOWANCE_TIMES * max(usual, FEWEST_USUAL))
     return allowed
 

@@ -40,7 +40,7 @@ def updates_once(record: Record) -> Breaches:
             yield f"{update} was not saved as it was sent"
         if update not in sent and (line["device"], line["trained_for"]) not in record.cut_short:
             yield f"{update} was saved, and never sent"
-    for version in record.lines("version"):
+    for version in (line for line in record.lines("version") if not _mutes(line)):
         weights = version["weights"]
         if len(weights) != len(version["updates"]) or not all(weight and weight > 0 for weight in weights):
             yield f"version {version['version']} names an update and gives it no weight"
@@ -89,7 +89,7 @@ def versions_forward(record: Record) -> Breaches:
         if line["kind"] == "version":
             if line["version"] <= heads.get(cluster, -1):
                 yield f"{cluster} went back to version {line['version']}"
-            if line["updates"] and line["origin"] != [cluster, heads.get(cluster)]:
+            if line["updates"] and not _mutes(line) and line["origin"] != [cluster, heads.get(cluster)]:
                 yield f"version {line['version']} does not build on {cluster}'s head, whose updates are so lost"
             heads[cluster] = line["version"]
         elif line["kind"] == "leg" and line["version"] != heads.get(cluster):
@@ -197,6 +197,13 @@ def no_raw_text_sent(record: Record) -> Breaches:
         yield "nothing that devices sent was searched"
     for capture in record.captures:
         yield from (f"a canary left its device: {hit}" for hit in capture["sent"] + capture["stored"])
+
+
+def _mutes(version: Line) -> bool:
+    """Whether it is one of those that U3 lets name updates at no weight."""
+    return bool(
+        version["cause"] in ("rollback", "revoke", "restore") and version["why"] and not any(version["weights"])
+    )
 
 
 def _answer(line: Line) -> str:
