@@ -120,3 +120,34 @@ The checks grew meanwhile, so an early run was judged on fewer rows. Each run en
 | e76810f9 | 217 | 14 | early, late, single, blackout | 16 | 107 | Held |
 | d5285556 | 218 | 10 | devices, restore, retrain | 145 | 68 | **D5**: two strays trained 330 examples in another task's cluster, just after a third was founded. The audit wrongly called an allowance passed, since it counted unplaced callers |
 | d5285556 | 219 | 6 | calm, storm, on SmolLM2-135M | 39 | 23 | **D5, R10**: a task of 64 examples got no cluster. Founding now takes 100, by design, and neither row allows for that |
+| ddb6db64 | 301 | 14 | census, closed, operator, damage, devices | 207 | 135 | Held, after correction 1 |
+| ddb6db64 | 302 | 12 | early, late, wrong, epochs, retire | 113 | 118 | Held, after corrections 2 and 3 |
+| ddb6db64 | 303 | 8 | calm, calm, upgrade, restore, storm | 45 | 82 | Held, but for F4 in 0.1.0's own first night |
+| ddb6db64 | 304 | 9 | calm, examined, retrain, window, rolling | 79 | 92 | **F13**: nobody was at work for 76 s, of 75 allowed, under overlapping faults of two store nodes. Corrections 4 and 5 |
+| ddb6db64 | 305 | 8 | machines, single, marooned, blackout | 27 | 117 | Held |
+| ddb6db64 | 306 | 6 | calm, by `make promises` | 2 | 15 | Held |
+| 077f13a5 | 213 | 12 | storm, closed, marooned | 48 | 90 | D1 held. **F10**: `status` did not name a full store disk while a second node was recovering |
+| 077f13a5 | 215 | 8 | calm, closed, upgrade, devices | 136 | 63 | Held, but for F4 in 0.1.0's own first night. No device ended on a full disk |
+| 077f13a5 | 218 | 10 | devices, restore, retrain | 147 | 75 | Held, D5 too, after correction 3 |
+| 077f13a5 | 401 | 24 | census, operator, damage | 86 | 191 | Held. Under overlapping faults one device waited 110 s |
+| 077f13a5 | 402 | 14 | early, wrong, late, retire | 78 | 125 | **F10**, as in 213. **D5**: a device's 17 examples, of two tasks, trained in a third's cluster. R10 was flagged for a task that had no examples after its cluster was retired |
+| 077f13a5 | 403 | 12 | calm, examined, epochs, window | 80 | 104 | R16 was flagged twice: a small task was held since its loss on the evaluation set rose. The rig's sets lack the serial numbers that its training prompts end with, which is the likely cause |
+| 077f13a5 | 404 | 10 | machines, single, rolling | 17 | 117 | Held |
+| 077f13a5 | 405 | 10 | clock, blackout, damage | 54 | 85 | Held |
+| 077f13a5 | 406 | 8 | calm, storm, on SmolLM2-135M | 33 | 34 | Held, after correction 3 |
+
+The nine runs of `077f13a5` ran at once on most of the host, and had every kind of night: 679 faults and 884 acknowledged updates. None was lost or doubled, but for what a restore loses by design.
+The longest wait under one fault was 17.2 s. All 38 falsehoods were caught in the records of seeds 13, 202, 212 and 403. R5, D8 and F22 had no case on that commit, and the last two had one each on `ddb6db64`.
+A seed does not fix timing, so a seed that holds a second time is weak evidence of a fix.
+
+**U10 is broken in its letter**, which was found by reading, and no probe tries it. When a recount leaves out a last pass, the receipt's examples and tokens are the device's word, capped by what is stored.
+
+### Corrections to the checks
+
+These flags were the checks' own doing. The checks were changed, and the same records judged again. No second reader has seen these changes.
+
+1. U2 and V2, from `histories/`, had never met a rollback that mutes an update, which U3 allows. R8 followed from them.
+2. G4 took a repeated `Forward` for a skipped step, when the tap had dropped the reply that sent the device back. One that gets a prediction is still flagged.
+3. U5 wanted a receipt to end where a version's stored passes do. A recount now leaves out a last pass whose gradient the device never got, so it may be exactly one short.
+4. G6 counted devices in the median that had chosen another cluster at the first leg, and came later with a second task. The reworded row does not. By 0.1.0's row that night was a breach: 1,592 against 996.
+5. U21 counted such a device towards a cluster of three.
