@@ -30,7 +30,7 @@ def train_nightly(*_):
         signal.raise_signal(signal.SIGTERM)
 
 trainer.Trainer = MagicMock()
-trainer.Trainer().__enter__().configure_mock(stop=stopping.set, train_nightly=train_nightly)
+trainer.Trainer().configure_mock(stop=stopping.set, train_nightly=train_nightly)
 commands.device(["--data", sys.argv[1]])
 """
 
