@@ -140,7 +140,7 @@ The nine runs of `077f13a5` ran at once on most of the host, and had every kind 
 The longest wait under one fault was 17.2 s. All 38 falsehoods were caught in the records of seeds 13, 202, 212 and 403. R5, D8 and F22 had no case on that commit, and the last two had one each on `ddb6db64`.
 A seed does not fix timing, so a seed that holds a second time is weak evidence of a fix.
 
-**U10 is broken in its letter**, which was found by reading, and no probe tries it. When a recount leaves out a last pass, the receipt's examples and tokens are the device's word, capped by what is stored.
+**U10 is broken in its letter**, which was found by reading, and no probe tries it. When a recount leaves out a last pass, the receipt's examples and tokens are the device's word, capped by what is stored. It was then mended: a version's record has the counts of each leg's last pass, and a recount asks the device for none.
 
 ### Corrections to the checks
 

@@ -37,6 +37,7 @@ READERS_A_SLOT = 8
 """Uploads are read apart from the slots, so that slow or silent ones do not hold up those that have arrived."""
 DEPOT_SHARE = 0.75
 """The most that one depot may take of the readers and free places, so that a leaked token cannot shut the fleet out."""
+_COUNTS = "steps", "examples", "tokens", "answer_tokens"
 
 
 class Intake:
@@ -97,7 +98,7 @@ class Intake:
             give_up_at = time.monotonic() + RECOUNT_HOLD_S
             while leg.stored_steps < sure_steps and (left_s := give_up_at - time.monotonic()) > 0:
                 await self._ledger.changed(self._ledger.state.sequence, left_s)
-        if leg.stored_steps > request.stamp.step + request.HasField("had"):
+        if leg.stored_steps > request.stamp.step + (leg.last_stored_pass is not None):
             raise Refused(Reason.STALE_STAMP, "a pass is stored whose gradient the device has not had")
         receipt = pb.Receipt(
             leg=leg.number,
@@ -108,10 +109,9 @@ class Intake:
             answer_tokens=leg.stored_answer_tokens,
             seconds=leg.heard_at - leg.assigned_at,
         )
-        if leg.stored_steps > request.stamp.step:  # the ledger has only the sums, so the device's word bounds them
-            receipt.steps = request.stamp.step
-            for name in "examples", "tokens", "answer_tokens":
-                setattr(receipt, name, min(getattr(receipt, name), getattr(request.had, name)))
+        if leg.stored_steps > request.stamp.step and leg.last_stored_pass:  # its reply never came
+            for name, count in zip(_COUNTS, (1, *leg.last_stored_pass), strict=True):
+                setattr(receipt, name, getattr(receipt, name) - count)
         return pb.RecountReply(receipt=self._context.seal.sign(receipt) if receipt.steps and receipt.examples else None)
 
     async def hand_in(self, device: str, request: pb.HandInRequest) -> pb.HandInReply:

@@ -448,4 +448,5 @@ def _leg_steps(unstored: tuple[SteppingLeg, list[tuple[CountedPass, int]]]) -> L
         tokens=tokens[0],
         answer_tokens=tokens[1],
         is_rehearsal=assignment.is_rehearsal,
+        last_pass=next(((last.examples, last.tokens, last.answer_tokens) for last, _ in passes[-1:]), None),
     )

@@ -50,6 +50,7 @@ def count_stored(state: State, cluster: str, steps: LegSteps) -> None:
         leg.stored_examples += steps.examples
         leg.stored_tokens += steps.tokens
         leg.stored_answer_tokens += steps.answer_tokens
+        leg.last_stored_pass = steps.last_pass if steps.steps else leg.last_stored_pass
         leg.heard_at = state.time
     elif device.excuse == Reason.LEGS_LOST or overdraws(
         leg.assignment, device.pulls.get(leg.assignment.cluster, 0.0), leg.stored_examples

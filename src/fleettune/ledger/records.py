@@ -272,6 +272,8 @@ class LegSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     tokens: int = 0
     answer_tokens: int = 0
     is_rehearsal: bool = False
+    last_pass: tuple[int, int, int] | None = None
+    """The examples, tokens and answer tokens of the latest of these passes, whose reply may not reach the device."""
 
 
 class Lead(msgspec.Struct, frozen=True, array_like=True):

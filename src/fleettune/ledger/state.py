@@ -65,6 +65,7 @@ class Leg(Struct, gc=False):
     stored_examples: int = 0
     stored_tokens: int = 0
     stored_answer_tokens: int = 0
+    last_stored_pass: tuple[int, int, int] | None = None
 
     @property
     def update_id(self) -> str:

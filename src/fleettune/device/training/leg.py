@@ -56,8 +56,6 @@ class Leg:
         self._losses: dict[int, float] = {}
         self._receipt: pb.Sealed | None = None
         self._counted, self._stepped_at = 0, 0.0
-        self._work: dict[int, tuple[int, int, int]] = {}
-        """Each step's new examples, their tokens and their answers' tokens."""
         self._beyond_receipt: dict[int, bytes] = {}
         """What each step that the receipt does not count has added to the device's own layers' gradient."""
 
@@ -109,7 +107,7 @@ class Leg:
         for facts, _ in self._log or ():
             if "applied" in facts:
                 self.applied.append(stamp := pb.Stamp.FromString(bytes.fromhex(facts["applied"])))
-                self.steps, self._work[stamp.step] = stamp.step + 1, facts["work"]
+                self.steps = stamp.step + 1
         self._stepped_at = time.monotonic()
         self._recount(recount)
         half = None
@@ -209,20 +207,15 @@ class Leg:
             self._beyond_receipt[self.steps] = encode(added[None], update_codec(self._codec))
             self._losses[self.steps] = loss
             self._note(self._beyond_receipt[self.steps], step=self.steps, loss=loss)
-        work = len(batch.layout.lengths), batch.layout.tokens, batch.layout.answer_positions
-        self._work[self.steps] = work = (0, 0, 0) if batch.is_repeat else work
-        self._note(applied=stamp.SerializeToString().hex(), work=work)
+        self._note(applied=stamp.SerializeToString().hex())
         if backward.HasField("receipt"):
             self._keep_receipt(backward.receipt)
         self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))
         self.steps, self._stepped_at = self.steps + 1, time.monotonic()
 
     def _recount(self, recount: Recount) -> None:
-        if self._counted < self.steps:
-            examples, tokens, answers = map(sum, zip(*map(self._work.__getitem__, range(self.steps)), strict=True))
-            had = pb.Receipt(examples=examples, tokens=tokens, answer_tokens=answers)
-            if receipt := recount(pb.RecountRequest(stamp=self._stamp, had=had), self._stepped_at):
-                self._keep_receipt(receipt)
+        if self._counted < self.steps and (receipt := recount(pb.RecountRequest(stamp=self._stamp), self._stepped_at)):
+            self._keep_receipt(receipt)
 
     def _note(self, data: bytes = b"", **facts: object) -> None:
         if self._log:
