@@ -144,7 +144,7 @@ A seed does not fix timing, so a seed that holds a second time is weak evidence 
 
 ### Corrections to the checks
 
-These flags were the checks' own doing. The checks were changed, and the same records judged again. No second reader has seen these changes.
+These flags were the checks' own doing. The checks were changed, and the same records judged again. A second reader, also a model, found each old check wrong, and all the new ones but G6 too loose. With its four tightenings the four records that were kept are judged as before.
 
 1. U2 and V2, from `histories/`, had never met a rollback that mutes an update, which U3 allows. R8 followed from them.
 2. G4 took a repeated `Forward` for a skipped step, when the tap had dropped the reply that sent the device back. One that gets a prediction is still flagged.

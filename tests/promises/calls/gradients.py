@@ -59,7 +59,8 @@ def no_step_is_skipped(run: Run) -> Cases:
         for call in (each for each in _own_calls(run, leg) if each.get("got")):
             step = call["sent"]["stamp"][2]
             if call["call"] == "Forward":
-                is_sent_back_again = step == asked and "mean_row" not in call["got"]  # the first reply was lost
+                is_repeat = step == asked and "mean_row" not in call["got"]  # the first reply was lost
+                is_sent_back_again = is_repeat and call["got"]["stamp"][2] <= due
                 is_in_turn = (step <= due or is_sent_back_again) and call["got"]["stamp"][2] <= step
                 yield unless(is_in_turn, f"leg {leg} skipped to step {step}")
                 due, asked = call["got"]["stamp"][2], step
@@ -92,13 +93,19 @@ def pulls_are_within_the_allowance(run: Run) -> Cases:
 
 
 def nobody_trains_alone(run: Run) -> Cases:
-    """U21, in nights with no fault: a cluster that three or more chose first, none of them slow, has a quorum."""
+    """U21, in calm nights: a cluster that three who are not slow chose first, or have trained, has a quorum."""
     first = {(e["night"], e["device"]): e["cluster"] for e in run.lines("backlog")[::-1] if e["cluster"]}
     legs = (leg for leg in run.lines("leg") if run.nights[leg["night"]] in ("calm", "early") and "quorum" in leg)
     for its in grouped(legs, lambda leg: (leg["night"], leg["cluster"])).values():
-        own = [leg for leg in its if first.get((leg["night"], leg["device"])) == leg["cluster"]]
-        if len({leg["device"] for leg in own if not run.is_slow(leg["device"]) and run.saved[leg["leg"]]}) >= 3:
-            for leg in (each for each in its if run.saved[each["leg"]]):
+        saved = [leg for leg in its if run.saved[leg["leg"]]]
+        for leg in saved:
+            own = {
+                each["device"]
+                for each in saved
+                if first.get((each["night"], each["device"])) == each["cluster"]
+                or any(update["sequence"] < leg["sequence"] for update in run.saved[each["leg"]])
+            }
+            if sum(not run.is_slow(device) for device in own) >= 3:
                 what = (
                     f"leg {leg['leg']} of {leg['device']} trained {leg['cluster']} with no quorum, night {leg['night']}"
                 )

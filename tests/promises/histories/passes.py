@@ -25,7 +25,9 @@ def server_halves_first(record: Record) -> Breaches:
         earlier = [part for update, part in parts if update["sequence"] < line["sequence"]]
         steps = [0, *accumulate(len(part["steps"]) for part in earlier)]
         examples = [0, *accumulate(part["examples"] for part in earlier)]
-        is_all_but_one = line["steps"] + 1 == steps[-1] and examples[-2] <= line["examples"] <= examples[-1]
+        is_all_but_one = line["steps"] + 1 == steps[-1] and examples[-2] <= line["examples"] < examples[-1] + (
+            leg.get("epochs", 1) > 1
+        )
         if (line["steps"], line["examples"]) not in zip(steps, examples, strict=True) and not is_all_but_one:
             yield f"{line['update']} was saved when {steps[-1]} of its {line['steps']} steps of the server half were"
         end = served.get(line["leg"], {})

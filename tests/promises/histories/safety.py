@@ -89,7 +89,11 @@ def versions_forward(record: Record) -> Breaches:
         if line["kind"] == "version":
             if line["version"] <= heads.get(cluster, -1):
                 yield f"{cluster} went back to version {line['version']}"
-            if line["updates"] and not _mutes(line) and line["origin"] != [cluster, heads.get(cluster)]:
+            if (
+                line["updates"]
+                and (line["cause"] == "revoke" or not _mutes(line))
+                and line["origin"] != [cluster, heads.get(cluster)]
+            ):
                 yield f"version {line['version']} does not build on {cluster}'s head, whose updates are so lost"
             heads[cluster] = line["version"]
         elif line["kind"] == "leg" and line["version"] != heads.get(cluster):
@@ -202,7 +206,9 @@ def no_raw_text_sent(record: Record) -> Breaches:
 def _mutes(version: Line) -> bool:
     """Whether it is one of those that U3 lets name updates at no weight."""
     return bool(
-        version["cause"] in ("rollback", "revoke", "restore") and version["why"] and not any(version["weights"])
+        version["cause"] in ("rollback", "revoke", "restore")
+        and version["why"]
+        and version["weights"] == [0] * len(version["updates"])
     )
 
 
