@@ -13,6 +13,7 @@ from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
+from fleettune.ledger.records import BacklogReport, CloseRound, OpenRound
 from fleettune.model.codec import Codec
 from fleettune.model.recipe import Recipe
 from fleettune.ops.status.digest import Digest
@@ -86,10 +87,22 @@ async def test_a_large_cluster_waits_only_for_half_of_the_fleet():
     assert await Coordinator(silent=[*totals][21:], **totals).planned_batch("d0")
 
 
+async def test_a_small_cluster_does_not_wait_for_devices_that_could_not_move_its_median():
+    assert await Coordinator(silent=["off"], ann=300, bob=400, cat=500, off=900).planned_batch("ann")
+    assert not await Coordinator(silent=["off"], ann=100, bob=3000, off=3000).planned_batch("ann")
+
+
+async def test_a_device_that_missed_the_last_round_is_not_waited_for():
+    coordinator = Coordinator(silent=["off"], ann=300, off=1200)
+    coordinator.write(CloseRound(1, "its window is ending")), coordinator.write(OpenRound(2, 1000))
+    coordinator.write(BacklogReport("ann", 2, "scanner", 300, "c1"))
+    assert FleetCensus.of(coordinator.state).usual["c1"].is_settled
+
+
 async def test_a_device_with_little_gets_its_first_leg_before_a_large_one_gets_its_second():
     coordinator = Coordinator(large=12_000, larger=13_000, late=12_500, small=100)
     for name in "large", "larger":
-        coordinator.hand_in(coordinator.assign(name, allowance=48_000), at=0)
+        coordinator.hand_in(coordinator.assign(name, allowance=coordinator.call_roll()), at=0)
     calls = [asyncio.ensure_future(coordinator.call(name)) for name in coordinator.totals]
     while len(coordinator.queue.devices) < len(calls) and not any(call.done() for call in calls):
         await asyncio.sleep(0)
@@ -101,7 +114,7 @@ async def test_a_device_with_little_gets_its_first_leg_before_a_large_one_gets_i
 
 async def test_a_device_whose_allowance_is_spent_gets_no_leg_and_status_says_why():
     coordinator = Coordinator(box=6000, van1=100, van2=100)
-    coordinator.hand_in(coordinator.assign("box", allowance=400), at=0, examples=400)
+    coordinator.hand_in(coordinator.assign("box", allowance=coordinator.call_roll()), at=0, examples=400)
     with pytest.raises(Refused) as refusal:
         await coordinator.call("box")
     facts = explain_device(Digest(coordinator.state), 0.0, "box").facts
@@ -110,6 +123,6 @@ async def test_a_device_whose_allowance_is_spent_gets_no_leg_and_status_says_why
 
 async def test_a_device_that_has_spent_one_clusters_allowance_is_not_sent_away_with_work_for_another():
     coordinator = Coordinator(box=6000, van1=100, van2=100)
-    coordinator.hand_in(coordinator.assign("box", allowance=400), at=0, examples=400)
+    coordinator.hand_in(coordinator.assign("box", allowance=coordinator.call_roll()), at=0, examples=400)
     assert (await coordinator.call("box", for_other_clusters=100, can_put_off=True)).put_off
     assert not coordinator.state.devices["box"].done

@@ -15,9 +15,9 @@ from fleettune.coordinator.admission.wait_queue import CAPACITY, WaitingDevice, 
 from fleettune.coordinator.fleet_view import first_for_updates
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.census import FleetCensus
-from fleettune.coordinator.rounds.usual import Usual
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.records import BacklogReport, CloseRound, Revoke
+from fleettune.ledger.roll_call import Roll
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.codec import Codec
 from fleettune.model.config import ModelConfig
@@ -205,8 +205,8 @@ def test_an_example_counts_for_the_usual_answer_and_a_device_that_hoards_tickets
     assert [name for name in devices if legs.has_had_its_turns(devices[name].legs, census.legs["c1"])] == ["eve"]
 
 
-def test_a_cluster_that_the_census_has_not_seen_yet_allows_the_least():
-    assert FleetCensus(usual={"c1": Usual(900.0), "c2": Usual(700.0)}).usual_examples("c4") == 100
+def test_a_cluster_with_no_known_device_allows_the_least():
+    assert Script("ann").call_roll() == 400
 
 
 def test_devices_that_leave_a_cluster_do_not_take_away_the_allowance_of_those_that_stay():
@@ -217,6 +217,6 @@ def test_devices_that_leave_a_cluster_do_not_take_away_the_allowance_of_those_th
     for name in "ann", "bob":
         script.hand_in(script.assign(name), at=0)
         script.report_backlog(name, totals[name], "c2")
-    assert FleetCensus.of(script.state).usual_examples("c1") == 400
+    assert Roll.of(script.state).allowance("c1") == 1600
     script.write(Revoke("ann"))
-    assert FleetCensus.of(script.state).usual_examples("c1") == 100
+    assert Roll.of(script.state).allowance("c1") == 400

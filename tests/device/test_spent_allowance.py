@@ -7,8 +7,9 @@ from tests.support.site import running_site
 
 SMALL_ALLOWANCE = """
 from fleettune.coordinator.admission import legs
+from fleettune.ledger import roll_call
 
-legs.ALLOWANCE_TIMES = legs.LEAST_WEIGHT = 1
+roll_call.ALLOWANCE_TIMES = legs.LEAST_WEIGHT = 1
 """
 """Spends one with hundreds of examples, where it takes tens of thousands."""
 

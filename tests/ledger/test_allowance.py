@@ -25,8 +25,7 @@ class Night(Script):
         self.pulls: Counter[tuple[str, str]] = Counter()
 
     def leg(self, device: str, cluster: str = "c1") -> Leg | None:
-        own, fixed = self.state.devices[device], self.state.clusters[cluster].allowance
-        allowance = fixed or legs.ALLOWANCE_TIMES * FleetCensus.of(self.state).usual_examples(cluster)
+        own, allowance = self.state.devices[device], self.call_roll(cluster)
         share = legs.share_of(own.remaining, own.pulls.get(cluster, 0.0), allowance)
         examples = min(legs.leg_examples(own.remaining, 16, 1, not own.pull), share.most_examples)
         if (head := self.state.clusters[cluster].head).number < own.highest_version:
@@ -66,7 +65,7 @@ def test_every_honest_example_counts_and_nobody_passes_four_of_the_openings_medi
             assert name in thieves
             work[name].pop(0)
             continue
-        callers = [each.backlog for each in night.state.devices.values() if each.cluster == task[0] and each.backlog]
+        callers = [each.backlog for each in night.state.devices.values() if task[0] in (each.cluster, *each.pulls)]
         usual_at_opening.setdefault(task[0], median_high(callers))
         assert leg.assignment.weight >= 0.01
         examples = leg.assignment.examples if name in thieves else min(leg.assignment.examples, task[1])
@@ -87,7 +86,8 @@ def test_the_first_caller_is_not_its_own_median(others):
     night = Night("eve")
     night.write(others)
     night.write(r.BacklogReport("eve", 1, "scanner", 10**7, "c1", mean_answer=191))
-    assert FleetCensus.of(night.state).usual["c1"] == usual.UNKNOWN
+    assert FleetCensus.of(night.state).usual["c1"].answer_tokens == usual.UNKNOWN.answer_tokens
+    assert night.call_roll() == 400
 
 
 def test_like_devices_train_at_full_weight_once_most_have_called_whatever_the_other_tasks_are():
@@ -168,9 +168,9 @@ def test_a_crowd_that_comes_late_does_not_change_the_allowance(first, late):
     assert {night.leg(name).assignment.allowance for name in vans} == {4 * first}
 
 
-def test_the_rules_refuse_a_larger_allowance_than_the_rounds_first_leg_had_until_the_next_round():
+def test_the_rules_refuse_a_larger_allowance_than_the_roll_call_fixed_until_the_next_round():
     night = Night("ann", "eve")
-    night.assign("ann", allowance=400)
+    night.call_roll()
     record = r.Assignment("eve", 1, "c1", 0, 0, PLAN, "s0", 1, "k", night.state.sequence, allowance=401)
     assert isinstance(rules.apply(night.state, 99, 0.0, r.Envelope(record, 0, 0.0)), rules.Rejected)
     night.write(r.CloseRound(1, "done")), night.write(r.OpenRound(2, 1000))
@@ -184,4 +184,29 @@ def test_a_device_that_has_yet_to_call_counts_as_what_it_last_had(first_caller):
         night.report_backlog(name, 3000)
     night.write(r.CloseRound(1, "done")), night.write(r.OpenRound(2, 1000))
     night.write(r.BacklogReport("ann", 2, "scanner", first_caller, "c1"))
-    assert FleetCensus.of(night.state).usual_examples("c1") == 3000
+    assert night.call_roll() == 12_000
+
+
+def test_callers_that_have_no_cluster_yet_do_not_raise_an_allowance():
+    night = Night("van", "box1", "box2")
+    for name, total, cluster in ("van", 122, "c1"), ("box1", 560, None), ("box2", 1592, None):
+        night.report_backlog(name, total, cluster)
+    assert night.call_roll() == 488
+
+
+def test_the_first_device_to_reach_the_fleets_second_task_is_not_its_own_median():
+    night = Night("ann", "bob", "eve")
+    for cluster in "c2", "c1":
+        for name in "ann", "bob":
+            night.report_backlog(name, 200, cluster)
+            night.leg(name, cluster)
+    night.write(r.CloseRound(1, "done")), night.write(r.OpenRound(2, 1000))
+    night.write(r.BacklogReport("eve", 2, "scanner", 10**7, "c2"))
+    assert night.call_roll("c2") == 800
+
+
+def test_devices_that_never_call_do_not_hold_a_small_cluster_at_the_least_allowance():
+    night = Night(*(f"d{n}" for n in range(40)))
+    for n in range(35):
+        night.report_backlog(f"d{n}", 900, "c1" if n < 3 else "c2")
+    assert night.call_roll() == 3600

@@ -9,12 +9,12 @@ from itertools import islice
 import numpy as np
 import pytest
 
-from fleettune.coordinator.admission.legs import ALLOWANCE_TIMES
 from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.ledger import records
 from fleettune.ledger.allowance import LEAST_WEIGHT
+from fleettune.ledger.roll_call import ALLOWANCE_TIMES
 from fleettune.model.adapter import VERSION_CODEC, unpack
 from fleettune.wire import calls, fingerprint
 from fleettune.wire import fleet_pb2 as pb

@@ -25,6 +25,12 @@ class Script:
     def report_backlog(self, device: str, total: int, cluster: str = "c1", at: float = 0.0) -> None:
         self.write(r.BacklogReport(device, 1, "scanner", total, cluster), at)
 
+    def call_roll(self, cluster: str = "c1") -> float:
+        """Returns the cluster's allowance, which the first call in a round fixes."""
+        if not self.state.clusters[cluster].allowance:
+            self.write(r.RollCall(cluster, self.state.round.number))
+        return self.state.clusters[cluster].allowance
+
     def assign(self, device: str, cluster: str = "c1", at: float = 0.0, server: str = "s0", **more) -> Leg:
         state = self.state
         position, night = state.devices[device].position, state.round.number

@@ -7,7 +7,6 @@ from collections import deque
 from dataclasses import dataclass, field
 from typing import NoReturn
 
-from fleettune.coordinator.admission.legs import ALLOWANCE_TIMES
 from fleettune.coordinator.admission.pacing import Load
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache
 from fleettune.coordinator.rounds.census import FleetCensus
@@ -56,8 +55,8 @@ class FleetView:
         return self.census.usual.get(cluster, UNKNOWN) if is_tonights else UNKNOWN
 
     def allowance(self, cluster: str) -> float:
-        """The cluster's for this round, or what a first leg would now fix it at."""
-        return self.ledger.state.clusters[cluster].allowance or ALLOWANCE_TIMES * self.usual(cluster).examples
+        """0 until the cluster's roll call."""
+        return self.ledger.state.clusters[cluster].allowance
 
     def company(self, cluster: str) -> Company | None:
         """None until a census of this round has counted the cluster."""

@@ -1,7 +1,7 @@
 """The rules that bound one device's pull on a cluster in a round, and keep every leg's weight from nearing zero.
 
 A pull is examples times their leg's weight. Rehearsal counts towards it, and later epochs do not. A coordinator chooses
-each leg's terms, and these rules hold it to them. A cluster's first leg in a round fixes its allowance for that round.
+each leg's terms, and these rules hold it to them. `roll_call.py` fixes the allowance.
 """
 
 from fleettune.ledger.answers import Answer
@@ -19,7 +19,7 @@ def why_not_assign(device: Device, cluster: Cluster, record: Assignment) -> str 
     if not LEAST_WEIGHT <= record.weight <= 1:
         return f"a leg's weight is from {LEAST_WEIGHT} to 1"
     if 0 < cluster.allowance < record.allowance:
-        return "the cluster's first leg of this round has fixed its allowance"
+        return "the roll call has fixed a smaller allowance"
     if overdraws(record, device.pulls.get(record.cluster, 0.0)):
         return "the leg would take the device past its allowance"
     return None

@@ -19,8 +19,14 @@ def begin_round(device: Device) -> None:
     """Called before the last round's facts are cleared. A round that it missed changes nothing."""
     if device.backlog_report:
         device.was_left_out = device.excuse in (Reason.NO_COMPANY, Reason.TOO_LATE)
-        device.earlier_backlog = device.backlog
+    if device.backlog:
+        device.earlier_backlog, device.earlier_clusters = device.backlog, tuple(device.pulls)
     device.waiting_since, device.lacks_company, device.rehearsed = None, False, 0
+
+
+def close_round(state: State) -> None:
+    for device in state.devices.values():
+        device.was_absent = device.backlog_report is None
 
 
 def note_waiting(state: State, record: Waiting) -> str | None:

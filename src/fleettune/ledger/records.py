@@ -223,6 +223,13 @@ class Assignment(Record, frozen=True):
     epochs: int = 1
 
 
+class RollCall(Record, frozen=True):
+    """Enough of the cluster's devices have called: the rules count them, and fix its allowance for the round."""
+
+    cluster: str
+    round: int
+
+
 class Waiting(Record, frozen=True):
     """A device is present and not training: it waits for company, or has finished and stands by to rehearse."""
 
@@ -385,7 +392,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
-    | Waiting | SetEpochs
+    | RollCall | Waiting | SetEpochs
     | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
     | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
 )  # fmt: skip

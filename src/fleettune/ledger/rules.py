@@ -9,7 +9,7 @@ from itertools import takewhile
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.ledger import allowance, clusters, company, enrollment, lineage, recovery, releases, stints
+from fleettune.ledger import allowance, clusters, company, enrollment, lineage, recovery, releases, roll_call, stints
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.rebasing import rebase
@@ -77,6 +77,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _rejected_if(clusters.retire(state, record))
         case r.Assignment():
             return _assign(state, record)
+        case r.RollCall():
+            return _rejected_if(roll_call.call_roll(state, record))
         case r.Waiting():
             return _rejected_if(company.note_waiting(state, record))
         case r.SetEpochs():
@@ -181,6 +183,7 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
     now.open, now.closed_at, now.why_closed = False, state.time, record.why
     for leg in [leg for leg in state.legs.values() if leg.assignment.round < now.number or leg.assignment.is_rehearsal]:
         state.void_leg(state.devices[leg.assignment.device])
+    company.close_round(state)
     enrollment.drop_expired(state)
     state.answers.close_round(now.number, {device.saved_leg for device in state.devices.values()})
     for cluster in state.clusters.values():
@@ -228,7 +231,6 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
     if why := allowance.why_not_assign(device, cluster, record):
         return Rejected(why)
 
-    cluster.allowance = cluster.allowance or record.allowance
     company.note_assignment(state, device, record)
     device.pulls.setdefault(record.cluster, 0.0)
     device.legs += UNUSED_LEG if device.leg and not state.legs[device.leg].stored_steps else 1

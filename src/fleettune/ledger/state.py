@@ -104,7 +104,7 @@ class Cluster(Versions):
     trained: int = 0
     """Examples acknowledged in this round."""
     allowance: float = 0.0
-    """The most that one device may pull on it in this round. Its first leg fixes that: see `allowance.py`."""
+    """The most that one device may pull on it in this round. It is 0 until its roll call."""
     epochs: int = 0
     """How often its devices pass over each example. Until the operator says, the recipe does."""
     founded_from: Version = Version(0, 0)
@@ -143,7 +143,11 @@ class Device(Struct, gc=False):
     backlog: int = 0
     """The most examples that it has had left in this round."""
     earlier_backlog: int = 0
-    """The same, of the last round in which it called."""
+    """The same, of the last round in which it had any."""
+    earlier_clusters: tuple[str, ...] = ()
+    """Those that it trained in then."""
+    was_absent: bool = False
+    """Whether the last round closed without a call from it."""
     heard_at: float = 0.0
     waiting_since: float | None = None
     """When its present wait for company began."""

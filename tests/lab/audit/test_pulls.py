@@ -1,8 +1,10 @@
 """The audit sees examples that were saved at no weight, a device over its allowance, and one that repeats itself."""
 
+import pytest
 from msgspec.structs import replace
 
 from fleettune.lab.audit.verdict import audit_run
+from fleettune.ledger.records import RollCall
 from fleettune.ops.transcript import lines
 from tests.support.scripted import Script
 
@@ -12,6 +14,7 @@ def night(box: int, lost_legs: int = 0) -> Script:
     script.open(), script.found()
     for name, examples in ("box", box), ("van1", 100), ("van2", 100):
         script.report_backlog(name, examples, "c1")
+    script.propose(RollCall("c1", 1))
     for _ in range(lost_legs):
         script.train(script.assign("box", "c1"), 8)
         script.state.devices["box"].excuse = None
@@ -54,3 +57,14 @@ def test_steps_that_are_short_of_their_quorum_are_a_breach(tmp_path):
         if isinstance(line, lines.Leg):
             line.quorum = 2
     assert "fewer devices than their quorum" in breaches(script, tmp_path)[0]
+
+
+@pytest.mark.parametrize(
+    ("false", "said"),
+    [({"allowance": 404}, "over four of its median"), ({"examples": {"box": 400}, "allowance": 1600}, "miscounts")],
+)
+def test_a_roll_call_that_raises_the_allowance_is_a_breach(tmp_path, false, said):
+    script = night(400)
+    script.lines = [replace(line, **false) if isinstance(line, lines.RollCall) else line for line in script.lines]
+    [breach] = breaches(script, tmp_path)
+    assert said in breach

@@ -2,8 +2,7 @@
 
 from collections import Counter, defaultdict
 from itertools import accumulate
-from math import inf
-from statistics import median_high
+from statistics import median_high, median_low
 
 from tests.promises.histories.safety import Breaches
 from tests.promises.record import Record
@@ -76,31 +75,31 @@ def retraining_is_bounded(record: Record) -> Breaches:
 
 
 def allowances(record: Record) -> dict[tuple[int, str], float]:
-    """By night and cluster: four times the median of its devices' examples, and no more than its first leg says.
+    """By night and cluster: four times the median of its devices' examples at its roll call, or less if that says so.
 
-    That is as they were known at that leg, when a device that had yet to call counted as what it last had,
-    and one that had chosen another cluster did not count.
-    Release 0.1.0, whose legs say nothing, went by the whole night.
+    Its devices are those that had chosen it that night, and those that the roll call names and that had ever chosen it.
+    One that had yet to call counts as what it last had. Release 0.1.0, which had no roll call, went by the whole night.
     """
-    chose, names = {}, {line["device"] for line in record.lines("leg")}
-    sizes, last, firsts, members = Counter[tuple[str, int]](), Counter[str](), {}, defaultdict(set)
+    chose, ever, former = defaultdict(dict), defaultdict(set), defaultdict(set)
+    sizes, last, allowed = Counter[tuple[str, int]](), Counter[str](), {}
     for line in record.ledger:
-        if line["kind"] == "backlog" and (size := line["total"] - line["position"]):
-            key = line["device"], line["night"]
-            last[line["device"]] = sizes[key] = max(sizes[key], size)
-            chose[key] = line["cluster"]
-        elif line["kind"] == "leg":
-            members[key := (line["night"], line["cluster"])].add(line["device"])
-            if key not in firsts:
-                own = {name: size for name, size in last.items() if chose.get((name, key[0])) in (None, key[1])}
-                firsts[key] = line.get("allowance"), own | dict.fromkeys(names - last.keys(), 0)
-    allowed = {}
-    for (night, cluster), (said, known) in firsts.items():
-        devices = members[night, cluster]
-        usual = median_high(
-            [known[each] for each in devices & known.keys()] if said else [sizes[e, night] for e in devices]
-        )
-        allowed[night, cluster] = min(said or inf, ALLOWANCE_TIMES * max(usual, FEWEST_USUAL))
+        night, cluster = key = line["night"], line.get("cluster")
+        if line["kind"] == "backlog":
+            ever[cluster].add(device := line["device"])
+            if size := line["total"] - line["position"]:
+                last[device] = sizes[device, night] = max(sizes[device, night], size)
+                chose[night][device] = cluster
+        elif line["kind"] == "revoked":
+            chose[night].pop(line["device"], None)
+        elif line["kind"] == "roll_call":
+            callers = {name for name, choice in chose[night].items() if choice == cluster}
+            usual = median_low([last[each] for each in callers | line["examples"].keys() & ever[cluster]] or [0])
+            allowed.setdefault(key, min(line["allowance"], ALLOWANCE_TIMES * max(usual, FEWEST_USUAL)))
+        elif line["kind"] == "leg" and not line.get("allowance"):
+            former[key].add(line["device"])
+    for key, devices in former.items():
+        usual = median_high(sizes[each, key[0]] for each in devices)
+        allowed[key] = max(allowed.get(key, 0), ALLOWANCE_TIMES * max(usual, FEWEST_USUAL))
     return allowed
 
 

@@ -68,7 +68,7 @@ def is_news(device: Device, request: pb.CheckInRequest, cluster: str | None) -> 
         or seen.is_stray != request.is_stray
         or seen.total != backlog.total
         or has_new_counts(device, request)
-        or (device.cluster is not None and cluster != device.cluster)
+        or cluster != device.cluster
     )
 
 

@@ -6,6 +6,7 @@ import random
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
 from fleettune.coordinator.admission.companions import Companions
 from fleettune.coordinator.admission.legs import has_had_its_turns, share_of, urgency
+from fleettune.coordinator.admission.opening import Opener
 from fleettune.coordinator.admission.pacing import pass_examples
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
@@ -18,7 +19,6 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.state import Device
-from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S, PROTOCOL
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
@@ -50,6 +50,7 @@ class CheckInService:
         self._catch_up = catch_up
         self._replace = replace
         self._reporter = BacklogReporter(view.ledger)
+        self._opener = Opener(view, settings)
         self._companions = Companions(view, planner, settings)
 
     async def hello(self, name: str, request: pb.HelloRequest) -> pb.HelloReply:
@@ -129,7 +130,7 @@ class CheckInService:
         has_changed = is_news(device, request, cluster)
         if has_changed and not await self._reporter.record(name, request, cluster):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
-        if self._is_too_early_to_size(cluster):
+        if cluster and not await self._opener.open(cluster, device):
             waited_s = self._ledger.now() - state.round.opened_at
             return pb.CheckInReply(call_again_s=max(clustering.STRAY_WAIT_S, waited_s / 10))
         if 0 < request.layers < waiting.plan.cut:
@@ -191,19 +192,10 @@ class CheckInService:
         leg = self._ledger.state.legs.get(device.leg or 0)
         return bool(leg and 0 < request.lost_leg < leg.number and self._ledger.now() < leg.heard_at + CLONE_SILENT_S)
 
-    def _is_too_early_to_size(self, cluster: str | None) -> bool:
-        """Whether the cluster's first leg must wait for more of the fleet to call. That leg fixes the allowance, and
-        passes are sized by the count. Half of the fleet is count enough, unless the cluster is small."""
-        state, census = self._ledger.state, self._view.census
-        if not cluster or state.clusters[cluster].allowance:
-            return False
-        is_counted = census.round == state.round.number and 2 * census.reported > census.enrolled
-        if is_counted and census.sizes[cluster] > MIXED_DEVICES:
-            return False
-        return timing.awaits_callers(state, census, self._settings, self._ledger.now())
-
     def _check_allowance(self, device: Device, cluster: str | None, left: int) -> None:
-        if cluster and not share_of(left, device.pulls.get(cluster, 0.0), self._view.allowance(cluster)).most_examples:
+        if not (cluster and (allowance := self._view.allowance(cluster))):
+            return
+        if not share_of(left, device.pulls.get(cluster, 0.0), allowance).most_examples:
             why = f"it has taught {cluster} all that one device may in a night, and keeps {left:,} examples"
             raise Refused(Reason.ALLOWANCE_SPENT, why)
 

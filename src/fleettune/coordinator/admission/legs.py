@@ -7,12 +7,11 @@ from fleettune.coordinator.admission.pacing import rehearsal_left
 from fleettune.coordinator.admission.planning import SLOW_PASSES
 from fleettune.coordinator.rounds.timing import crowding
 from fleettune.ledger.allowance import LEAST_WEIGHT
+from fleettune.ledger.roll_call import ALLOWANCE_TIMES
 from fleettune.ledger.state import Device
 
 SHORTEST_PASSES, LONGEST_PASSES = 16, 64
 PASSES_A_SERVER = 0.15
-ALLOWANCE_TIMES = 4
-"""The most that one device may pull on a replica in a night, in usual devices' examples."""
 RESERVE = 0.25
 """The share of an allowance that is kept for lost legs, for rehearsal and for examples that come later."""
 SPARE_LEGS = 2

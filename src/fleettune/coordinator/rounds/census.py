@@ -7,7 +7,8 @@ from statistics import median_low
 import numpy as np
 
 from fleettune.coordinator.rounds.company import Company
-from fleettune.coordinator.rounds.usual import UNKNOWN, Usual, usual_of
+from fleettune.coordinator.rounds.usual import Usual, usual_of
+from fleettune.ledger.roll_call import FEWEST_USUAL, count_invited
 from fleettune.ledger.state import Device, State
 
 MOST_OVER_USUAL = 30
@@ -87,9 +88,6 @@ class FleetCensus:
         examples = self.examples.get(cluster or "", 0) * self.enrolled / max(self.reported, 1)
         return round(examples), round(self.sizes[cluster] * self.enrolled / max(self.reported - self.sizes[None], 1))
 
-    def usual_examples(self, cluster: str) -> float:
-        return self.usual.get(cluster, UNKNOWN).examples
-
     def remaining(self, state: State, cluster: str) -> float:
         return max(1.0, self.examples.get(cluster, 0) - state.clusters[cluster].trained)
 
@@ -101,12 +99,10 @@ def _by_cluster(state: State) -> tuple[dict[str, Usual], dict[str, Company], dic
         if not device.revoked:
             for name in device.pulls if device.done else {*device.pulls, device.cluster}:
                 members[name].append(device)
-    invited = {each.name for each in state.invitations.values() if not each.is_depot} - state.devices.keys()
     unplaced, usual, companies = members[None], {}, {}
-    choosing = [each for each in unplaced if each.backlog]
-    unknown = [each for each in unplaced if not each.backlog] + [Device() for _ in invited]
+    invited = [Device(was_absent=True)] * count_invited(state)
     for name in state.centres:
-        usual[name] = usual_of([*members[name], *choosing], unknown)
+        usual[name] = usual_of(members[name], unplaced + invited)
         companies[name] = Company.of(state, name, members[name], len(unplaced))
     return usual, companies, {name: max((each.backlog for each in own), default=0) for name, own in members.items()}
 
@@ -119,5 +115,5 @@ def _believed(state: State, claims: dict[str | None, list[int]]) -> Counter[str 
     every = np.concatenate(list(lefts.values()))
     trained = sum(cluster.trained for cluster in state.clusters.values())
     usual = np.quantile(every, 0.5, method="lower") + trained // len(every)
-    most = MOST_OVER_USUAL * max(float(usual), UNKNOWN.examples)
+    most = MOST_OVER_USUAL * max(float(usual), FEWEST_USUAL)
     return Counter({cluster: int(np.minimum(each, most).sum()) for cluster, each in lefts.items()})

@@ -1,33 +1,37 @@
-"""What is usual for a cluster's devices in this round. Its allowance and the length of its steps go by that."""
+"""What is usual for a cluster's devices in this round, and whether enough of them have called to tell."""
 
+import math
 from collections.abc import Sequence
 from statistics import median_low
 from typing import NamedTuple
 
+from fleettune.ledger.roll_call import FEWEST_USUAL, MOST_UNPLACED
 from fleettune.ledger.state import Device
 
-MOST_UNKNOWN = 16
-"""So many absent devices of no known cluster count towards a median. More would outvote a large cluster's own."""
+SETTLED_TIMES = 2
+"""A median that is known to within this factor is not worth a wait: an allowance is four of it."""
 
 
 class Usual(NamedTuple):
-    examples: float = 100
-    """A device's examples in this round."""
     answer_tokens: float = 4.0
-    """The scored tokens in one of them."""
+    """The scored tokens in one example. The length of a step goes by it."""
+    is_settled: bool = False
+    """Whether the devices that have yet to call or to choose can no longer move the median device's examples much."""
 
 
 UNKNOWN = Usual()
-"""Stands for a device that has never said. Its examples are also the fewest that count as usual."""
 
 
-def usual_of(devices: Sequence[Device], unknown: Sequence[Device]) -> Usual:
-    """The medians of a cluster's devices, with those that may be its own.
+def usual_of(devices: Sequence[Device], unplaced: Sequence[Device]) -> Usual:
+    """`unplaced` devices may be the cluster's too, so that its first caller is not its own measure.
 
-    One that has yet to call counts as what it last had, so that the first caller is not its own measure.
+    A device that missed the last round is not expected in this one.
     """
-    if not (counted := [*devices, *unknown[:MOST_UNKNOWN]]):
+    if not devices:
         return UNKNOWN
-    examples = median_low(each.backlog or each.earlier_backlog for each in counted)
-    answer_tokens = median_low(each.mean_answer or UNKNOWN.answer_tokens for each in counted)
-    return Usual(max(examples, UNKNOWN.examples), answer_tokens)
+    answers = [each.mean_answer or UNKNOWN.answer_tokens for each in (*devices, *unplaced[:MOST_UNPLACED])]
+    sizes = [max(each.backlog, FEWEST_USUAL) for each in devices if each.backlog_report]
+    missing = sum(not (each.backlog_report or each.was_absent) for each in devices)
+    missing += sum(bool(each.backlog_report) or not each.was_absent for each in unplaced)
+    least, most = (median_low([*sizes, *[size] * missing] or [size]) for size in (FEWEST_USUAL, math.inf))
+    return Usual(median_low(answers), most <= SETTLED_TIMES * least and len(sizes) > missing)

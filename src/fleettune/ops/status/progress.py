@@ -5,8 +5,8 @@ from statistics import median_low
 
 from msgspec import Struct
 
-from fleettune.coordinator.rounds.usual import UNKNOWN
 from fleettune.ledger.review import Review
+from fleettune.ledger.roll_call import FEWEST_USUAL
 from fleettune.ledger.state import Cluster, State
 from fleettune.ops.status.adoption import Adoption, adoptions
 from fleettune.ops.status.data_health import Problem, problems
@@ -81,7 +81,7 @@ def progress(digest: Digest, now: float, close_at_share: float) -> Progress:
     ends_in_s, outlook = _forecast(digest, now, stages, pace, close_at_share)
     excuses = Counter(str(device.excuse) for device in devices.values() if device.excuse and not device.strikes)
     claims = {name: device.unsaved for name, device in devices.items()}
-    most = BELIEVED_TIMES * max(median_low([device.backlog for device in devices.values()] or [0]), UNKNOWN.examples)
+    most = BELIEVED_TIMES * max(median_low([device.backlog for device in devices.values()] or [0]), FEWEST_USUAL)
     return Progress(
         round=this.number,
         open=this.open,

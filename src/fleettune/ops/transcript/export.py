@@ -13,6 +13,7 @@ import msgspec
 from fleettune.ledger import records, rules
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.review import Review
+from fleettune.ledger.roll_call import Roll
 from fleettune.ledger.state import Leg, State, Version
 from fleettune.ops.transcript import lines
 from fleettune.store.client import Store
@@ -187,6 +188,9 @@ def _happenings(
         case records.BacklogReport(device, _, kind, total, cluster, excuse):
             position, counts = state.devices[device].position, msgspec.structs.asdict(record.lines)
             yield lines.BacklogReport(device, kind, total, cluster, excuse, position, counts, **place)
+        case records.RollCall(cluster):
+            counted = Roll.of(state).examples.get(cluster, {})
+            yield lines.RollCall(cluster, state.clusters[cluster].allowance, counted, **place)
         case records.Regroup(why=why):
             founded = [name for name in state.clusters if name not in heads]
             yield lines.Regrouped(founded, [], why, state.centres, **place)

@@ -67,6 +67,13 @@ class Regrouped(Line):
     centres: dict[str, list[bytes]]
 
 
+class RollCall(Line, tag="roll_call"):
+    cluster: str
+    allowance: float
+    examples: dict[str, int]
+    """Of each device that was counted as the cluster's."""
+
+
 class Leg(Line):
     leg: int
     device: str
@@ -244,7 +251,7 @@ class Rejected(Line):
 
 _Tagged = (
     Enrolled | Revoked | Opened | Closed | BacklogReport | Regrouped | Leg | Update | Refusal | Takeover
-    | Version | Rejected | Named | Review | Released | Rebased | Restored
+    | Version | Rejected | Named | Review | Released | Rebased | Restored | RollCall
 )  # fmt: skip
 AnyLine = _Tagged | ReplicaUpdate
 _decoders = msgspec.json.Decoder(_Tagged), msgspec.json.Decoder(ReplicaUpdate)

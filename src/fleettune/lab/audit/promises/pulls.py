@@ -1,7 +1,7 @@
 """Promise 1 in weight: acknowledged examples count for something, and no device counts for too many."""
 
 from collections import Counter, defaultdict
-from statistics import median_high
+from statistics import median_high, median_low
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
 from fleettune.ops.transcript import lines
@@ -24,34 +24,37 @@ def check_run(evidence: Evidence) -> Findings:
 
 
 def _allowances(evidence: Evidence) -> Findings:
-    """A usual device is the median one when the cluster's first leg began. In release 0.1.0 it rose with the callers.
-
-    The ledger does not say which cluster an absent device was counted in, so each is taken for the largest of them.
-    """
+    """Release 0.1.0 had no roll calls, and its allowance rose with the callers."""
     had, chose = Counter[tuple[int, str]](), defaultdict[int, dict[str, str | None]](dict)
-    last, usual = Counter[str](), defaultdict[tuple[int, str], float](float)
-    legs, pulls = defaultdict(list), defaultdict[tuple[int, str, str], float](float)
+    allowed, former = defaultdict[tuple[int, str], float](float), defaultdict[tuple[int, str], float](float)
+    legs, pulls = {}, defaultdict[tuple[int, str, str], float](float)
     for line in evidence.ledger.lines:
+        night = line.night
         if isinstance(line, lines.BacklogReport) and (left := line.total - line.position) > 0:
-            last[line.device] = had[line.night, line.device] = max(had[line.night, line.device], left)
-            chose[line.night][line.device] = line.cluster
+            had[night, line.device] = max(had[night, line.device], left)
+            chose[night][line.device] = line.cluster
+        elif isinstance(line, lines.Revoked):
+            chose[night].pop(line.device, None)
+        elif isinstance(line, lines.RollCall) and (night, line.cluster) not in allowed:
+            allowed[night, line.cluster] = line.allowance
+            callers = {name: had[night, name] for name, choice in chose[night].items() if choice == line.cluster}
+            if evidence.has_whole_night(night) and not callers.items() <= line.examples.items():
+                yield Breach(f"the roll call of {line.cluster} miscounts the devices that had chosen it", [line])
+            if line.allowance > ALLOWANCE_TIMES * max(median_low(line.examples.values() or [0]), FEWEST_USUAL):
+                yield Breach(f"the allowance of {line.cluster} is over four of its median devices", [line])
         elif isinstance(line, lines.Leg):
-            if (own := (line.night, line.cluster)) not in usual or line.allowance is None:
-                callers = [last[each] for each, choice in chose[line.night].items() if choice in (line.cluster, None)]
-                absent = [size for each, size in last.items() if each not in chose[line.night]]
-                medians = (median_high(callers + more or [0]) for more in ([], [max(absent, default=0)] * len(absent)))
-                usual[own] = max(*medians, usual[own], FEWEST_USUAL)
-                if line.night > 1 and not evidence.has_whole_night(line.night - 1):
-                    usual[own] = max(usual[own], (line.allowance or 0) / ALLOWANCE_TIMES)
-            legs[key := (*own, line.device)].append(line)
+            if line.allowance is None:
+                sizes = [had[night, name] for name, choice in chose[night].items() if choice in (line.cluster, None)]
+                rising = ALLOWANCE_TIMES * max(median_high(sizes or [0]), FEWEST_USUAL)
+                former[night, line.cluster] = max(former[night, line.cluster], rising)
+            legs[key := (night, line.cluster, line.device)] = line
             pulls[key] += sum(steps.pull for _, steps in evidence.stored_steps.get(line.leg, []))
     for (night, cluster, device), pull in pulls.items():
         if not evidence.has_whole_night(night):
             yield Unchecked("devices' pulls in nights of which some records are not at hand")
-        elif pull > ALLOWANCE_TIMES * usual[night, cluster]:
-            times = pull / usual[night, cluster]
-            what = f"it counted for {times:.1f} usual devices of {cluster} in night {night}, over its allowance"
-            yield Breach(what, [legs[night, cluster, device][-1]], device)
+        elif pull > (most := max(allowed[night, cluster], former[night, cluster])):
+            what = f"it pulled {pull:,.0f} on {cluster} in night {night}, over its allowance of {most:,.0f}"
+            yield Breach(what, [legs[night, cluster, device]], device)
     yield Checked("devices' pulls", sum(evidence.has_whole_night(night) for night, _, _ in pulls))
 
 

@@ -1,0 +1,36 @@
+"""Opens each cluster's round with a roll call, as soon as enough of its devices have called."""
+
+import asyncio
+from contextlib import suppress
+
+from fleettune.coordinator.clusters.clustering import LONGEST_STRAY_WAIT_S
+from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.rounds import timing
+from fleettune.coordinator.settings import Settings
+from fleettune.ledger.records import RollCall
+from fleettune.ledger.state import Device
+from fleettune.store.errors import StoreUnavailable
+
+
+class Opener:
+    def __init__(self, view: FleetView, settings: Settings) -> None:
+        self._view, self._ledger, self._settings = view, view.ledger, settings
+        self._proposing = asyncio.Lock()
+
+    async def open(self, cluster: str, caller: Device) -> bool:
+        """Whether the cluster has its allowance, which this fixes if it is time."""
+        state = self._ledger.state
+        own = state.clusters[cluster]
+        if not (own.allowance or self._proposing.locked()) and self._is_due(cluster, caller):
+            async with self._proposing:
+                with suppress(StoreUnavailable):
+                    await self._ledger.propose(RollCall(cluster, state.round.number))
+        return bool(own.allowance)
+
+    def _is_due(self, cluster: str, caller: Device) -> bool:
+        """Absent devices have until they should have heard of the round, and callers a little longer to choose."""
+        if self._view.usual(cluster).is_settled:
+            return True
+        state, census, now = self._ledger.state, self._view.census, self._ledger.now()
+        is_choosing = census.strays and now < caller.heard_at + LONGEST_STRAY_WAIT_S
+        return not (is_choosing or timing.awaits_callers(state, census, self._settings, now))
