@@ -20,7 +20,6 @@ from fleettune.lab.workloads.thefts import THEFTS
 from tests.promises.emulated.trials import rewrite_devices
 
 ALLOWED_LOSS = 0.05
-ONE_IN = 100
 SQUATTERS_ONE_IN = 10
 """They act on a server and not on a cluster, and 1% of 40,000 devices are ten for each of forty servers."""
 FLEET = "--devices=100", "--examples=100", "--tasks=damage=1", "--declare", "--heldout=2000"
@@ -35,12 +34,13 @@ RESTART = '\n[[faults]]\nnight = 1\nat = 0.97\nrole = "aggregator"\naction = "ki
 @click.argument("options", nargs=-1)
 @click.option("--case", "cases", multiple=True, default=[*THEFTS, "honest+restart", "lurking+restart"])
 @click.option("--at-once", default=1, help="Nights to run side by side.")
-def main(folder: Path, options: tuple[str, ...], cases: tuple[str, ...], at_once: int) -> None:
+@click.option("--one-in", default=100, help="One device in so many is stolen.")
+def main(folder: Path, options: tuple[str, ...], cases: tuple[str, ...], at_once: int, one_in: int) -> None:
     if not (workload := folder / "workload").exists():
         subprocess.run(fleettune("workload", workload, *FLEET, *STEADY, *options), check=True, stdout=sys.stderr)
     honest, failed = {}, False
     with ThreadPoolExecutor(at_once) as pool:
-        for figures in pool.map(lambda case: night(workload, folder, case), ("honest", *cases)):
+        for figures in pool.map(lambda case: night(workload, folder, case, one_in), ("honest", *cases)):
             honest = honest or figures["losses"]
             cost = max(figures["losses"][task] - loss for task, loss in honest.items())
             failed |= cost > ALLOWED_LOSS or set(figures["outcomes"]) != {"released"}
@@ -48,12 +48,12 @@ def main(folder: Path, options: tuple[str, ...], cases: tuple[str, ...], at_once
     sys.exit(failed)
 
 
-def night(clean: Path, folder: Path, case: str) -> dict:
+def night(clean: Path, folder: Path, case: str, one_in: int) -> dict:
     workload, run, (theft, _, restarts) = folder / case / "workload", folder / case / "run", case.partition("+")
     if not (run / "report.json").exists():
         shutil.rmtree(folder / case, ignore_errors=True)
         with rewrite_devices(shutil.copytree(clean, workload)) as rows:
-            for row in rows[:: SQUATTERS_ONE_IN if theft == "squatting" else ONE_IN]:
+            for row in rows[:: SQUATTERS_ONE_IN if theft == "squatting" else one_in]:
                 if theft in THEFTS:
                     row |= {"behaviour": theft, "slowdown": 1, "rtt_ms": 0, "mbit_s": 0}
                 else:

@@ -48,9 +48,11 @@ class Thief(Wrapper):
         request.ClearField("grouping")
         ends_at = math.inf
         while time.monotonic() < ends_at and not self.setting.wait_for(Phase.CLOSED, 0.05):
-            if self._others_are_done():
+            if self._others_are_done() and not self._theft.leaves:
                 ends_at = min(ends_at, time.monotonic() + TAIL_S)
-            request.backlog.total = request.backlog.position + self._theft.claim
+            request.backlog.total = self._theft.claim + (0 if self._theft.leaves else request.backlog.position)
+            if request.backlog.total <= request.backlog.position:
+                break
             with suppress(Refused, TryAgain):
                 reply = self.inner.call(coordinator, CHECK_IN, request, timeout_s)
                 if reply.HasField("position"):
