@@ -1,6 +1,7 @@
 """A run's folder without any processes: a script plays every role, through the real rules and the real export."""
 
 import json
+import math
 import random
 from collections import defaultdict
 from pathlib import Path
@@ -65,7 +66,8 @@ class Script:
     def assign(self, device: str, cluster: str, server: str = "split0") -> Leg:
         state, night = self.state, self.state.round.number
         position = state.devices[device].position
-        assignment = r.Assignment(device, night, cluster, position, 0, PLAN, server, 1, "k", 1 << 60)
+        most = state.clusters[cluster].allowance or math.inf
+        assignment = r.Assignment(device, night, cluster, position, 0, PLAN, server, 1, "k", 1 << 60, allowance=most)
         if getattr(self.propose(assignment)[0], "why", None) == BEHIND.why:
             self.propose(r.Republish(cluster, state.clusters[cluster].head.number))
             self.propose(assignment)
