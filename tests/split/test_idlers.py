@@ -76,6 +76,13 @@ async def test_a_device_that_opens_leg_after_leg_and_sends_nothing_holds_nobody_
     assert not second.is_queued(second.opened_at)
 
 
+async def test_rehearsals_that_wait_for_new_work_leave_a_place_for_it():
+    _, slots = pool_of(2 * FIRST_LEGS, 600)
+    for each in slots:
+        each.ticket.is_rehearsal = True
+    assert legs_wanted(0.0, len(slots), sum(each.is_queued(each.opened_at) for each in slots), free_slots=1)
+
+
 @pytest.mark.xfail(strict=True, reason="at first, nothing tells them from devices at work on their first pass")
 async def test_devices_that_open_their_first_legs_and_send_nothing_leave_a_place_for_others():
     _, slots = pool_of(FIRST_LEGS, 600)

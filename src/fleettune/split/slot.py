@@ -242,8 +242,11 @@ class Slot:
     def is_queued(self, now: float) -> bool:
         """Its first pass is waiting or may soon come, or a later one has found no room in a step.
 
-        A slow lane's passes wait long for their steps however idle the server is, so they do not count.
+        A slow lane's passes wait long for their steps however idle the server is, so they do not count. Nor does a
+        rehearsal's, which waits for the very legs that it would keep out.
         """
+        if self.ticket.is_rehearsal:
+            return False
         is_first = not (self.steps or self._tries)
         if self.waiting:
             return not self._is_slow and (is_first or self.waiting.was_left_behind)
