@@ -170,7 +170,8 @@ def test_devices_with_a_few_examples_train_and_found_nothing():
     chat = fleet.night(days()).largest("chat")
     night = fleet.night({f"few{seed}": day_of("booking", wire.TELLING - 1, seed) for seed in range(100)})
     assert len(fleet.state.centres) == 3 and not fleet.state.proposed and not night.unplaced
-    assert fleet.night({f"few{seed}": day_of("chat", 4, seed) for seed in range(20)}).trained == {("chat", chat): 80}
+    night = fleet.night({f"few{seed}": day_of("chat", 4, seed) for seed in range(300)})
+    assert night.largest("chat") == chat and night.together > 0.96 and not night.unplaced
 
 
 def test_copies_of_a_fingerprint_are_no_task_of_their_own():
@@ -188,7 +189,7 @@ def test_made_up_fingerprints_found_no_cluster_and_move_no_centre():
     for fleet.reports in (honest | hostile, hostile, honest):
         assert not fleet.regroup() and fleet.state.all_centres == before
     for each in made_up:
-        assert cluster_for(pb.CheckInRequest(fingerprint=each), fleet.state) in fleet.state.centres
+        assert cluster_for(pb.CheckInRequest(fingerprint=each), fleet.state, "c1") in fleet.state.centres
     assert not wire.is_valid(b"") and not wire.is_valid(b"x" * 5000)
 
 

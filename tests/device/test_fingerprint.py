@@ -92,15 +92,17 @@ def test_an_example_enters_one_fingerprint_though_its_disk_is_cloned(tmp_path):
     assert sum(map(counted, fingerprints)) <= len(shared + own)
 
 
-def test_a_device_with_few_examples_says_only_which_cluster_it_chooses():
-    centres = pb.Centres(grouping=1, centres=[wire.encode_centre(np.zeros(wire.WIDTH))], clusters=["c1"])
+@pytest.mark.parametrize("clusters", [["c1"], ["c1", "c2"], ["c1", ""]])
+def test_a_device_with_few_examples_says_nothing_without_noise(clusters):
+    means_CD = np.eye(len(clusters), wire.WIDTH) * np.arange(len(clusters))[:, None]
+    centres = pb.Centres(grouping=1, centres=map(wire.encode_centre, means_CD), clusters=clusters)
 
     def said(count: int) -> pb.CheckInRequest:
         chooser = Chooser(SKETCHER, held(made_up(Random(4), count)), [""] * count)
         chooser.describe(request := pb.CheckInRequest(), centres, 0)
         return request
 
-    assert said(wire.TELLING - 1) == pb.CheckInRequest(grouping=1, cluster="c1")
+    assert said(wire.TELLING - 1) == pb.CheckInRequest(grouping=1)
     assert said(wire.TELLING).cluster == "c1" and said(wire.TELLING).HasField("sighting")
 
 

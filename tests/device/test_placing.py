@@ -16,7 +16,7 @@ from fleettune.device.examples.encoding import Examples
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Stopped
 from fleettune.device.servers import Servers
-from fleettune.device.training import choosing
+from fleettune.device.training import choosing, voting
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire.refusals import TryAgain
@@ -56,12 +56,23 @@ def history(folder: Path) -> list[dict]:
     return [json.loads(line) for line in (folder / "history.jsonl").read_text().splitlines()]
 
 
-async def test_a_few_examples_train_in_their_tasks_cluster_on_a_first_night(tmp_path):
+@pytest.fixture
+def exact_votes(monkeypatch):
+    """The noise is measured in test_voting.py."""
+    monkeypatch.setattr(voting, "EPSILON", math.inf)
+
+
+async def test_four_examples_train_in_their_tasks_cluster_and_a_quiet_day_moves_no_device(tmp_path, exact_votes):
     async with two_tasks(tmp_path) as servers:
-        assert await night(servers, few=sums(3), fewer=chats(1, 300), busy=chats(60)) == {"c1": 3, "c2": 61}
+        assert await night(servers, few=sums(4), fewer=chats(3, 300), busy=chats(60)) == {"c1": 4, "c2": 60}
+        assert servers.ledger.state.devices["fewer"].excuse == "too_few_examples"
+        assert await night(servers, few=sums(5), fewer=chats(4, 300), busy=chats(62)) == {"c1": 1, "c2": 6}
+    assert not (tmp_path / "few/fingerprint").exists()
 
 
-async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_followed_within_the_round(tmp_path):
+async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_followed_within_the_round(
+    tmp_path, exact_votes
+):
     def notes(is_twin: bool, count: int, seed: int) -> list[tuple[str, str]]:
         dice, desks = Random(seed), ["red", "blue"][:: -1 if is_twin else 1]
         picks = ((dice.randrange(1000), dice.randrange(2)) for _ in range(count))
@@ -98,7 +109,7 @@ async def test_a_device_ends_in_the_cluster_of_its_latest_work_though_earlier_wo
         assert servers.ledger.state.devices["van"].cluster == "c1"
 
 
-async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path, monkeypatch):
+async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path, monkeypatch, exact_votes):
     def unreachable(*_, **__):
         failures.append(TryAgain("no split server answers"))
         raise failures[-1]

@@ -339,4 +339,4 @@ async def test_no_fingerprints_break_the_clustering():
             fleet.regroup(), fleet.regroup()
             centres = fleet.state.centres
             assert all(own and np.isfinite(fingerprint.decode_centres(own)).all() for own in centres.values())
-            assert clustering.cluster_for(check_in(fingerprint=odd_fingerprint(dice)), fleet.state) in centres
+            assert clustering.cluster_for(check_in(fingerprint=odd_fingerprint(dice)), fleet.state, "c1") in centres

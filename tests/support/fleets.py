@@ -3,9 +3,10 @@
 import math
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
+from random import Random
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.clusters.regrouping import Regrouper
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.training import voting
 from fleettune.device.training.choosing import Chooser, Losses
 from fleettune.device.training.gradient import Sketcher
 from fleettune.lab.workloads.fleet import Member, Scenario
@@ -52,6 +54,18 @@ def days_of(scenario: Scenario, tasks: dict[str, Task], night: int = 1) -> dict[
     return days
 
 
+class SeededBallots:
+    """One day's vote, with noise that is the same in every run."""
+
+    def __init__(self, seed: int) -> None:
+        self._dice, self._winner = Random(seed), ""
+
+    def elect(self, digests: Sequence[int], clusters: Sequence[str], votes: Callable) -> str:
+        if not self._winner and len(digests) >= voting.FEWEST_VOTERS:
+            self._winner = voting.winner(votes(range(len(digests))), clusters, self._dice)
+        return self._winner
+
+
 class SimulatedDevice:
     def __init__(self, day: Day, seed: int, losses: Losses | None = None, model: Model = SMALL) -> None:
         self.examples, self.tasks, self.first, self._seed, self._model = Examples(), [], 0, seed, model
@@ -61,12 +75,14 @@ class SimulatedDevice:
                 self.examples.add(encoded)
                 self.tasks.append(task)
                 self.day.append((task, (prompt, completion)))
-        self.chooser, self._fingerprints = Chooser(model.sketcher, self.examples, [""] * len(self.tasks), losses), {}
-        self.waited = set()
+        self.chooser = Chooser(model.sketcher, self.examples, [""] * len(self.tasks), losses, SeededBallots(seed))
+        self._fingerprints, self.waited = {}, set()
 
     def check_in(self, centres: pb.Centres) -> pb.CheckInRequest:
         run = self.chooser.run_at(self.first)
-        if run not in self._fingerprints:
+        if run.stop - run.start < wire.TELLING:
+            self._fingerprints[run] = wire.BLANK
+        elif run not in self._fingerprints:
             examples = self.examples.some(run.start, min(run.stop, run.start + wire.MOST_EXAMPLES))
             self._fingerprints[run] = noised(examples, self._seed + run.start, self._model)
         backlog = pb.Backlog(position=self.first, total=len(self.tasks))
@@ -160,7 +176,7 @@ class Fleet:
                 self.write(records.BacklogReport(name, state.round.number, "", 0, None, is_stray=True))
             device.waited.add(run)
             return
-        cluster = clustering.cluster_for(request, state)
+        cluster = clustering.cluster_for(request, state, state.devices[name].cluster)
         self.write(records.BacklogReport(name, state.round.number, "", 0, cluster))
         if not cluster:
             night.unplaced.setdefault(name, []).extend(device.day[device.first : run.stop])

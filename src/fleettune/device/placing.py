@@ -14,9 +14,12 @@ from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.evaluation import Known, losses_under
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
+from fleettune.device.training.voting import Ballots
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Tokens
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import MOST_CANDIDATES
+from fleettune.wire.fingerprint import BLANK, TELLING
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Refused, TryAgain
 
@@ -45,6 +48,7 @@ class Placing:
         self._servers, self._link, self._base, self._disk, self._limits = servers, link, base, disk, limits
         self._night, self._token_limit, self._sketcher = hello.round, hello.token_limit, Sketcher(base)
         self._fingerprints = Fingerprints(self._sketcher, disk.fingerprint)
+        self._ballots = Ballots(disk.fingerprint.with_suffix(".votes"))
         self._known: Known = {}
         self._standing = 0, False
         """The digest of the next run's first example, and whether that run is surely no cluster's."""
@@ -62,7 +66,7 @@ class Placing:
 
     def clusters_of(self, examples: Examples, tasks: Sequence[str]) -> list[str]:
         """The cluster of each of some consecutive examples, which is blank if its work is surely no cluster's."""
-        chooser = Chooser(self._sketcher, examples, tasks, self._losses)
+        chooser = Chooser(self._sketcher, examples, tasks, self._losses, self._ballots)
         clusters, latest = chooser.clusters(self.centres), self._latest
         if (index := chooser.latest_work) is not None and (not latest or latest.grouping == self.centres.grouping):
             self._latest = _Latest(self.centres.grouping, examples.digests[index], clusters[index])
@@ -89,8 +93,8 @@ class Placing:
             request.cluster = self._latest.cluster  # earlier work that waited for a census was trained after it
         self._standing = examples.digests[run.start], request.is_surely_stray
         request.has_waited = self._standing in self._waiting
-        waits = request.is_surely_stray
-        request.fingerprint = fingerprints.latest(examples, first, run.stop, waits)
+        waits, are_few = request.is_surely_stray, run.stop - run.start < TELLING
+        request.fingerprint = BLANK if are_few else fingerprints.latest(examples, first, run.stop, waits)
 
     def wait(self, reply: pb.CheckInReply, backlog: Backlog, first: int) -> None:
         """Rests while a cluster may be founded for its next examples. The history says why, once for each reason."""
@@ -111,7 +115,9 @@ class Placing:
         """Each example's loss under each cluster's release, through a split server. They stay on the device."""
         known = len(self._known)
         for failures in range(TRIES):
-            tickets = self._servers.candidates(clusters).tickets
+            tickets = dict[str, pb.Sealed]()
+            for first in range(0, len(clusters), MOST_CANDIDATES):
+                tickets.update(self._servers.candidates(clusters[first : first + MOST_CANDIDATES]).tickets)
             bodies = (pb.EvaluationTicket.FromString(each.body) for each in tickets.values())
             cost = sum(measuring_bytes(self._base.config, each, examples) for each in bodies)
             if tickets.keys() != {*clusters} or not self._limits.affords(cost):

@@ -22,7 +22,7 @@ class Reason(StrEnum):
     LEG_VOID = "leg_void"
     CLUSTER_ENDED = "cluster_ended"
     OLDER_VERSION = "older_version"
-    TOO_FEW_EXAMPLES = "too_few_examples"  # no longer given, but a ledger of 0.1.0 may hold it
+    TOO_FEW_EXAMPLES = "too_few_examples"
     FITS_NO_CLUSTER = "fits_no_cluster"
     NEW_ERA = "new_era"
     ALLOWANCE_SPENT = "allowance_spent"

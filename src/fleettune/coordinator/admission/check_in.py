@@ -104,7 +104,7 @@ class CheckInService:
             return first
         if wait := await self._wait_if_stray(name, device, request):
             return wait
-        cluster = clustering.cluster_for(request, state)
+        cluster = clustering.cluster_for(request, state, device.cluster)
         if backlog.total == backlog.position:
             cluster = cluster or device.cluster
             has_changed = (
@@ -116,11 +116,7 @@ class CheckInService:
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
             return pb.CheckInReply(token_limit=limit)
         try:
-            if request.is_surely_stray:
-                why = (
-                    "its work is like no cluster's, and there is too little of it to found one without `fleettune task`"
-                )
-                raise Refused(Reason.FITS_NO_CLUSTER, why)
+            clustering.require_cluster(request, cluster, state)
             self._check_allowance(device, cluster, backlog.total - backlog.position)
             waiting = self._waiting(name, device, cluster, request)
         except Refused as refusal:

@@ -8,6 +8,7 @@ from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.ledger.state import Device, State
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused
 
 STRAY_WAIT_S, STRAY_CALLS_PER_S = 0.5, 10_000
 LONGEST_STRAY_WAIT_S = 5.0
@@ -29,17 +30,32 @@ def centres_for(request: pb.CheckInRequest, state: State) -> pb.CheckInReply | N
     return pb.CheckInReply(centres=centres_message(state)) if is_stale else None
 
 
-def cluster_for(request: pb.CheckInRequest, state: State) -> str | None:
-    """The device's own choice, or the cluster nearest to its fingerprint. None if its work is surely no cluster's."""
+def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = None) -> str | None:
+    """The device's own choice, or the cluster nearest to its fingerprint. None if its work is surely no cluster's.
+
+    One that says nothing of its examples stays in its `last` cluster, or takes the only one.
+    """
     if request.is_surely_stray:
         return None
     if request.cluster in state.centres:
         return request.cluster
     if not (state.centres and request.fingerprint):
         return None
+    if request.fingerprint == wire.BLANK and len(state.centres) > 1:
+        return last if last in state.centres else None
     names, centres = zip(*(each for each in state.all_centres if each[0]), strict=True)
     mean_1D = wire.decode([request.fingerprint]).means_ND
     return names[wire.nearest(mean_1D, wire.decode_centres(centres), wire.blurs(centres))[0]]
+
+
+def require_cluster(request: pb.CheckInRequest, cluster: str | None, state: State) -> None:
+    """Refuses examples that have done their waiting and have no cluster."""
+    if request.is_surely_stray:
+        why = "its work is like no cluster's, and there is too little of it to found one without `fleettune task`"
+        raise Refused(Reason.FITS_NO_CLUSTER, why)
+    if state.centres and not cluster:
+        why = "it has too few examples to choose a cluster without giving them away: add more, or name their task"
+        raise Refused(Reason.TOO_FEW_EXAMPLES, why)
 
 
 def awaits_census(state: State, device: Device) -> bool:

@@ -9,8 +9,9 @@ import numpy as np
 
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import Sketcher, label_directions, labels_of, repeats
-from fleettune.device.training.likeness import Likeness
+from fleettune.device.training.likeness import Likeness, nearest_to_each
 from fleettune.device.training.runs import SHORTEST, Run, runs_of
+from fleettune.device.training.voting import Ballots
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
@@ -78,7 +79,10 @@ def like(rare_EF: np.ndarray, centres: Sequence[bytes]) -> np.ndarray:
 
 
 class Chooser:
-    """Chooses clusters for some consecutive examples. `tasks` names each one's task, or is blank there."""
+    """Chooses clusters for some consecutive examples. `tasks` names each one's task, or is blank there.
+
+    If they are few, it says nothing of them without noise: they vote in `ballots`, or else choose no cluster.
+    """
 
     def __init__(
         self,
@@ -86,7 +90,9 @@ class Chooser:
         examples: Examples,
         tasks: Sequence[str],
         losses: Losses | None = None,
+        ballots: Ballots | None = None,
     ) -> None:
+        self._ballots = ballots
         self._sketcher, self._examples, self._tasks, self._losses = sketcher, examples, tasks, losses
         self._forms_EF = np.empty((len(examples), wire.OWN_FORM.stop), np.float16)
         self._labels_E = np.empty(len(examples), "<u8")
@@ -98,7 +104,7 @@ class Chooser:
         self._grouping, self._choices, self._clusters = -1, dict[Run, Choice](), dict[Run, list[str]]()
 
     def clusters(self, centres: pb.Centres) -> list[str]:
-        """Each example's cluster, which is blank if its work is surely no cluster's."""
+        """Each example's cluster, which is blank if its work is surely no cluster's, or it has chosen none."""
         return [
             name
             for run in self._runs
@@ -108,6 +114,10 @@ class Chooser:
                 else self._clusters_in(run, centres)
             )
         ]
+
+    def are_few(self, centres: pb.Centres) -> bool:
+        """Whether it must choose for some examples, and they are too few to hide one another."""
+        return 0 < sum(run.stop - run.start for run in self._runs if run.task not in centres.labels) < wire.TELLING
 
     @property
     def latest_work(self) -> int | None:
@@ -137,7 +147,7 @@ class Chooser:
         """Where a leg in that cluster must end, since the examples from there on may be of another task."""
         chosen = [name for run in self._runs for name in self._clusters_in(run, centres)]
         ahead = chosen[first + 1 : self.next_stray(centres, first)]
-        return first + 1 + len([*takewhile(cluster.__eq__, ahead)])
+        return first + 1 + len([*takewhile((chosen[first] and cluster).__eq__, ahead)])
 
     def _choice(self, run: Run, centres: pb.Centres) -> Choice:
         if centres.grouping != self._grouping:
@@ -149,6 +159,11 @@ class Chooser:
     def _choose(self, run: Run, centres: pb.Centres) -> Choice:
         if run.task in centres.labels:
             return Choice([centres.labels[run.task]])
+        if run.task and run.task not in self._unknown and any(centres.clusters):
+            self._unknown.add(run.task)
+            log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
+        if self.are_few(centres):
+            return Choice([self._elected(centres)], is_stray=not any(centres.clusters))
         if not centres.centres:
             return Choice(is_stray=True)
         likeness, names_C = self._likeness(run, range(run.start, run.stop)), np.array(centres.clusters)
@@ -157,9 +172,6 @@ class Chooser:
         sighting = self._sighting(run, likeness, centres.centres, nearest, fits_C)
         if not any(centres.clusters):
             return Choice(sighting=sighting, is_stray=True)
-        if run.task and run.task not in self._unknown:
-            self._unknown.add(run.task)
-            log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
         is_owned_C = names_C != ""
         apart_C = np.linalg.norm(likeness.form_F - wire.decode_centres(centres.centres)[:, wire.FORM], axis=1)
         fits_C[[*sighting.overlaps] if sighting else []] = True
@@ -177,6 +189,31 @@ class Chooser:
         is_sure = not (fits_C & is_owned_C).any()
         is_stray = is_sure or not is_owned_C[nearest] or (sighting and apart_C[nearest] > FAR)
         return Choice(candidates, sighting, bool(is_stray), is_sure)
+
+    def _elected(self, centres: pb.Centres) -> str:
+        clusters = sorted({*centres.clusters} - {""})
+        rows = [row for row, task in enumerate(self._tasks) if task not in centres.labels]
+        if len(clusters) < 2 or not self._ballots:
+            return ""
+        return self._ballots.elect(
+            [self._examples.digests[row] for row in rows],
+            clusters,
+            lambda voters: self._votes([self._examples[rows[index]] for index in voters], centres),
+        )
+
+    def _votes(self, examples: Sequence[Tokens], centres: pb.Centres) -> list[str]:
+        """For each example alone, the cluster under whose release its loss is least, or the nearest if that has none.
+
+        Every release is measured, since a list of candidates would tell of the examples.
+        """
+        owned = [index for index, name in enumerate(centres.clusters) if name]
+        means_ED = np.stack([self._sketcher.mean([example]) for example in examples])
+        nearest_E = nearest_to_each(means_ED, [centres.centres[index] for index in owned])
+        votes, released = [centres.clusters[owned[index]] for index in nearest_E], sorted(centres.released)
+        if self._losses and released[1:] and (losses := self._losses(released, examples)):
+            best_E = np.nan_to_num([losses[name] for name in released], nan=np.inf).argmin(axis=0)
+            return [released[best] if vote in released else vote for vote, best in zip(votes, best_E, strict=True)]
+        return votes
 
     def _clusters_in(self, run: Run, centres: pb.Centres) -> list[str]:
         """The best cluster for each of its examples."""

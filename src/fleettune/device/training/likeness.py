@@ -23,6 +23,12 @@ FAINTEST = 0.1
 """The least weight of a pairing that is mostly chance. It still decides between twins of one form."""
 
 
+def nearest_to_each(sketches_ED: np.ndarray, centres: Sequence[bytes]) -> np.ndarray:
+    """E: the centre nearest to each single example."""
+    apart_EC = wire.squared_distances(sketches_ED[:, wire.OWN_FORM], wire.decode_centres(centres)[:, wire.OWN_FORM])
+    return (apart_EC - wire.EXCUSED * wire.blurs(centres)).argmin(axis=1)
+
+
 class Likeness:
     def __init__(self, forms_EF: np.ndarray, labels_E: np.ndarray, pairing_P: np.ndarray, paired: int) -> None:
         """`labels_E` are the hashes of those examples' answers, and `pairing_P` is the mean of `paired` of them."""
