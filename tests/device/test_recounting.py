@@ -7,7 +7,7 @@ import pytest
 
 from fleettune.device import recounting
 from fleettune.device.limits import Limits
-from fleettune.device.training.leg import Leg
+from fleettune.ledger import records
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -56,43 +56,64 @@ async def test_no_example_is_in_the_replica_twice_after_a_lost_split_server(tmp_
         assert sum(each["tokens"] for each in sent) == tokens
 
 
-async def test_a_stored_pass_whose_gradient_never_reached_its_device_is_the_only_one_trained_again(tmp_path):
+async def test_no_example_is_in_the_replica_twice_after_a_lost_reply(tmp_path):
     async with running_servers(tmp_path) as servers:
         sent = await trained(servers, link := LosingItsServer(servers, loses_the_reply=True))
         assert (sent[0]["update"], sent[0]["steps"]) == (link.lost.update_id, 1)
-        assert servers.ledger.state.devices["a"].pull == EXAMPLES + link.lost.stored_examples - sent[0]["examples"]
+        assert sent[0]["examples"] + sent[1]["examples"] == link.lost.stored_examples
+        assert servers.ledger.state.devices["a"].pull == EXAMPLES
         assert sum(each["tokens"] for each in sent) == sum(len(ENCODER.encode(*pair).ids) for pair in sums(EXAMPLES))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a receipt counts only passes whose gradients it has had")
-async def test_no_example_is_in_the_replica_twice_after_a_lost_reply(tmp_path):
-    async with running_servers(tmp_path) as servers:
-        await trained(servers, LosingItsServer(servers, loses_the_reply=True))
-    assert servers.ledger.state.devices["a"].pull == EXAMPLES
 
 
 class Killed(BaseException):
     pass
 
 
-@pytest.mark.parametrize("file", ["the same", "replaced"])
-async def test_no_example_is_in_the_replica_twice_or_lost_after_a_kill_in_mid_leg(tmp_path, file):
+async def killed_in_mid_leg(servers):
+    """Returns the leg, of which three passes are in the replica, stored or not."""
+
     def die_after_the_third_pass(call, reply):
         if call is calls.FORWARD and reply.stamp.step == 3:
             raise Killed
         return reply
 
+    await servers.start_all(codec="exact")
+    await servers.open_round(["a"])
+    with pytest.raises(Killed):
+        await night(servers.device("a", sums(EXAMPLES), Meddler(servers.link("a"), die_after_the_third_pass)))
+    return servers.ledger.state.legs[servers.ledger.state.devices["a"].leg]
+
+
+@pytest.mark.parametrize("file", ["the same", "replaced"])
+async def test_no_example_is_in_the_replica_twice_or_lost_after_a_kill_in_mid_leg(tmp_path, file):
     async with running_servers(tmp_path) as servers:
-        await servers.start_all(codec="exact")
-        await servers.open_round(["a"])
-        with pytest.raises(Killed):
-            await night(servers.device("a", sums(EXAMPLES), Meddler(servers.link("a"), die_after_the_third_pass)))
+        leg = await killed_in_mid_leg(servers)
         await night(again := servers.device("a", sums(EXAMPLES, seed=0 if file == "the same" else 1000)))
         await servers.until(lambda: servers.ledger.state.settled)
-        first, *later = history(servers, "a", "sent")
-        device, total = servers.ledger.state.devices["a"], EXAMPLES + (file == "replaced") * first["examples"]
-        assert first["steps"] == 3 and later and device.pull == device.position == total
+        device, gone = servers.ledger.state.devices["a"], (file == "replaced") * 3 * leg.assignment.plan.batch
+        assert (device.pull, device.position) == (EXAMPLES + gone, EXAMPLES)
         assert again.progress == {"examples": (EXAMPLES, EXAMPLES)}
+
+
+async def test_a_leg_that_has_expired_is_replayed_without_moving_the_replica(tmp_path):
+    def note_tokens(call, reply):
+        if call is calls.HAND_IN:
+            tokens.append(cluster.head.tokens)
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        leg, state = await killed_in_mid_leg(servers), servers.ledger.state
+        await servers.until(lambda: leg.stored_steps == 3)
+        for number in 1, 2:
+            await servers.ledger.propose(records.CloseRound(number, "told to"))
+            await servers.until(lambda: state.reviewed)
+            await servers.open_round(["a"])
+        assert leg.number not in state.legs
+        tokens = [(cluster := state.clusters[leg.assignment.cluster]).head.tokens]
+        await night(servers.device("a", sums(EXAMPLES), Meddler(servers.link("a"), note_tokens)))
+        await servers.until(lambda: state.settled)
+        assert (state.devices["a"].pull + leg.stored_examples, state.devices["a"].position) == (EXAMPLES, EXAMPLES)
+        assert tokens[0] == tokens[1] < cluster.head.tokens
 
 
 async def test_a_device_gets_no_receipt_for_anothers_leg(tmp_path):
@@ -128,22 +149,3 @@ def test_a_device_that_is_stopped_still_waits_for_its_last_pass_to_be_stored(mon
         SimpleNamespace(call=answer), ["aggregator"], limits, 0, pb.RecountRequest(stamp=pb.Stamp(step=3)), stepped_at
     )
     assert pb.Receipt.FromString(receipt.body).steps == 3
-
-
-async def test_a_leg_that_is_recovered_after_a_kill_has_the_update_that_it_would_have_had(tmp_path, monkeypatch):
-    def die(leg, half):
-        lost.append(update(leg, half))
-        monkeypatch.undo()
-        raise Killed
-
-    lost, recovered, update = [], [], Leg.update
-    monkeypatch.setattr(Leg, "update", die)
-    async with running_servers(tmp_path) as servers:
-        await servers.start_all(codec="exact")
-        await servers.open_round(["a"])
-        with pytest.raises(Killed):
-            await night(servers.device("a", sums(EXAMPLES)))
-        monkeypatch.setattr(Leg, "update", lambda *both: recovered.append(update(*both)) or recovered[-1])
-        await night(servers.device("a", sums(EXAMPLES)))
-    assert (recovered[0].factors, recovered[0].loss) == (lost[0].factors, lost[0].loss)
-    assert not (tmp_path / "a/passes").exists()

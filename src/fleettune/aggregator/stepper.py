@@ -60,7 +60,8 @@ class SteppingLeg:
 
     def tokens_for(self, counted: CountedPass) -> float:
         """A step's length goes by its tokens, so they come from nothing that the device can inflate."""
-        return (counted.examples + counted.repeats) * self.leg.assignment.weight * self.leg.assignment.answer_tokens
+        assignment = self.leg.assignment
+        return (counted.examples + counted.repeats) * assignment.replica_weight * assignment.answer_tokens
 
 
 class Fork(NamedTuple):
@@ -134,6 +135,10 @@ class Stepper:
         """Held by whoever moves or reads the weights."""
         self._dismissed: set[SteppingLeg] = set()
         """Legs that found no company. They end once their earlier passes are stored."""
+        self._teaching: dict[str, SteppingLeg] = {}
+        """Each device's latest leg of new examples."""
+        self._unplaced: list[SteppingLeg] = []
+        """New legs that wait for their devices' last passes to be stored, since they may have the same examples."""
         self._to_tell: asyncio.Queue[Container[int]] = asyncio.Queue()
         self._is_exact, self._weights, self._parameters = False, 0, b""
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
@@ -161,7 +166,8 @@ class Stepper:
             wait = asking.get(each.leg.number)
             return bool(wait and (each.counted >= wait.steps or each.called_at > wait.since))
 
-        return len({*filter(is_waiting, self._unstored), *self._unstored.keys() & self._dismissed} - in_open_steps)
+        awaited = {*self._dismissed, *(self._teaching.get(each.leg.assignment.device) for each in self._unplaced)}
+        return len({*filter(is_waiting, self._unstored), *self._unstored.keys() & awaited} - in_open_steps)
 
     def note_stored(self, asking: Container[int]) -> None:
         """A version is published. Those legs hear so at once, and not only with their next step."""
@@ -319,10 +325,12 @@ class Stepper:
         self._dismissed = {each for each in self._dismissed if each.leg.number in self._state.legs}
         stored = {each for each in self._dismissed if each.leg.stored_steps >= each.counted}
         self._dismissed -= stored
-        await self._call_roll(stored, is_last=True)
+        void = [each for each in self._unplaced if each.leg.number not in self._state.legs]
+        self._unplaced = [each for each in self._unplaced if each.leg.number in self._state.legs]
+        await self._call_roll([*stored, *void], is_last=True)
 
     def _legs(self) -> list[SteppingLeg]:
-        return [*self._dismissed, *(each for lane in self._lanes for each in lane.legs.values())]
+        return [*self._dismissed, *self._unplaced, *(each for lane in self._lanes for each in lane.legs.values())]
 
     async def _call_roll(self, legs: Iterable[SteppingLeg], is_last: bool = False) -> None:
         going_on = {each.leg.number: each for each in legs if is_last or each.leg.number in self._state.legs}
@@ -336,10 +344,27 @@ class Stepper:
         new = [*itertools.takewhile(lambda number: number > self._latest_leg, reversed(legs))]
         self._latest_leg = max([self._latest_leg, *new])
         for leg in (legs[number] for number in new if legs[number].assignment.cluster == self._cluster):
-            self._place(SteppingLeg(leg, leg.stored_steps, leg.stored_examples))
+            self._unplaced.append(SteppingLeg(leg, leg.stored_steps, leg.stored_examples))
             if not self._parameters:
                 self._is_exact = leg.assignment.plan.codec == Codec.EXACT
                 self._parameters = encode_flat(self._replica.parameters, self._is_exact)
+        arrived, self._unplaced = self._unplaced, []
+        for each in arrived:
+            assignment = each.leg.assignment
+            if each.leg.number not in legs or self._may_repeat_passes(assignment):
+                self._unplaced.append(each)
+                continue
+            if not (assignment.is_replay or assignment.is_rehearsal):
+                self._teaching[assignment.device] = each
+            self._place(each)
+
+    def _may_repeat_passes(self, assignment: Assignment) -> bool:
+        """Whether its device's unfinished leg may have passes that the ledger lacks. Their record ends the new leg."""
+        if assignment.is_replay or not assignment.taught or not (earlier := self._teaching.get(assignment.device)):
+            return False
+        number, taught = earlier.leg.number, self._state.devices[assignment.device].taught
+        has_unstored = earlier.examples > 0 and (taught.leg, taught.stored) < (number, earlier.examples)
+        return has_unstored or any(number in lane.legs for lane in self._lanes)
 
     def _sort_again(self, lane: Lane) -> None:
         """Moves legs to other lanes. Those in the open step stay, so a leg's stored passes are always its first."""
@@ -420,7 +445,7 @@ class Stepper:
 
         for each, counted, number in gathered.passes:
             self._unstored[each].append((counted, number))
-            self._pulls[each.leg.assignment.device] += each.leg.assignment.weight * counted.examples
+            self._pulls[each.leg.assignment.device] += each.leg.assignment.replica_weight * counted.examples
             each.examples += counted.examples
         if gathered.gradient is not None and gathered.gradient.any():
             self._had_gradient = True
@@ -437,7 +462,7 @@ def _leg_steps(unstored: tuple[SteppingLeg, list[tuple[CountedPass, int]]]) -> L
     assignment, examples = each.leg.assignment, sum(counted.examples for counted, _ in passes)
     numbers = tuple(number for _, number in passes)
     tokens = sum(counted.tokens for counted, _ in passes), sum(counted.answer_tokens for counted, _ in passes)
-    pull = assignment.weight * examples
+    pull = assignment.replica_weight * examples
     return LegSteps(
         leg=each.leg.number,
         device=assignment.device,

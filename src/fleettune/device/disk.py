@@ -24,7 +24,6 @@ from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.retention import withdraw_retraining
 from fleettune.device.queue import Queue
 from fleettune.device.state_folder import require_room
-from fleettune.device.training.leg_log import LegLog
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import erase_file, replace_file
 from fleettune.wire.refusals import Reason, Refused
@@ -100,7 +99,7 @@ class Disk:
         self.notes = Notes(**{name: stored[name] for name in asdict(Notes()) if name in stored})
         self.fingerprint, self.model = folder / "fingerprint", folder / "model"
         self.database, self._bookmark_key = Database(folder), bookmark_key
-        self.held_back, self.leg_log = HeldBack(self.database), LegLog(folder / "passes")
+        self.held_back = HeldBack(self.database)
 
     def prepare(self) -> None:
         """Checks each file, and converts those of release 0.1.0. Only the process that has claimed the folder may."""
@@ -119,12 +118,6 @@ class Disk:
     def lacks_bookmark(self) -> bool:
         with self.database.reading() as db:
             return one(db, "SELECT bookmark FROM device") is None
-
-    @property
-    def committed_leg(self) -> int | None:
-        """The number of the leg that was begun last, unless it has been answered or given up."""
-        with self.database.reading() as db:
-            return leg.number if (leg := saving.committed_leg(db)) else None
 
     def bookmark_for(self, pending: PendingUpdate) -> bytes:
         """What the ledger is to keep once that update, of the committed leg, is acknowledged."""
@@ -225,7 +218,6 @@ class Disk:
             raise damaged(self._outbox) from None
 
     def give_up_leg(self) -> None:
-        self.leg_log.erase()
         with self.database.writing() as db:
             saving.commit_leg(db, None)
 

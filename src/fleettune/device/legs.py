@@ -49,13 +49,12 @@ class Legs:
     def run(
         self, night: int, base: BaseModel, reply: pb.CheckInReply, backlog: Backlog, stop_in: StopIn, waited_s: float
     ) -> None:
-        leg, position = Leg(self._link, base, reply.ticket, self._disk.leg_log), self._disk.position
+        leg, position = Leg(self._link, base, reply.ticket), self._disk.position
         ticket = leg.ticket
-        self._disk.leg_log.begin(night=night, ticket=reply.ticket.SerializeToString().hex())
         self._link.hang_up()
         first = position - backlog.first
-        stop = min(first + ticket.max_examples, stop_in(first, ticket.cluster))
-        examples = backlog.examples.some(first, min(stop, len(backlog.examples)))
+        stop = len(backlog.examples) if ticket.is_replay else stop_in(first, ticket.cluster)
+        examples = backlog.examples.some(first, min(stop, first + ticket.max_examples))
         batches: Iterator[Batch] = chain(
             in_batches(examples, ticket.batch, ticket.max_positions), later_epochs(examples, ticket)
         )
@@ -78,24 +77,7 @@ class Legs:
         self._failed_legs = 0
         pending = PendingUpdate(night, ticket.cluster, position, list(reply.aggregators), request)
         self._repertoire.add(ticket.cluster, examples[: pending.receipt.examples])
-        self._hand_in(pending)
-
-    def recover(self, base: BaseModel) -> None:
-        """Hands in the stored passes of a leg in which the device was killed, so that they are not trained again."""
-        if not (begun := next(iter(self._disk.leg_log), None)):
-            return
-        night, aggregators = begun[0]["night"], list(self._servers.hello().aggregators)
-        leg = Leg(self._link, base, pb.Sealed.FromString(bytes.fromhex(begun[0]["ticket"])), self._disk.leg_log)
-        ask = partial(recount, self._link, aggregators, self._limits, closing_bytes(base.config, leg.ticket))
-        if self._disk.committed_leg == leg.ticket.leg and (request := leg.recover(ask)):
-            self._disk.record(night, "trained", **leg.summary(), recovered=True)
-            self._hand_in(PendingUpdate(night, leg.ticket.cluster, self._disk.position, aggregators, request))
-        else:
-            self._disk.give_up_leg()
-
-    def _hand_in(self, pending: PendingUpdate) -> None:
         pending.request.bookmark = self._disk.bookmark_for(pending)
-        self._disk.leg_log.erase()  # the update may need its room
         self._disk.put_pending(pending)
         self.deliver()
 

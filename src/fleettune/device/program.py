@@ -117,7 +117,6 @@ class Device:
             self._adopting.begin(hello)
             self._start_replacing([*hello.replace, *self._own_rules])
             self._check_model(hello)
-            self._legs.recover(self._base)
             self._fetch_if_due(hello)
             why = self._train(hello) if hello.open else "the round has closed"
         except Refused as refusal:
@@ -298,7 +297,7 @@ class Device:
                 self._limits.require(self._legs.least_bytes)
             started = time.monotonic()
             reply = self._check_in(request := self._describe(backlog, spent), backlog)
-            is_due = reply.WhichOneof("answer") in ("position", "token_limit", "put_off")
+            is_due = reply.WhichOneof("answer") in ("position", "token_limit", "put_off", "taught")
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
                 self._placing.release()
@@ -309,6 +308,8 @@ class Device:
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
                 self._token_limit = reply.token_limit
                 backlog = self._read(hello)
+            elif reply.HasField("taught"):
+                backlog.taught = reply.taught
             elif reply.HasField("centres"):
                 self._placing.centres = reply.centres
             elif reply.HasField("stray_wait_s"):
@@ -359,9 +360,11 @@ class Device:
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
             for_other_clusters=sum(backlog.waiting[name] for name in others if name),
             can_put_off=bool(others - spent),
+            taught=backlog.taught if backlog.has_an_unfinished_leg() else None,
+            replays=backlog.is_replay and backlog.total > position,
         )
         self._adopting.describe(request)
-        if len(backlog.examples):
+        if len(backlog.examples) and not backlog.is_replay:
             self._placing.describe(request, backlog, position - backlog.first)
         return request
 

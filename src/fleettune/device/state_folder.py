@@ -16,7 +16,7 @@ LOCK_FILE = "fleettune.lock"
 """It also marks the folder as a device's."""
 OWN_NAMES = {
     "adapter", "adapters", "coordinators", "fingerprint", "held-back", "history", "inventory", "keys", "model", "notes",
-    "outbox", "passes", "sketches", "strays",
+    "outbox", "sketches", "strays",
 }  # fmt: skip
 """All that a device writes there, with any suffix."""
 SPARE_BYTES = 64 << 20

@@ -4,6 +4,7 @@ A pull is examples times their leg's weight. Rehearsal counts towards it, and la
 each leg's terms, and these rules hold it to them. `roll_call.py` fixes the allowance.
 """
 
+from fleettune.ledger import replay
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.records import Assignment, LegSteps
 from fleettune.ledger.state import Cluster, Device, State
@@ -43,6 +44,7 @@ def count_stored(state: State, cluster: str, steps: LegSteps) -> None:
         device.last_stored_leg, device.lost_legs = steps.leg, device.lost_legs + 1
         if device.lost_legs >= MOST_LOST_LEGS:
             device.excuse = Reason.LEGS_LOST
+    has_taught = replay.count_stored(device, cluster, steps)
     if (leg := state.legs.get(device.leg or 0)) is None:
         return
     if leg.number == steps.leg:
@@ -52,14 +54,18 @@ def count_stored(state: State, cluster: str, steps: LegSteps) -> None:
         leg.stored_answer_tokens += steps.answer_tokens
         leg.last_stored_pass = steps.last_pass if steps.steps else leg.last_stored_pass
         leg.heard_at = state.time
-    elif device.excuse == Reason.LEGS_LOST or overdraws(
-        leg.assignment, device.pulls.get(leg.assignment.cluster, 0.0), leg.stored_examples
+    elif (
+        (has_taught and leg.assignment.taught and not leg.assignment.is_replay)
+        or device.excuse == Reason.LEGS_LOST
+        or overdraws(leg.assignment, device.pulls.get(leg.assignment.cluster, 0.0), leg.stored_examples)
     ):
         state.void_leg(device)
-        why = "the last steps of the device's earlier leg have left no room for this one"
+        why = "the last steps of the device's earlier leg have taken the place of this one"
         state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
 
 
 def overdraws(assignment: Assignment, pull: float, trained: int = 0) -> bool:
     """Whether the rest of a leg would pass the allowance. `pull` includes its `trained` examples."""
-    return pull + assignment.weight * (assignment.examples - trained) > assignment.allowance
+    return (
+        not assignment.is_replay and pull + assignment.weight * (assignment.examples - trained) > assignment.allowance
+    )

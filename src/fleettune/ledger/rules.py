@@ -9,7 +9,18 @@ from itertools import takewhile
 from msgspec import Struct
 from msgspec.structs import replace
 
-from fleettune.ledger import allowance, clusters, company, enrollment, lineage, recovery, releases, roll_call, stints
+from fleettune.ledger import (
+    allowance,
+    clusters,
+    company,
+    enrollment,
+    lineage,
+    recovery,
+    releases,
+    replay,
+    roll_call,
+    stints,
+)
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.rebasing import rebase
@@ -228,7 +239,7 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
         return BEHIND
     if record.is_rehearsal and not company.may_rehearse(state, cluster):
         return Rejected("the round's work has been set aside")
-    if why := allowance.why_not_assign(device, cluster, record):
+    if why := allowance.why_not_assign(device, cluster, record) or replay.why_not_assign(state, device, record):
         return Rejected(why)
 
     company.note_assignment(state, device, record)
@@ -277,6 +288,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes, device.saved_leg, device.heard_at = 0, leg.number, state.time
     allowance.forgive_lost_legs(device)
+    replay.count_saved(device, record.work.examples)
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)
 
 

@@ -117,6 +117,18 @@ class Cluster(Versions):
     """By the store's clock. It tells this cluster from one of the same name in another history."""
 
 
+class Taught(Struct, frozen=True, array_like=True, gc=False):
+    """A device's latest leg that moved a replica: see `replay.py`."""
+
+    leg: int = 0
+    cluster: str = ""
+    weight: float = 0.0
+    stored: int = 0
+    """How many of its first examples are in versions."""
+    unsaved: int = 0
+    """How many of those no update has counted."""
+
+
 class Device(Struct, gc=False):
     revoked: bool = False
     position: int = 0
@@ -162,6 +174,7 @@ class Device(Struct, gc=False):
     lost_legs: int = 0
     """Its legs in a row that moved a replica and have not been handed in."""
     last_stored_leg: int = 0
+    taught: Taught = Taught()
     saved_leg: int = 0
     """Its latest that was acknowledged. It may not have heard so, and may ask again after any absence."""
     keys: tuple[str, ...] = ()

@@ -18,6 +18,7 @@ from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
+from fleettune.ledger import replay
 from fleettune.ledger.state import Device
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S, PROTOCOL
@@ -100,6 +101,8 @@ class CheckInService:
             raise Refused(device.excuse, "too many of its updates in a row were refused or lost tonight")
         if self._is_a_clone_training(device, request):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+        if answer := await self._replay_first(name, device, request):
+            return answer
         if first := clustering.centres_for(request, state):
             return first
         if wait := await self._wait_if_stray(name, device, request):
@@ -136,6 +139,30 @@ class CheckInService:
         if is_wasteful and not self._reporter.may_cause_record(name):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         return await self._hold_in_company(device, waiting)
+
+    async def _replay_first(self, name: str, device: Device, request: pb.CheckInRequest) -> pb.CheckInReply | None:
+        """Tells of examples that a replica has and no update counts, or gives their leg. That moves no replica, so it
+        needs neither company nor allowance."""
+        due, backlog = replay.due(self._ledger.state, device), request.backlog
+        taught = pb.Taught(leg=due.leg, examples=due.stored)
+        if request.HasField("taught") and request.taught != taught:
+            return pb.CheckInReply(taught=taught)
+        if not request.replays:
+            return None
+        if not request.taught.examples or backlog.total == backlog.position:
+            raise Refused(Reason.MALFORMED, "it has nothing to replay")
+        if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
+            return pb.CheckInReply(token_limit=limit)
+        try:
+            plan = self._planner.plan(request.memory_bytes, backlog, self._planner.recipe.batch, device.is_slow)
+        except Refused as refusal:
+            return await self._refuse(name, device, request, refusal)
+        if 0 < request.layers < plan.cut:
+            return pb.CheckInReply(fetch_layers=plan.cut)
+        if not self._reporter.may_cause_record(name):
+            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+        is_first = not has_had_its_turns(device.legs, self._view.census.legs.get(due.cluster, 0))
+        return await self._hold(WaitingDevice(name, due.cluster, plan, urgency=0.0, request=request, is_first=is_first))
 
     async def _refuse(self, name: str, device: Device, request: pb.CheckInRequest, refusal: Refused) -> pb.CheckInReply:
         """Raises the refusal once the ledger has it, or the round would wait for the device all night."""

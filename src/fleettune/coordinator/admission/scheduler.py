@@ -13,6 +13,7 @@ from fleettune.coordinator.admission import legs
 from fleettune.coordinator.admission.vacancies import Vacancies
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.fleet_view import FleetView
+from fleettune.ledger.allowance import LEAST_WEIGHT
 from fleettune.ledger.records import Assignment, Republish
 from fleettune.ledger.rules import BEHIND, Verdict
 from fleettune.ledger.state import Leg
@@ -92,6 +93,9 @@ class Scheduler:
         if request.rehearses:
             share, epochs = legs.rehearsal_share(device, waiting.cluster, allowance), 1
             examples = share.most_examples
+        elif request.replays:
+            examples, epochs, weight = device.taught.unsaved, 1, min(max(device.taught.weight, LEAST_WEIGHT), 1.0)
+            share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
         else:
             share, epochs = (
                 legs.share_of(here, pull, allowance),
@@ -119,6 +123,8 @@ class Scheduler:
             lacks_company=waiting.admission.lacks_company,
             is_rehearsal=bool(request.rehearses),
             epochs=epochs,
+            is_replay=request.replays,
+            taught=(request.taught.leg, request.taught.examples) if request.HasField("taught") else None,
         )
         verdict: Verdict = None
         with suppress(StoreUnavailable):
@@ -145,7 +151,8 @@ class Scheduler:
             max_positions=plan.max_positions,
             codec=plan.codec,
             skips=plan.skips,
-            weight=assignment.weight,
+            weight=assignment.replica_weight,
+            is_replay=assignment.is_replay,
             max_examples=assignment.examples,
             epochs=assignment.epochs,
             is_rehearsal=assignment.is_rehearsal,

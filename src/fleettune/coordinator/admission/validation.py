@@ -20,7 +20,9 @@ def validate_check_in(request: pb.CheckInRequest, token_limit: int) -> None:
     if not 0 <= backlog.total - backlog.position <= MAX_EXAMPLES:
         raise Refused(Reason.MALFORMED, f"a device has from 0 to {MAX_EXAMPLES} examples left")
     has_examples = backlog.total > backlog.position
-    if ((has_examples and not request.pause) or request.fingerprint) and not fingerprint.is_valid(request.fingerprint):
+    if ((has_examples and not (request.pause or request.replays)) or request.fingerprint) and not fingerprint.is_valid(
+        request.fingerprint
+    ):
         raise Refused(Reason.MALFORMED, "this is not a fingerprint")
     if has_examples and not 1 <= backlog.mean_answer <= backlog.mean_positions < max(token_limit, backlog.longest):
         raise Refused(Reason.MALFORMED, "the examples' mean lengths are impossible")

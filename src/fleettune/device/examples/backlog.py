@@ -95,6 +95,10 @@ class Backlog:
         """The position of the first of `examples`, and that which the device will have when nothing is left."""
         self._began_at: int | None = None
         self.cluster = ""
+        self.taught = pb.Taught()
+        """What a coordinator has said that a replica has of an unfinished leg. Those rows come first."""
+        self.is_replay = False
+        """Whether `examples` are those."""
         self.waiting = dict[str, int]()
         """For each cluster, how many rows are to be trained there. "" has those that fit none, or are not placed."""
         self.counts = Counter(broken=followed.broken, unread=followed.unread, skipped=0, trimmed=0, erased=0)
@@ -156,6 +160,7 @@ class Backlog:
                     f"GROUP BY cluster ORDER BY ({_LATEST_WORK}), min(id)"
                 ).fetchall()
             )
+            taught = saving.taught_rows(db, self.taught.leg, self.taught.examples)
             to_hold = {name: _to_hold(db, self._night, name, counts, most_held_back) for name in counts}
             held = one(db, f"SELECT count(*) FROM held_back WHERE night = ? AND {IS_CONFIRMED}", self._night)
             unsure = dict(
@@ -174,7 +179,8 @@ class Backlog:
         self.first, self.cluster = position, min(counts, key=lambda name: (name in spent, not name))
         self._began_at = position if self._began_at is None else self._began_at
         self._window = self._held = Window()  # two at once may not fit
-        rows = next(self._parts(f"state = {Row.WAITING} AND cluster = ?", self.cluster), [])
+        self.is_replay = bool(taught)
+        rows = taught or next(self._parts(f"state = {Row.WAITING} AND cluster = ?", self.cluster), [])
         if len((window := self._load(rows)).rows) < max(1, len(rows)):
             return self.select(most_held_back, spent)
         # From the middle, since the rows at either end may lie beside another task's, and be of that.
@@ -182,7 +188,10 @@ class Backlog:
             never_trained = (
                 f"SELECT id FROM rows WHERE id IN (SELECT value FROM json_each(?)) AND {_IS_NEW} ORDER BY id"
             )
-            new, count = [row for (row,) in db.execute(never_trained, [json.dumps(rows)])], to_hold[self.cluster]
+            new, count = (
+                [row for (row,) in db.execute(never_trained, [json.dumps(rows)])],
+                0 if taught else to_hold[self.cluster],
+            )
         middle = set(new[max(0, len(new) - count + 1) // 2 :][: min(count, len(rows) - 1)])
         self._window, self._held = window.only(set(rows) - middle) if middle else window, window.only(middle)
         return True
@@ -214,6 +223,8 @@ class Backlog:
         )
         with self._database.writing() as db:
             saving.commit_leg(db, leg)
+            if not ticket.is_replay:
+                saving.note_rows(db, leg)
             hold(db, night, ticket.cluster, position, held.examples.some(0, len(held.rows)))
             lines = db.execute(
                 "SELECT coalesce(name, ''), seq, queue FROM rows JOIN queues ON queues.id = queue "
@@ -222,6 +233,10 @@ class Backlog:
             ).fetchall()
         ranges = ([*own] for _, own in groupby(enumerate(lines), key=lambda each: (each[1][1] - each[0], each[1][2])))
         return [(own[0][1][0], own[0][1][1], own[-1][1][1] + 1) for own in ranges]
+
+    def has_an_unfinished_leg(self) -> bool:
+        with self._database.reading() as db:
+            return self.is_replay or bool(one(db, "SELECT 1 FROM legs"))
 
     def saved_tonight(self, most: int) -> Iterator[tuple[str, list[Tokens]]]:
         """For each cluster, a random sample of the examples that this disk has saved there in this round."""

@@ -14,7 +14,7 @@ from typing import Any
 from fleettune.errors import UserError
 
 FILE = "examples.db"
-FORMAT = 1
+FORMAT = 2
 CHAIN_BYTES = 6
 CHAIN_MASK = 2 ** (8 * CHAIN_BYTES) - 1
 UNKNOWN_PATH = ""
@@ -95,6 +95,7 @@ CREATE TABLE rows (
     UNIQUE (queue, seq)
 );
 CREATE INDEX rows_by_state ON rows (state, cluster);
+CREATE TABLE legs (number INTEGER PRIMARY KEY, stop INTEGER /* a position */, rows TEXT /* in their order */);
 CREATE TABLE texts (row INTEGER PRIMARY KEY, json TEXT NOT NULL);
 CREATE TABLE refused (checksum INTEGER PRIMARY KEY /* of a line that release 0.1.0 left out */);
 CREATE TABLE held_back (night INTEGER, cluster TEXT, position INTEGER, tokens TEXT)

@@ -11,6 +11,8 @@ from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bit
 from fleettune.device.examples.database import Kind, Row, hashed, one
 from fleettune.device.examples.following import Files, settle_twins
 
+KEPT_LEGS = 32
+"""The latest unfinished ones. A replica may have the first rows of any of them."""
 GAPS = Row.SKIPPED, Row.REWRITTEN, Row.PARKED
 """A span runs across these, and counts them."""
 
@@ -40,6 +42,23 @@ def commit_leg(db: sqlite3.Connection, leg: LegRows | None) -> None:
     db.execute("DELETE FROM held_back WHERE position >= (SELECT position FROM device)")
 
 
+def note_rows(db: sqlite3.Connection, leg: LegRows) -> None:
+    """Keeps the order of a leg's rows until the device is past them, for `taught_rows`."""
+    new = "INSERT OR REPLACE INTO legs SELECT ?, position + ?, ? FROM device"
+    db.execute(new, [leg.number, len(leg.rows), json.dumps(leg.rows)])
+    db.execute(f"DELETE FROM legs WHERE number NOT IN (SELECT number FROM legs ORDER BY 1 DESC LIMIT {KEPT_LEGS})")
+
+
+def taught_rows(db: sqlite3.Connection, leg: int, examples: int) -> list[int]:
+    """Those of that leg's first so many rows that still wait."""
+    found = db.execute(
+        "SELECT value FROM legs CROSS JOIN json_each(legs.rows) CROSS JOIN rows ON rows.id = value "
+        f"WHERE number = ? AND key < ? AND +state = {Row.WAITING} ORDER BY key",
+        [leg, examples],
+    )
+    return [row for (row,) in found]
+
+
 def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:
     """Marks the leg's first examples as saved, and moves the position and the bookmark past them."""
     position, mark, stored = db.execute("SELECT position + ?, mark, bookmark FROM device", [examples]).fetchone()
@@ -52,6 +71,7 @@ def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:
     if one(db, f"SELECT 1 FROM rows WHERE state = {Row.TWIN}"):
         settle_twins(db, leg.files)
     db.execute(f"UPDATE rows SET position = ? WHERE state = {Row.SKIPPED} AND position IS NULL", [position])
+    db.execute("DELETE FROM legs WHERE stop <= ?", [position])
     db.execute("UPDATE queues SET reported = broken WHERE reported != broken")
     bookmark = _with_rows(
         db, Bookmark.from_bytes(stored), [*leg.rows[:examples], *leg.held_back], position, leg.reading

@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterator
 from itertools import groupby
 from statistics import fmean
 
-from fleettune.device.training.leg_log import LegLog
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
@@ -37,8 +36,7 @@ Recount = Callable[[pb.RecountRequest, float], pb.Sealed | None]
 
 
 class Leg:
-    def __init__(self, link: Link, base: BaseModel, sealed_ticket: pb.Sealed, log: LegLog | None = None) -> None:
-        self._log = log
+    def __init__(self, link: Link, base: BaseModel, sealed_ticket: pb.Sealed) -> None:
         self._link = link
         self._base = base
         self._sealed_ticket = sealed_ticket
@@ -102,34 +100,13 @@ class Leg:
         return_freed_memory()
         return update
 
-    def recover(self, recount: Recount) -> pb.HandInRequest | None:
-        """The update of a leg in which the device was killed, from its log, if any step is stored."""
-        for facts, _ in self._log or ():
-            if "applied" in facts:
-                self.applied.append(stamp := pb.Stamp.FromString(bytes.fromhex(facts["applied"])))
-                self.steps = stamp.step + 1
-        self._stepped_at = time.monotonic()
-        self._recount(recount)
-        half = None
-        for facts, data in self._log if self._log and self._receipt else ():
-            if "opened" in facts:
-                half = self._half(data)
-            elif half and facts.get("step", self._counted) < self._counted:
-                half.put_back(data, update_codec(self._codec))
-                self._losses[facts["step"]] = facts["loss"]
-        return self.update(half) if half and self._losses else None
-
     def open(self) -> DeviceHalf:
         self._ends_at = time.monotonic() + self.ticket.seconds
         reply = self._call(calls.OPEN, pb.OpenRequest(ticket=self._sealed_ticket))
         check_stamp(reply.stamp, self._stamp)
-        self._note(reply.adapter, opened=True)
-        return self._half(reply.adapter)
-
-    def _half(self, adapter: bytes) -> DeviceHalf:
         ticket = self.ticket
         with refusing_bad_tensors():
-            version = unpack(adapter, self._base.config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
+            version = unpack(reply.adapter, self._base.config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
         return DeviceHalf(self._base, version, ticket.cut, ticket.rank, self._codec == Codec.EXACT, seed=ticket.leg)
 
     def step(self, half: DeviceHalf, batch: Batch, before_try: BeforeTry = lambda _: None) -> None:
@@ -206,8 +183,6 @@ class Leg:
             added = half.backward(self._decode(backward.gradient, batch.layout.positions, width))
             self._beyond_receipt[self.steps] = encode(added[None], update_codec(self._codec))
             self._losses[self.steps] = loss
-            self._note(self._beyond_receipt[self.steps], step=self.steps, loss=loss)
-        self._note(applied=stamp.SerializeToString().hex())
         if backward.HasField("receipt"):
             self._keep_receipt(backward.receipt)
         self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))
@@ -216,10 +191,6 @@ class Leg:
     def _recount(self, recount: Recount) -> None:
         if self._counted < self.steps and (receipt := recount(pb.RecountRequest(stamp=self._stamp), self._stepped_at)):
             self._keep_receipt(receipt)
-
-    def _note(self, data: bytes = b"", **facts: object) -> None:
-        if self._log:
-            self._log.add(data, **facts)
 
     def _keep_receipt(self, sealed: pb.Sealed) -> None:
         if (counted := pb.Receipt.FromString(sealed.body).steps) < self._counted:  # from a ledger that is behind

@@ -144,6 +144,7 @@ def _leg(leg: Leg, place: _Place) -> lines.Leg:
         quorum=assignment.quorum,
         is_rehearsal=assignment.is_rehearsal,
         epochs=assignment.epochs,
+        is_replay=assignment.is_replay,
         **place,
     )
 

@@ -90,6 +90,8 @@ class Leg(Line):
     is_rehearsal: bool = False
     """Whether it passes again over examples that are saved. It then has no update."""
     epochs: int = 1
+    is_replay: bool = False
+    """Whether its examples are in the replica from a leg that was cut off. Its passes then add nothing there."""
 
 
 class Update(Line):

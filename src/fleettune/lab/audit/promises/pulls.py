@@ -14,6 +14,8 @@ ROUNDING = 1 + 1e-9
 
 def check_run(evidence: Evidence) -> Findings:
     for update in evidence.updates.values():
+        if (leg := evidence.legs.get(update.leg)) and leg.is_replay:
+            continue
         for stored, steps in evidence.stored_steps.get(update.leg, []):
             if not steps.pull * ROUNDING >= LEAST_WEIGHT * steps.examples:
                 weight = steps.pull / steps.examples
@@ -21,6 +23,20 @@ def check_run(evidence: Evidence) -> Findings:
                 break
     yield from _allowances(evidence)
     yield from _repetitions(evidence)
+    yield from _replays(evidence)
+
+
+def _replays(evidence: Evidence) -> Findings:
+    """A replay saves only examples that its device's last teaching leg stored in that cluster, and did not save."""
+    unsaved = dict[str, Counter[str]]()
+    for leg in (each for each in evidence.ledger.of(lines.Leg) if not each.is_rehearsal):
+        stored = sum(steps.examples for _, steps in evidence.stored_steps.get(leg.leg, []))
+        if stored and not leg.is_replay:
+            unsaved[leg.device] = Counter({leg.cluster: stored})
+        if leg.device in unsaved and (update := evidence.updates.get(f"u{leg.leg}")):
+            unsaved[leg.device][leg.cluster] -= update.examples
+            if leg.is_replay and unsaved[leg.device][leg.cluster] < 0:
+                yield Breach(f"{update.update} saved examples that no replica was taught", [leg, update], leg.device)
 
 
 def _allowances(evidence: Evidence) -> Findings:
@@ -42,7 +58,7 @@ def _allowances(evidence: Evidence) -> Findings:
                 yield Breach(f"the roll call of {line.cluster} miscounts the devices that had chosen it", [line])
             if line.allowance > ALLOWANCE_TIMES * max(median_low(line.examples.values() or [0]), FEWEST_USUAL):
                 yield Breach(f"the allowance of {line.cluster} is over four of its median devices", [line])
-        elif isinstance(line, lines.Leg):
+        elif isinstance(line, lines.Leg) and not line.is_replay:
             if line.allowance is None:
                 sizes = [had[night, name] for name, choice in chose[night].items() if choice in (line.cluster, None)]
                 rising = ALLOWANCE_TIMES * max(median_high(sizes or [0]), FEWEST_USUAL)

@@ -23,7 +23,8 @@ def check_run(evidence: Evidence) -> Findings:
     rehearsals = {number for number, leg in evidence.legs.items() if leg.is_rehearsal}
     for saved in (saved for saved in evidence.updates.values() if saved.leg in rehearsals):
         yield Breach(f"{saved.update} acknowledges examples that were only rehearsed", [saved], saved.device)
-    new = (stored for number, stored in evidence.stored_steps.items() if number not in rehearsals)
+    again = rehearsals | {number for number, leg in evidence.legs.items() if leg.is_replay}
+    new = (stored for number, stored in evidence.stored_steps.items() if number not in again)
     stored_examples = sum(each.examples for stored in new for _, each in stored)
     if (examples := stored_examples - sum(saved.examples for saved in evidence.updates.values())) > 0:
         yield Checked("examples that moved a server half in lost legs, and were not counted there", examples)

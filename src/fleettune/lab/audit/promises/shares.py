@@ -24,6 +24,7 @@ def check_run(evidence: Evidence) -> Findings:
         inherited = leads.get(line.origin)
         update = next(filter(None, map(evidence.replica_updates.get, line.updates)), None)
         if update:
+            yield from _check_trace(evidence, update)
             yield from _check_steps(line, update, inherited)
             inherited = np.array(update.lead.after, float) if update.lead else None
         if inherited is not None:
@@ -32,11 +33,16 @@ def check_run(evidence: Evidence) -> Findings:
             yield from _check_devices_layers(evidence, line, line.arithmetic)
 
 
-def _check_steps(line: lines.Version, update: lines.ReplicaUpdate, inherited: np.ndarray | None) -> Findings:
+def _check_trace(evidence: Evidence, update: lines.ReplicaUpdate) -> Findings:
+    if all((leg := evidence.legs.get(each.leg)) and leg.is_replay for each in update.legs) and update.legs:
+        return
     if update.lead and not update.lead.had_gradient:
         yield Unchecked("steps whose gradients are said to have been zero, as only a faulty device's are")
     elif not np.frombuffer(update.probe, "<f4").any():
         yield Breach(f"{update.update} names steps, and leaves no trace in its version", [update])
+
+
+def _check_steps(line: lines.Version, update: lines.ReplicaUpdate, inherited: np.ndarray | None) -> Findings:
     if (lead := update.lead) is None:
         yield Breach(f"{update.update} does not say how much of its steps is in its version", [update])
         return

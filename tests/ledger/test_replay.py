@@ -1,0 +1,72 @@
+"""The ledger gives a replay for exactly the examples that a replica has and that no update counts."""
+
+import pytest
+
+from fleettune.aggregator.quorum import is_mixed
+from fleettune.ledger import lineage, replay
+from fleettune.ledger import records as r
+from fleettune.ledger.state import Leg
+from tests.support.states import Script
+
+
+def cut_off() -> tuple[Script, Leg]:
+    """A leg has stored 24 examples, and saved 8."""
+    night = Script("a", "b")
+    leg = night.assign("a")
+    night.write(night.replica_update(leg, examples=24))
+    night.write(night.update(leg, 8))
+    return night, leg
+
+
+def replayed(night: Script, examples: int, cluster: str = "c1") -> None:
+    leg = night.assign("a", cluster, is_replay=True, examples=examples)
+    version = night.replica_update(leg)
+    version.replica.legs[0] = r.LegSteps(leg.number, "a", examples, (1,), pull=0.0)
+    night.write(version)
+    assert not night.write(night.update(leg, examples)).reason
+
+
+def test_replays_save_no_more_than_was_stored():
+    night, _ = cut_off()
+    replayed(night, 10)
+    with pytest.raises(AssertionError, match="does not have those examples"):
+        replayed(night, 7)
+    replayed(night, 6)
+    device = night.state.devices["a"]
+    assert (device.position, device.pull, replay.due(night.state, device)) == (24, 24, replay.NOTHING)
+
+
+def test_a_replay_in_another_cluster_is_rejected():
+    night, _ = cut_off()
+    night.write(r.Republish("c2", night.state.clusters["c2"].head.number))
+    with pytest.raises(AssertionError, match="does not have those examples"):
+        replayed(night, 1, "c2")
+
+
+def test_examples_that_a_rollback_took_out_of_the_replica_are_not_replayed():
+    night, leg = cut_off()
+    lineage.begin(night.state, "c1", leg.version, "it was rolled back")
+    assert replay.due(night.state, night.state.devices["a"]) == replay.NOTHING
+
+
+def test_a_replay_outlasts_another_devices_revocation():
+    night, _ = cut_off()
+    night.hand_in(night.assign("b"), 0)
+    night.write(r.Revoke("b"))
+    assert replay.due(night.state, night.state.devices["a"]).unsaved == 16
+
+
+def test_a_pass_that_is_stored_late_ends_the_leg_that_would_repeat_it():
+    night = Script("a")
+    lost, following = night.assign("a"), night.assign("a", taught=(0, 0))
+    night.write(night.replica_update(lost))
+    assert following.number not in night.state.legs
+    with pytest.raises(AssertionError, match="than it has heard"):
+        night.assign("a", taught=(0, 0))
+    night.assign("a", taught=(lost.number, 8))
+
+
+def test_a_replay_needs_no_company_and_is_none():
+    night, _ = cut_off()
+    again, new = night.assign("a", is_replay=True).assignment, night.assign("b", quorum=2).assignment
+    assert is_mixed([again]) and not is_mixed([new, again]) and not is_mixed([new], beside=[again])
