@@ -8,6 +8,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 - [One log](one-log.md): why the ledger is a single log that every reader judges, and not a key for each fact.
 - [An identity for each example](example-identity.md): a queue, and exact rules for files, in place of [knowing examples by their content](examples-by-content.md).
+- [Replaying a leg that was cut off](replays.md): the ledger knows how many examples a replica has, and the device which.
 - [Versions of the rules](rules-versions.md): how releases are kept apart, and the upgrade that was removed.
 - [Upgrades](upgrades.md): a frozen release replays its own log, and how three machines change stores without a channel between them.
 - [The store's gate](store-gate.md): what an old or empty disk does to NATS, and how a node was held back while NATS kept the log.

@@ -1,6 +1,6 @@
 # 147. Passes beyond a receipt counted twice
 
-**Open** in part: one pass whose reply was lost; and a whole leg after a power cut, or if its recount comes too early, too late or unanswered.
+**Mended** by [replays](../replays.md), but for the limits given there. What follows is its story before those.
 
 **Showed.** In nights with faults, 6% to 14% more examples moved a replica than were saved. A leg that was cut off after three passes, with a receipt for two, handed in the gradient of all three.
 

@@ -151,7 +151,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 144 | [After a lost disk, held-back lines counted as saved, and hid missing ones](144-held-back-lines-hid-missing-ones.md) | mended |
 | 145 | [A thief that makes up labels spoils a night's tail](145-made-up-labels-spoil-a-tail.md) | mended |
 | 146 | [Among hundreds of old files, new ones were unsure after a lost disk](146-new-files-are-unsure-among-hundreds-of-old-ones.md) | mended |
-| 147 | [Passes beyond a receipt counted twice](147-passes-beyond-a-receipt-counted-twice.md) | open in part |
+| 147 | [Passes beyond a receipt counted twice](147-passes-beyond-a-receipt-counted-twice.md) | mended |
 | 148 | [`plan` did not know what a version takes in the store](148-plan-did-not-know-what-a-version-takes.md) | mended |
 | 149 | [What a device repeated passed its byte cap](149-repeats-passed-the-byte-cap.md) | open in part |
 | 150 | [Secrets that a rule found were trained, after the fixes of bugs 61 and 62](150-secrets-inside-words-were-trained.md) | open in part |

@@ -56,16 +56,6 @@ def test_a_replay_outlasts_another_devices_revocation():
     assert replay.due(night.state, night.state.devices["a"]).unsaved == 16
 
 
-def test_a_pass_that_is_stored_late_ends_the_leg_that_would_repeat_it():
-    night = Script("a")
-    lost, following = night.assign("a"), night.assign("a", taught=(0, 0))
-    night.write(night.replica_update(lost))
-    assert following.number not in night.state.legs
-    with pytest.raises(AssertionError, match="than it has heard"):
-        night.assign("a", taught=(0, 0))
-    night.assign("a", taught=(lost.number, 8))
-
-
 def test_a_replay_needs_no_company_and_is_none():
     night, _ = cut_off()
     again, new = night.assign("a", is_replay=True).assignment, night.assign("b", quorum=2).assignment

@@ -89,6 +89,8 @@ class Owner:
         self._context, self._ledger, self._cache, self._intake, self._workers = context, ledger, cache, intake, workers
         self._name, self._cluster, self._term = name, ledger.state.clusters[name], term
         self._upper = range(context.recipe.cut, context.base.config.layers)
+        self.stepper: Stepper | None = None
+        """That of its present replica."""
         self._unreadable_until: dict[int, float] = {}
         self._optimizers: dict[int, tuple[Muon, Muon]] = {}
         """The replica's and the merge's, by the head's lineage. They outlast a round, and are never stored."""
@@ -103,6 +105,7 @@ class Owner:
                     return_freed_memory()  # or the gaps that each old replica leaves in the heap would add up
             except StoreUnavailable as error:
                 log.warning("cluster %s: beginning again: %s", self._name, error)
+            self.stepper = None
             await asyncio.sleep(0.05)
 
     async def _publish_from_head(self) -> None:
@@ -116,7 +119,7 @@ class Owner:
             is_same_round = (state.round.number, state.round.open, cluster.ended, cluster.term) == began_in
             return is_same_round and cluster.head.generation == draft.parent
 
-        is_training = state.round.open and not cluster.ended
+        is_training, self.stepper = state.round.open and not cluster.ended, draft.stepper
         async with running(draft.stepper.run()) if is_training else nullcontext():
             while is_current() and (is_training or state.is_unfinished(cluster)):
                 has_stacked_all = await self._stack_pending(draft)

@@ -26,6 +26,7 @@ from fleettune.store.pins import Pins
 from fleettune.store.presence import LATE_AFTER_S, Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.store.receipts import waiting_legs
+from fleettune.store.settling import Unfinished, answer_coordinators
 from fleettune.wire import calls
 from fleettune.wire.serving import Handlers, Limits, serving
 from fleettune.wire.tree import Tree
@@ -89,9 +90,16 @@ async def _own_clusters(
 ) -> None:
     waiting = await waiting_legs(context.store.bus)
     await asyncio.sleep(LATE_AFTER_S)  # to hear who else is alive, and could own a new cluster
-    owning: dict[tuple[str, int], asyncio.Task[None]] = {}
+    owning: dict[tuple[str, int], tuple[Owner, asyncio.Task[None]]] = {}
     standby = Standby(context, ledger, peers)
+
+    def settle(legs: Unfinished) -> int | None:
+        owner, _ = owning.get((legs.cluster, legs.term), (None, None))
+        is_settled = owner and owner.stepper and owner.stepper.settle(legs.device, legs.through)
+        return ledger.state.sequence if is_settled else None
+
     async with asyncio.TaskGroup() as tasks:
+        start_duty(tasks, answer_coordinators(context.store.bus, settle))
         while True:
             with suppress(StoreUnavailable):
                 await standby.take_what_is_due()
@@ -101,13 +109,13 @@ async def _own_clusters(
                 if cluster.owner == context.name and (cluster.pending or not cluster.ended)
             }
             for lost in owning.keys() - terms:
-                owning.pop(lost).cancel()
+                owning.pop(lost)[1].cancel()
             for name, term in terms - owning.keys():
                 cadence = Cadence(1e6 * settings.version_mb_s)
                 owner = Owner(
                     context, ledger, cache, intake, workers, name=name, term=term, cadence=cadence, waiting=waiting
                 )
-                owning[name, term] = start_duty(tasks, owner.run())
+                owning[name, term] = owner, start_duty(tasks, owner.run())
             await asyncio.sleep(0.1)
 
 

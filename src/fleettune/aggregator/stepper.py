@@ -19,7 +19,7 @@ from statistics import median_low
 from typing import NamedTuple, NoReturn
 
 from fleettune.aggregator import lanes, quorum
-from fleettune.ledger.allowance import overdraws
+from fleettune.ledger.allowance import LEAST_WEIGHT, overdraws
 from fleettune.ledger.records import Assignment, Lead, LegSteps, SlowStep
 from fleettune.ledger.state import Leg, State
 from fleettune.model.arrays import Adapter, Floats
@@ -135,10 +135,8 @@ class Stepper:
         """Held by whoever moves or reads the weights."""
         self._dismissed: set[SteppingLeg] = set()
         """Legs that found no company. They end once their earlier passes are stored."""
-        self._teaching: dict[str, SteppingLeg] = {}
-        """Each device's latest leg of new examples."""
-        self._unplaced: list[SteppingLeg] = []
-        """New legs that wait for their devices' last passes to be stored, since they may have the same examples."""
+        self._settled = Counter[str]()
+        """For each device, the number through which it has given up its legs."""
         self._to_tell: asyncio.Queue[Container[int]] = asyncio.Queue()
         self._is_exact, self._weights, self._parameters = False, 0, b""
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
@@ -163,11 +161,24 @@ class Stepper:
         in_open_steps = {each for lane in self._lanes for each in lane.gathered.legs}
 
         def is_waiting(each: SteppingLeg) -> bool:
+            if self._is_given_up(each):
+                return True
             wait = asking.get(each.leg.number)
             return bool(wait and (each.counted >= wait.steps or each.called_at > wait.since))
 
-        awaited = {*self._dismissed, *(self._teaching.get(each.leg.assignment.device) for each in self._unplaced)}
-        return len({*filter(is_waiting, self._unstored), *self._unstored.keys() & awaited} - in_open_steps)
+        return len({*filter(is_waiting, self._unstored), *self._unstored.keys() & self._dismissed} - in_open_steps)
+
+    def settle(self, device: str, through: int) -> bool:
+        """Takes no more passes of its legs up to that number. Returns whether the ledger has all that were taken."""
+        self._settled[device] = max(self._settled[device], through)
+        legs = (each for lane in self._lanes for each in lane.legs.values() if each.leg.assignment.device == device)
+        if through > self._state.number or any(map(self._is_given_up, legs)):
+            return False
+        stored = self._state.devices[device].pulls.get(self._cluster, 0.0)
+        return self._pulls.get(device, 0.0) < stored + LEAST_WEIGHT / 2
+
+    def _is_given_up(self, each: SteppingLeg) -> bool:
+        return each.leg.number <= self._settled[each.leg.assignment.device]
 
     def note_stored(self, asking: Container[int]) -> None:
         """A version is published. Those legs hear so at once, and not only with their next step."""
@@ -246,7 +257,7 @@ class Stepper:
             if quorum.is_mixed(gathered.assignments, self._beside(lane)):
                 if lane.number or count == before or count >= min(MIXED_DEVICES, len(lane.legs)) or open_s > patience_s:
                     return waited_s
-            elif any(each.leg.number not in self._state.legs for each in gathered.legs):
+            elif any(each.leg.number not in self._state.legs or self._is_given_up(each) for each in gathered.legs):
                 gathered.drop()
             elif open_s > quorum.HOLD_S + self._longest_turn_s(lane):
                 self._dismissed |= {lane.legs.pop(each.leg.number) for each in gathered.legs}
@@ -325,12 +336,10 @@ class Stepper:
         self._dismissed = {each for each in self._dismissed if each.leg.number in self._state.legs}
         stored = {each for each in self._dismissed if each.leg.stored_steps >= each.counted}
         self._dismissed -= stored
-        void = [each for each in self._unplaced if each.leg.number not in self._state.legs]
-        self._unplaced = [each for each in self._unplaced if each.leg.number in self._state.legs]
-        await self._call_roll([*stored, *void], is_last=True)
+        await self._call_roll(stored, is_last=True)
 
     def _legs(self) -> list[SteppingLeg]:
-        return [*self._dismissed, *self._unplaced, *(each for lane in self._lanes for each in lane.legs.values())]
+        return [*self._dismissed, *(each for lane in self._lanes for each in lane.legs.values())]
 
     async def _call_roll(self, legs: Iterable[SteppingLeg], is_last: bool = False) -> None:
         going_on = {each.leg.number: each for each in legs if is_last or each.leg.number in self._state.legs}
@@ -344,27 +353,10 @@ class Stepper:
         new = [*itertools.takewhile(lambda number: number > self._latest_leg, reversed(legs))]
         self._latest_leg = max([self._latest_leg, *new])
         for leg in (legs[number] for number in new if legs[number].assignment.cluster == self._cluster):
-            self._unplaced.append(SteppingLeg(leg, leg.stored_steps, leg.stored_examples))
+            self._place(SteppingLeg(leg, leg.stored_steps, leg.stored_examples))
             if not self._parameters:
                 self._is_exact = leg.assignment.plan.codec == Codec.EXACT
                 self._parameters = encode_flat(self._replica.parameters, self._is_exact)
-        arrived, self._unplaced = self._unplaced, []
-        for each in arrived:
-            assignment = each.leg.assignment
-            if each.leg.number not in legs or self._may_repeat_passes(assignment):
-                self._unplaced.append(each)
-                continue
-            if not (assignment.is_replay or assignment.is_rehearsal):
-                self._teaching[assignment.device] = each
-            self._place(each)
-
-    def _may_repeat_passes(self, assignment: Assignment) -> bool:
-        """Whether its device's unfinished leg may have passes that the ledger lacks. Their record ends the new leg."""
-        if assignment.is_replay or not assignment.taught or not (earlier := self._teaching.get(assignment.device)):
-            return False
-        number, taught = earlier.leg.number, self._state.devices[assignment.device].taught
-        has_unstored = earlier.examples > 0 and (taught.leg, taught.stored) < (number, earlier.examples)
-        return has_unstored or any(number in lane.legs for lane in self._lanes)
 
     def _sort_again(self, lane: Lane) -> None:
         """Moves legs to other lanes. Those in the open step stay, so a leg's stored passes are always its first."""
@@ -379,7 +371,7 @@ class Stepper:
         """Leaves out a leg whose room an earlier one's last steps have taken. The ledger ends it once it has those."""
         assignment, device = each.leg.assignment, self._state.devices[each.leg.assignment.device]
         pull = self._pulls.setdefault(assignment.device, device.pulls.get(self._cluster, 0.0))
-        if overdraws(assignment, pull, each.examples):
+        if overdraws(assignment, pull, each.examples) or self._is_given_up(each):
             return
         turnaround_s = self._turnarounds_s.get(assignment.device, 0.0)
         lane = lanes.lane_for(turnaround_s, self._usual_s, self._strikes[assignment.device])

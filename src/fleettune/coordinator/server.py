@@ -25,6 +25,7 @@ from fleettune.model.codec import Codec
 from fleettune.store.context import Context, running
 from fleettune.store.presence import Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
+from fleettune.store.settling import Settling
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.serving import Handlers, Limits, serving, serving_strangers
@@ -51,7 +52,8 @@ async def run(context: Context, settings: Settings) -> None:
             settings.light_above_kb,
         )
         scheduler, catch_up = Scheduler(context, view, queue), LedgerCatchUp(ledger)
-        check_ins = CheckInService(view, planner, settings, queue, scheduler, catch_up, context.replace)
+        settling = await Settling.on(store.bus)
+        check_ins = CheckInService(view, planner, settings, queue, scheduler, catch_up, context.replace, settling)
         leader = Leader(context.name, view, settings)
         markers = Markers(context, split_servers)
         evaluation_sets = EvaluationSets(context, ledger.state, markers, settings.metrics)

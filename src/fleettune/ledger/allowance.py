@@ -44,7 +44,7 @@ def count_stored(state: State, cluster: str, steps: LegSteps) -> None:
         device.last_stored_leg, device.lost_legs = steps.leg, device.lost_legs + 1
         if device.lost_legs >= MOST_LOST_LEGS:
             device.excuse = Reason.LEGS_LOST
-    has_taught = replay.count_stored(device, cluster, steps)
+    replay.count_stored(device, cluster, steps)
     if (leg := state.legs.get(device.leg or 0)) is None:
         return
     if leg.number == steps.leg:
@@ -54,13 +54,11 @@ def count_stored(state: State, cluster: str, steps: LegSteps) -> None:
         leg.stored_answer_tokens += steps.answer_tokens
         leg.last_stored_pass = steps.last_pass if steps.steps else leg.last_stored_pass
         leg.heard_at = state.time
-    elif (
-        (has_taught and leg.assignment.taught and not leg.assignment.is_replay)
-        or device.excuse == Reason.LEGS_LOST
-        or overdraws(leg.assignment, device.pulls.get(leg.assignment.cluster, 0.0), leg.stored_examples)
+    elif device.excuse == Reason.LEGS_LOST or overdraws(
+        leg.assignment, device.pulls.get(leg.assignment.cluster, 0.0), leg.stored_examples
     ):
         state.void_leg(device)
-        why = "the last steps of the device's earlier leg have taken the place of this one"
+        why = "the last steps of the device's earlier leg have left no room for this one"
         state.answers[leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=why)
 
 

@@ -223,9 +223,6 @@ class Assignment(Record, frozen=True):
     epochs: int = 1
     is_replay: bool = False
     """Whether its examples are in the replica already, and unsaved: see `replay.py`."""
-    taught: tuple[int, int] | None = None
-    """From a device that did not finish a leg: the one that it has to replay, and its stored examples, as it has heard.
-    This leg is void if more are stored."""
 
     @property
     def replica_weight(self) -> float:

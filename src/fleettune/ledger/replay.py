@@ -24,17 +24,14 @@ def due(state: State, device: Device) -> Taught:
 
 def why_not_assign(state: State, device: Device, record: Assignment) -> str | None:
     taught = due(state, device)
-    if record.taught not in (None, (taught.leg, taught.stored)):
-        return "more of the device's last leg has been stored than it has heard"
     if record.is_replay and (record.cluster != taught.cluster or record.examples > taught.unsaved):
         return "the replica does not have those examples"
     return None
 
 
-def count_stored(device: Device, cluster: str, steps: LegSteps) -> bool:
-    """Returns whether these steps have taught the replica more examples."""
+def count_stored(device: Device, cluster: str, steps: LegSteps) -> None:
     if steps.is_rehearsal or not (steps.pull and steps.examples) or steps.leg < device.taught.leg:
-        return False
+        return
     before = device.taught if device.taught.leg == steps.leg else NOTHING
     device.taught = Taught(
         leg=steps.leg,
@@ -43,7 +40,6 @@ def count_stored(device: Device, cluster: str, steps: LegSteps) -> bool:
         stored=before.stored + steps.examples,
         unsaved=before.unsaved + steps.examples,
     )
-    return True
 
 
 def count_saved(device: Device, examples: int) -> None:

@@ -20,6 +20,7 @@ from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import replay
 from fleettune.ledger.state import Device
+from fleettune.store.settling import Settling, Unfinished
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S, PROTOCOL
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
@@ -41,6 +42,7 @@ class CheckInService:
         scheduler: Scheduler,
         catch_up: LedgerCatchUp,
         replace: tuple[str, ...],
+        settling: Settling,
     ) -> None:
         self._view = view
         self._ledger = view.ledger
@@ -50,6 +52,7 @@ class CheckInService:
         self._scheduler = scheduler
         self._catch_up = catch_up
         self._replace = replace
+        self._settling = settling
         self._reporter = BacklogReporter(view.ledger)
         self._opener = Opener(view, settings)
         self._companions = Companions(view, planner, settings)
@@ -143,14 +146,16 @@ class CheckInService:
     async def _replay_first(self, name: str, device: Device, request: pb.CheckInRequest) -> pb.CheckInReply | None:
         """Tells of examples that a replica has and no update counts, or gives their leg. That moves no replica, so it
         needs neither company nor allowance."""
-        due, backlog = replay.due(self._ledger.state, device), request.backlog
-        taught = pb.Taught(leg=due.leg, examples=due.stored)
-        if request.HasField("taught") and request.taught != taught:
+        backlog = request.backlog
+        if not request.HasField("taught") or backlog.total == backlog.position:
+            return None
+        if not await self._settle_legs(name, device):
+            return pb.CheckInReply(call_again_s=0.0, why="the last passes of its unfinished leg are being stored")
+        due = replay.due(self._ledger.state, device)
+        if request.taught != (taught := pb.Taught(leg=due.leg, examples=due.stored)):
             return pb.CheckInReply(taught=taught)
         if not request.replays:
             return None
-        if not request.taught.examples or backlog.total == backlog.position:
-            raise Refused(Reason.MALFORMED, "it has nothing to replay")
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
             return pb.CheckInReply(token_limit=limit)
         try:
@@ -163,6 +168,17 @@ class CheckInService:
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         is_first = not has_had_its_turns(device.legs, self._view.census.legs.get(due.cluster, 0))
         return await self._hold(WaitingDevice(name, due.cluster, plan, urgency=0.0, request=request, is_first=is_first))
+
+    async def _settle_legs(self, name: str, device: Device) -> bool:
+        """Whether this ledger now has every pass that a replica will ever take from the device's latest leg."""
+        state = self._ledger.state
+        cluster = state.legs[device.leg].assignment.cluster if device.leg else device.cluster
+        if not (cluster and cluster in device.pulls and cluster in state.centres):
+            return True
+        legs = Unfinished(cluster=cluster, term=state.clusters[cluster].term, device=name, through=state.number)
+        if (sequence := await self._settling.settle(legs)) and sequence > state.sequence:
+            await self._ledger.up_to_date()
+        return bool(sequence)
 
     async def _refuse(self, name: str, device: Device, request: pb.CheckInRequest, refusal: Refused) -> pb.CheckInReply:
         """Raises the refusal once the ledger has it, or the round would wait for the device all night."""

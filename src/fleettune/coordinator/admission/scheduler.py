@@ -124,7 +124,6 @@ class Scheduler:
             is_rehearsal=bool(request.rehearses),
             epochs=epochs,
             is_replay=request.replays,
-            taught=(request.taught.leg, request.taught.examples) if request.HasField("taught") else None,
         )
         verdict: Verdict = None
         with suppress(StoreUnavailable):

@@ -24,5 +24,7 @@ def validate_check_in(request: pb.CheckInRequest, token_limit: int) -> None:
         request.fingerprint
     ):
         raise Refused(Reason.MALFORMED, "this is not a fingerprint")
+    if request.replays and not (has_examples and request.taught.examples and not request.rehearses):
+        raise Refused(Reason.MALFORMED, "it has nothing to replay")
     if has_examples and not 1 <= backlog.mean_answer <= backlog.mean_positions < max(token_limit, backlog.longest):
         raise Refused(Reason.MALFORMED, "the examples' mean lengths are impossible")

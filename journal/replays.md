@@ -1,0 +1,36 @@
+# Replaying a leg that was cut off
+
+## The problem
+
+A pass is in the replica before its device can know: no protocol closes that gap, since the last message can always be lost. [Bug 147](bugs/147-passes-beyond-a-receipt-counted-twice.md) was narrowed twice, by a recount and by a log of passes.
+It still trained one pass twice after a lost reply, and a whole leg after a power cut, an expired leg or a silent aggregator. A receipt may count only passes whose gradients the device has had, so counting them was no way out.
+
+## The choice
+
+Two parties each hold half of the fact. The ledger knows how many of a leg's first examples are in versions. The device's database has the leg's rows in order, synced before its first pass.
+So the device passes over just those rows again, in a leg of weight zero. Its own layers get their gradients, the split server gives an ordinary receipt, and the replica gets nothing.
+The ledger gives such legs only for as many examples as were stored and not saved, so a thief gains no pull by them.
+
+| Option | Result |
+| --- | --- |
+| Count the lost pass in a receipt | Breaks the promise above. Built earlier, and taken out |
+| Log each pass's gradient on the device | Covered a kill, and not a power cut or a lost reply. It wrote 0.2 MB a pass at 1B. Removed: a replay covers all of these, and costs that leg's computing again |
+| Have the device send a gradient of zeros for those rows | Needs no server change. But the pass would count as company and against the allowance, and the device's layers would learn nothing. Not built |
+| A leg of weight zero | Chosen. In `tests/device/test_recounting.py`, 80 examples pull 80 after a lost reply, a kill and two missed rounds |
+
+## When the count is final
+
+A pass may be in the replica for 40 s before a version names it, and a restarted device is back in two.
+
+| Option | Result |
+| --- | --- |
+| Wait 40 s after any unfinished leg | Four times the stall that a failed server may cost. Not built |
+| Give the next leg at once, have the owner hold it, and void it if more is stored | Exact, but it wasted a ticket in three runs of three, and in one the device waited 15 s for its slot to lapse. Built in "Replay the stored passes of a leg that was cut off, and drop the log of passes", and taken out |
+| The coordinator asks the owner to end the leg, and waits for its word | Chosen. No ticket is wasted, and the ledger needs no rule for it |
+
+Validity was first tied to the head's lineage. Any revocation begins a new one and keeps the weights, so it goes by whether the leg's stint was set aside.
+
+## What no design can tell
+
+If the disk that chose a leg's rows is lost, put back from before that leg, or overtaken by a clone, nothing says which rows they were: servers may not know examples, and the bookmark is of saved ones.
+The leg's stored passes are then trained again, at most one leg's. Sending the rows' hashes with each ticket would cover followed files, for a second bookmark in every assignment. It was not built.

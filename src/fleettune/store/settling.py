@@ -1,0 +1,64 @@
+"""A coordinator has a cluster's owner end a device's unfinished legs, and store every pass that it took from them.
+
+Only then is the ledger's count of that device's stored examples final, so that its next leg can leave them out.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import NoReturn, Self
+
+from msgspec import Struct, msgpack
+
+from fleettune.store.bus import Bus
+
+_ASKED, _ANSWERED = "settle", "settled"
+ASK_EVERY_S, MOST_ASKS = 0.25, 12
+"""A check-in may then be held as long as usual, and is still answered before its device gives up."""
+
+
+class Unfinished(Struct, frozen=True, array_like=True):
+    cluster: str
+    term: int
+    device: str
+    through: int
+    """No later leg is meant."""
+
+
+class Settling:
+    """The coordinator's side."""
+
+    def __init__(self, bus: Bus) -> None:
+        self._bus, self._answers = bus, dict[Unfinished, asyncio.Future[int]]()
+
+    @classmethod
+    async def on(cls, bus: Bus) -> Self:
+        await bus.subscribe(_ANSWERED, (settling := cls(bus))._hear)
+        return settling
+
+    async def settle(self, legs: Unfinished) -> int | None:
+        """The sequence by which the ledger has all of their passes, or None if it may not have them yet."""
+        answer = self._answers[legs] = asyncio.Future[int]()
+        try:
+            for _ in range(MOST_ASKS):
+                await self._bus.publish(_ASKED, msgpack.encode(legs))
+                await asyncio.wait([answer], timeout=ASK_EVERY_S)
+                if answer.done():
+                    return answer.result()
+        finally:
+            self._answers.pop(legs, None)
+        return None
+
+    def _hear(self, message: bytes) -> None:
+        legs, sequence = msgpack.decode(message, type=tuple[Unfinished, int])
+        if answer := self._answers.pop(legs, None):
+            answer.set_result(sequence)
+
+
+async def answer_coordinators(bus: Bus, settle: Callable[[Unfinished], int | None]) -> NoReturn:
+    """The aggregator's side. `settle` ends those legs, and returns what `Settling.settle` does."""
+    asked = asyncio.Queue[bytes]()
+    await bus.subscribe(_ASKED, asked.put_nowait)
+    while True:
+        legs = msgpack.decode(await asked.get(), type=Unfinished)
+        if sequence := settle(legs):
+            await bus.publish(_ANSWERED, msgpack.encode((legs, sequence)))
