@@ -13,6 +13,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Upgrades](upgrades.md): a frozen release replays its own log, and how three machines change stores without a channel between them.
 - [The store's gate](store-gate.md): what an old or empty disk does to NATS, and how a node was held back while NATS kept the log.
 - [The log in segments of our own](log-segments.md): why NATS only orders it, and what that made of the gate.
+- [A model of the store's recovery](recovery-model.md): a seeded search of crashes and bad disks, and the lineage that it led to.
 - [Blobs as files](blobs-as-files.md): a folder, three copies with no consensus, or a bucket; and slow links between servers.
 - [Versions by a budget](versions-by-a-budget.md): bytes against the time that devices wait for receipts.
 - [The store's client](store-client.md): reading by number, and when to send again.

@@ -292,3 +292,10 @@ The rest were found while those were mended, or were known limits. What is open 
 | 285 | [The wait to be counted spent a device's byte cap](285-the-wait-to-be-counted-spent-a-byte-cap.md) | mended |
 | 286 | [A retired cluster's heir with no witnesses had every night held](286-an-heir-with-no-witnesses-had-every-night-held.md) | mended |
 | 287 | [A retired cluster's successor was held, and another task's adapter stood in](287-a-successor-was-held-and-another-tasks-adapter-stood-in.md) | mended |
+| 380 | [A node with an empty disk said that it had caught up before it knew of a restore](380-a-rejoined-disk-lacked-a-restores-note.md) | mended |
+| 381 | [One damaged entry stopped the store, after a crash as a generation began](381-one-damaged-entry-stopped-the-store.md) | mended |
+| 382 | [A crash in a store's first moments needed an operator](382-a-crash-in-the-first-boot-needed-an-operator.md) | mended |
+| 383 | [Running nodes whose files were deleted in turn lost the whole ledger](383-emptied-running-nodes-lost-the-ledger.md) | mended |
+| 384 | [An upgrade to a mistyped bucket was stuck](384-an-upgrade-to-a-mistyped-bucket-was-stuck.md) | mended |
+| 385 | [A bad sector, a stray file or a moment without file handles was misread among the blobs](385-errors-of-the-blobs-folder-were-misread.md) | mended |
+| 386 | [A restore's mark came back, and stopped the store for good](386-a-restores-mark-came-back.md) | mended |

@@ -1,23 +1,27 @@
 """What holds of blobs wherever they are kept: in a folder, on three nodes, or in a bucket."""
 
 import asyncio
+import errno
 import hashlib
+import io
 import os
 import secrets
 import shutil
 from contextlib import ExitStack, asynccontextmanager
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 
 from fleettune.errors import UserError
 from fleettune.store.blobs import calls, quorum
+from fleettune.store.blobs.folder import Folder
 from fleettune.store.blobs.node import check_blobs_place
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.identity import join_store
 from fleettune.store.layout import Address
 from tests.support.blob_nodes import STORE, running_blob_nodes, until
-from tests.support.s3 import BUCKET, running_s3
+from tests.support.s3 import BUCKET, running_s3, write_credentials
 from tests.support.slow_link import slow_link
 from tests.support.store import NODES, reserve_ports
 
@@ -35,7 +39,8 @@ def s3(tmp_path_factory):
 def settings(request, place, tmp_path):
     if place != "s3":
         return {"blobs": place}
-    (server := request.getfixturevalue("s3")).write_credentials(tmp_path)
+    server = request.getfixturevalue("s3")
+    write_credentials(tmp_path)
     return {"blobs": f"s3://{BUCKET}/tests/{secrets.token_hex(4)}", "s3_endpoint": server.endpoint}
 
 
@@ -124,6 +129,37 @@ async def test_a_blob_with_no_sound_copy_is_missing_and_named_by_the_scrub_until
         assert await blobs.get(key) == data and await blobs.scrub() == []
 
 
+class FailingFile(io.FileIO):
+    def read(self, size):
+        raise OSError(errno.EIO, "Input/output error")
+
+
+@pytest.mark.parametrize("place", ["folder", "nodes"])
+async def test_a_bad_sector_is_damage_and_a_lack_of_file_handles_is_not(tmp_path, settings, monkeypatch):
+    monkeypatch.setattr(quorum, "PATIENCE_S", 0.5)
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        key = await (blobs := nodes.client()).put("state.1", b"sound")
+        assert await blobs.scrub() == []
+        with monkeypatch.context() as patch, pytest.raises(StoreUnavailable, match="Too many open files"):
+            patch.setattr(Folder, "_open", Mock(side_effect=OSError(errno.EMFILE, "Too many open files")))
+            await blobs.get(key)
+        assert await blobs.get(key) == b"sound"
+        monkeypatch.setattr(Folder, "_open", lambda folder, name: FailingFile(folder.root / name))
+        with pytest.raises(BlobMissing):
+            await blobs.get(key)
+        assert key in (await blobs.scrub())[0]
+
+
+@pytest.mark.parametrize("place", ["folder", "nodes"])
+async def test_a_stray_file_among_the_blobs_is_left_alone(tmp_path, settings):
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        key = await (blobs := nodes.client()).put("half.1", b"kept")
+        for path in list(tmp_path.rglob(f"{key}*")):
+            path.with_name("README").touch()
+            path.with_name(f"{key}.bak").touch()
+        assert await blobs.keys() == [key] and await blobs.scrub() == []
+
+
 @pytest.mark.parametrize("place", ["folder"])
 async def test_one_machine_writes_a_blob_once_and_a_missing_folder_is_never_taken_for_an_empty_one(
     tmp_path, settings, monkeypatch
@@ -171,7 +207,7 @@ async def test_a_bucket_needs_its_credentials_file_and_wrong_keys_are_never_take
         (tmp_path / "s3.toml").write_text('access_key_id = "only"')
         with pytest.raises(UserError, match="secret_access_key"):
             await nodes.start(0)
-        s3.write_credentials(tmp_path, secret="mistyped")
+        write_credentials(tmp_path, secret="mistyped")
         await nodes.start(*NODES)
         for call in (blobs.keys(), blobs.put("half.2", b""), blobs.get(key)):
             with pytest.raises(StoreUnavailable, match="the bucket says") as failure:

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from fleettune.store.generation import STREAM_BYTES
 from fleettune.store.node import StoreNode, check_place
@@ -48,6 +49,22 @@ async def test_a_follower_that_is_damaged_while_it_runs_mends_itself_unasked(tmp
         async with asyncio.timeout(60):
             while [each.data for each in entries_on(Segments(node.data_folder))] != entries:
                 await asyncio.sleep(0.2)
+        await assert_every_node_holds(trio, entries)
+
+
+async def test_running_nodes_that_lose_every_file_in_turn_keep_the_log_through_a_restart(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        entries = await fill(trio, 20, 60)
+        for node in trio.nodes:
+            trio.pause(node.index)
+            for path in node.data_folder.iterdir():
+                path.unlink()
+            trio.resume(node.index)
+            async with asyncio.timeout(60):
+                while [each.data for each in entries_on(Segments(node.data_folder))] != entries:
+                    await asyncio.sleep(0.2)
+        trio.kill(*NODES)
+        trio.start(*NODES)
         await assert_every_node_holds(trio, entries)
 
 
@@ -98,6 +115,26 @@ async def test_a_flipped_bit_in_an_entry_that_only_two_nodes_have_loses_nothing(
         entries += await fill(trio, 20, 60)
         trio.kill(0, 1)
         flip_a_bit(trio.nodes[0], entries[place])
+        trio.start(*NODES)
+        await assert_every_node_holds(trio, entries)
+
+
+async def test_a_disk_that_crashed_as_a_generation_began_still_mends_the_one_that_got_further(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        await trio.make_leader(0)
+        entries = await fill(trio, 3, 60)
+        trio.kill(2)
+        entries += await fill(trio, 1, 60)
+        trio.kill(0, 1)
+        before = [trio.copy_disk(index, tmp_path / f"before{index}") for index in NODES]
+        trio.start(*NODES)
+        await trio.wait_until_level()
+        trio.kill(*NODES)
+        for node in trio.nodes[1:]:  # as if they had crashed once the gate had let them in
+            entered = replace(Segments(node.data_folder).marks, level=0, last=0)
+            trio.swap_disk(node.index, before[node.index])
+            Segments(node.data_folder).write((), entered)
+        flip_a_bit(trio.nodes[0], entries[-1])
         trio.start(*NODES)
         await assert_every_node_holds(trio, entries)
 

@@ -11,7 +11,7 @@ from fleettune.store.generation import Generation
 from fleettune.store.segments import Marks
 from fleettune.store.startup.rules import STALL_S, Decision, Report, Step, decide, has_stalled, must_stop
 
-OF_THREE, OF_TWO = Generation(7, 0, 0), Generation(7, 0, 0, members=(0, 1))
+OF_THREE, OF_TWO = Generation(7, 0), Generation(7, 0, members=(0, 1))
 
 
 def stopped(index: int, last: int, level: int = 5, **details) -> Report:
@@ -52,7 +52,7 @@ def test_no_one_bad_disk_costs_a_confirmed_entry_or_stops_the_store(lasts, bad, 
 
 def test_a_later_generations_log_wins_over_a_longer_one_that_it_left_behind():
     generation = agreed(stopped(0, 90, level=4), stopped(1, 50), stopped(2, 40)).generation
-    assert generation and (generation.base, generation.parent) == (50, 5) and generation.number > 5
+    assert generation and generation.base == 50 and generation.number > 5
 
 
 def test_a_generation_is_above_any_that_a_disk_has_joined_whatever_the_clocks_say():
@@ -99,7 +99,7 @@ def test_two_nodes_go_on_alone_only_on_the_operators_word_for_both():
 
 def test_a_node_joins_only_two_peers_that_run_one_generation_of_three():
     assert decide(stopped(2, 9), [running(0), running(1)]).step is Step.JOIN
-    for peers in ([running(0), running(1, Generation(8, 0, 0))], [running(0, OF_TWO), running(1, OF_TWO)]):
+    for peers in ([running(0), running(1, Generation(8, 0))], [running(0, OF_TWO), running(1, OF_TWO)]):
         assert decide(stopped(2, 9), peers).step is Step.WAIT
 
 
@@ -118,7 +118,7 @@ def test_an_invitation_ends_with_the_spell_that_it_was_made_for():
         (running(0), [running(1), stopped(2, 0, is_vouched=True)], False),
         (running(0), [None, None], False),
         (running(0), [None, stopped(2, 0, is_vouched=True)], True),
-        (running(0), [running(1, Generation(8, 0, 0)), None], True),
+        (running(0), [running(1, Generation(8, 0)), None], True),
         (running(0, OF_TWO), [running(1, OF_TWO), None], False),
         (running(0, OF_TWO), [running(1, OF_TWO), empty(2)], True),
     ],

@@ -16,7 +16,7 @@ from fleettune.store.replica import Disk
 from fleettune.store.segments import Marks, Segments
 from fleettune.store.startup.gate import Gate
 from fleettune.store.startup.rules import Report, Step, decide, must_stop
-from tests.support.store import NODES, Trio, running_trio
+from tests.support.store import NODES, Trio, is_whole, running_trio
 from tests.support.store_traffic import get_when_served, read_log
 
 
@@ -72,6 +72,20 @@ async def test_a_store_knows_those_that_it_replaces_through_a_restart_and_a_back
         replaced = {first.identity, "unknown-to-the-backup"}
         assert all(Segments(node.data_folder).marks.replaces == replaced for node in trio.nodes)
         assert set((await back_up(second, tmp_path / "second")).history) == {second.identity, *replaced}
+
+
+async def test_an_empty_disk_knows_the_replaced_stores_before_its_node_says_that_it_has_caught_up(tmp_path):
+    async with running_trio(tmp_path, relayed=True) as trio:
+        await (await trio.connect()).replace(["earlier"])
+        trio.kill(0)
+        trio.swap_disk(0, None)
+        for way in (0, 1), (0, 2), (1, 0), (2, 0):
+            trio.relays[way][1].cut()  # its routes, so that it never hears a running peer's status
+        trio.start(0)
+        async with asyncio.timeout(120), trio.stream() as stream:
+            while not await is_whole(stream.links[0]):
+                await asyncio.sleep(0.1)
+        assert Segments(trio.nodes[0].data_folder).marks.replaces == {"earlier"}
 
 
 async def test_a_client_of_an_earlier_store_neither_deletes_nor_writes_nor_reads(tmp_path):
@@ -133,7 +147,7 @@ async def test_a_node_that_was_replaced_does_not_run_beside_its_successor(tmp_pa
         gate = Gate(node := replace(trio.nodes[2], folder=folder, listen_host="127.0.0.2"), disk := Disk(node))
         if was_running:
             await disk.open()
-            gate._report = Report(2, "its spell", generation=Generation(1, 0, 0))
+            gate._report = Report(2, "its spell", generation=Generation(1, 0))
             await asyncio.wait_for(gate.wait_for_call_to_stop(SimpleNamespace(progress=0, confirmed=0)), 60)
         else:
             starting = asyncio.create_task(gate.wait_for_leave_to_start())
@@ -187,10 +201,10 @@ def test_stores_of_which_neither_replaces_the_other_are_left_to_the_operator(wor
 
 
 def test_a_restored_disk_does_not_give_way_to_running_peers_of_the_store_that_it_replaced():
-    peers = [replace(disk(index, "1"), generation=Generation(1, 0, 0)) for index in (1, 2)]
+    peers = [replace(disk(index, "1"), generation=Generation(1, 0)) for index in (1, 2)]
     assert decide(disk(0, "2", replaces="1"), peers).step is Step.WAIT
 
 
 def test_a_running_node_whose_peers_have_begun_another_store_stops():
-    sleeper, *peers = (replace(disk(index, word), generation=Generation(1, 0, 0)) for index, word in enumerate("122"))
+    sleeper, *peers = (replace(disk(index, word), generation=Generation(1, 0)) for index, word in enumerate("122"))
     assert must_stop(sleeper, peers) and not must_stop(peers[0], [sleeper, peers[1]])

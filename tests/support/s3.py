@@ -39,10 +39,6 @@ class S3:
             retry_config={"max_retries": 0},
         )
 
-    def write_credentials(self, folder: Path, secret: str = SECRET) -> None:
-        folder.mkdir(parents=True, exist_ok=True)
-        (folder / "s3.toml").write_text(f'access_key_id = "{ACCESS_KEY}"\nsecret_access_key = "{secret}"\n')
-
     @contextmanager
     def paused(self) -> Iterator[None]:
         self.process.send_signal(signal.SIGSTOP)
@@ -50,6 +46,11 @@ class S3:
             yield
         finally:
             self.process.send_signal(signal.SIGCONT)
+
+
+def write_credentials(folder: Path, secret: str = SECRET) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "s3.toml").write_text(f'access_key_id = "{ACCESS_KEY}"\nsecret_access_key = "{secret}"\n')
 
 
 @contextmanager

@@ -28,6 +28,7 @@ from fleettune.lab.emulator.faults.slow_disk import delay_syncs, seconds_in
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.layout import Address
+from fleettune.store.link import Link
 from fleettune.store.log import status_of_node
 from fleettune.store.node import StoreNode, run_store_node
 from fleettune.store.stream import Stream, open_stream
@@ -211,8 +212,14 @@ async def _all_serve(stream: Stream) -> bool:
     with suppress(StoreUnavailable):
         end = await stream.end()
         await asyncio.sleep(0.05)
-        statuses = [await status_of_node(link, 1.0) for link in stream.links]
-        return all(each.is_whole and each.confirmed >= end for each in statuses)
+        return all([await is_whole(link, end) for link in stream.links])
+    return False
+
+
+async def is_whole(link: Link, through: int = 0) -> bool:
+    """Whether that node says that it has caught up."""
+    with suppress(StoreUnavailable):
+        return (status := await status_of_node(link, 1.0)).is_whole and status.confirmed >= through
     return False
 
 

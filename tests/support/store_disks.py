@@ -5,8 +5,10 @@ import os
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fleettune.store.entries import Stored
-from fleettune.store.segments import MARKS_FILE, Marks, Segments, files_in
+from fleettune.store.segments import MARKS_FILE, Segments, files_in
 from fleettune.store.server import StoreNode
 from tests.support.store import NODES, Trio
 from tests.support.store_traffic import read_log
@@ -58,7 +60,7 @@ def rewrite_disk(node: StoreNode, kept: slice) -> None:
     for path in [*files_in(node.data_folder), *node.data_folder.glob(MARKS_FILE)]:
         path.unlink()
     Segments(node.data_folder).write(
-        entries, Marks(joined=segments.marks.joined, level=segments.marks.level if entries else 0)
+        entries, replace(segments.marks, level=segments.marks.level if entries else 0, last=0)
     )
 
 

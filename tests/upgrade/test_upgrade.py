@@ -3,12 +3,15 @@
 import hashlib
 import json
 import shutil
+import socket
 import tempfile
 from pathlib import Path
 
 import pytest
 
 from fleettune.store.folder_format import FORMAT
+from fleettune.upgrade.staging import KEPT
+from tests.support.s3 import write_credentials
 from tests.support.site import Site, until
 from tests.upgrade.fixture import DEVICES, EXAMPLES_A_NIGHT, FROZEN, TASKS, add_examples, stored_site
 
@@ -97,9 +100,19 @@ def test_an_old_backup_is_restored_with_its_carried_update(site):
     assert_all_is_saved_once(site, nights=3, held_back_before=12)
 
 
-def test_a_node_stays_on_its_own_disk_and_an_old_device_is_told_and_counted(site):
+def test_a_wrong_bucket_costs_nothing_a_node_stays_on_its_own_disk_and_an_old_device_is_told(site):
     node, disk = site.folder / "servers/store-3", site.folder / "disk"
     node.symlink_to(node.rename(disk))
+    settings = (site.folder / "cluster.toml").read_text()
+    with socket.socket() as nobody:
+        nobody.bind(("127.0.0.1", 0))
+        endpoint = f"http://127.0.0.1:{nobody.getsockname()[1]}"
+        site.edit("[store]", f'[store]\nblobs = "s3://mistyped"\ns3_endpoint = "{endpoint}"')
+        for keys in site.folder.glob("keys/*/"):
+            write_credentials(keys)
+        assert "the bucket says" in site.run("upgrade", code=1)
+    assert not list(site.folder.glob(f"servers/{KEPT}/backup-*"))
+    (site.folder / "cluster.toml").write_text(settings)
     site.run("upgrade")
     assert node.is_symlink() and (disk / f"format-{FORMAT}").exists()
 

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Container, Iterable
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
 from fleettune.store.client import Store
-from fleettune.store.labels import EVALUATION, HALF, VERSION, Label
+from fleettune.store.labels import EVALUATION, HALF, RESTORING, VERSION, Label
 from fleettune.store.versions import lower_key
 
 
@@ -26,7 +26,7 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
             return label.number <= state.number and label.number not in live_legs
         if label.kind.startswith(VERSION) and (cluster := state.clusters.get(label.kind.removeprefix(VERSION))):
             return label.number <= cluster.head.generation and key not in live_keys
-        return False
+        return label.kind == RESTORING and label.number < state.sequence
 
     return [key for key, label in labels.items() if is_dead(key, label)]
 

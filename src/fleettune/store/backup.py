@@ -17,15 +17,15 @@ from fleettune.errors import UserError
 from fleettune.store.blobs import key_of
 from fleettune.store.client import Store
 from fleettune.store.errors import BlobMissing
-from fleettune.store.labels import RESTORING
+from fleettune.store.labels import RESTORING, Label
 from fleettune.store.log import Entry, Extent
+from fleettune.store.snapshots import restore_marks
 from fleettune.wire.files import replace_file
 
 _MANIFEST, _LOG, _BLOBS, _UNFINISHED = "manifest.json", "log.bin", "blobs", "unfinished-backup"
 _HEADER = struct.Struct("<QdI")  # sequence, time, length
 _ENTRIES_IN_FLIGHT = 128
 _PRIVATE = 0o600
-_RESERVED = f"{RESTORING}.1"
 
 
 @dataclass(frozen=True)
@@ -127,10 +127,11 @@ def _claimed(folder: Path) -> Iterator[None]:
             (folder / _UNFINISHED).unlink()
 
 
-async def reserve_for_restore(store: Store) -> None:
-    """Marks a store that is empty, so that no server begins a new ledger in it. Checking a backup can take minutes."""
+async def reserve_for_restore(store: Store) -> str | None:
+    """Marks a store that is empty, so that no server begins a new ledger in it, and returns the mark's key."""
     if not await store.log.last_sequence() and not await store.blobs.keys():
-        await store.blobs.put(_RESERVED, b"")
+        return await store.blobs.put(str(Label(RESTORING, 0)), b"")
+    return None
 
 
 async def restore(
@@ -142,18 +143,16 @@ async def restore(
     store, and the `earlier` ones.
     """
     backup = await asyncio.to_thread(verified, folder)
-    label, content = f"{RESTORING}.0", json.dumps(asdict(backup)).encode()
-    mark, present, keys = await key_of(label, content), await store.log.extent(), await store.blobs.keys()
-    reserved = {await key_of(_RESERVED, b"")}.intersection(keys)
+    label, content = str(Label(RESTORING, backup.last_sequence)), json.dumps(asdict(backup)).encode()
+    mark, present = await key_of(label, content), await store.log.extent()
+    keys = {key for key in await store.blobs.keys() if Label.of(key).kind != RESTORING}
     is_untrimmed = present.first == backup.first_sequence or not present.last
-    has_no_more = is_untrimmed and present.last <= backup.last_sequence and set(keys) <= {*backup.blobs, *reserved}
-    if not ((mark in keys or has_no_more) and await _agrees_with(store, present, folder)):
+    has_no_more = is_untrimmed and present.last <= backup.last_sequence and keys <= set(backup.blobs)
+    if not ((mark in await restore_marks(store) or has_no_more) and await _agrees_with(store, present, folder)):
         raise UserError(
             "The store already holds another log, or this backup in full: restore into nodes with empty folders."
         )
     await store.blobs.put(label, content)
-    for key in reserved:
-        await store.blobs.delete(key)
     await store.replace([*backup.history, *earlier])
     await store.log.trim(backup.first_sequence - 1)
     for key in backup.blobs:
@@ -163,7 +162,7 @@ async def restore(
         await asyncio.gather(*map(store.log.reinstate, window))
     if closing_entry is not None:
         await store.log.append(closing_entry)
-    await store.blobs.delete(mark)
+    await store.blobs.delete(*await store.blobs.keys(RESTORING))
     return backup
 
 

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 LEAST_ROOM = 64 << 20
+IS_FULL, TAKES_NO_WRITES = "its disk is full", "its disk takes no writes"
 _PROBE_FILE = "probe"
 _PAUSE_S = 1.0
 _WINDOW_S = 4.0
@@ -50,8 +51,8 @@ class DiskProbe:
                 os.fsync(file.fileno())
             is_full = shutil.disk_usage(self._path).free < LEAST_ROOM  # a write in place needs no room
         except OSError as error:
-            return f"its disk takes no writes ({error.strerror})"
-        return f"its disk is full: free {LEAST_ROOM >> 20} MB on it" if is_full else ""
+            return f"{TAKES_NO_WRITES} ({error.strerror})"
+        return f"{IS_FULL}: free {LEAST_ROOM >> 20} MB on it" if is_full else ""
 
     def _recent(self) -> list[float]:
         return [took_s for ended, took_s in self._finished if ended > time.monotonic() - _WINDOW_S]

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.layout import COMMITTED, LOG_STREAM, NODES_PER_GROUP, log_subject
+from fleettune.store.segments import Lineage, Marks
 from fleettune.store.stream import RETRY_PAUSE_S, Stream
 
 STREAM_BYTES = 128 << 20
@@ -18,9 +19,23 @@ class Generation:
     """Higher than any before it."""
     base: int
     """The log's last entry when it began."""
-    parent: int
-    """The generation of the disk that had that entry."""
+    ancestors: Lineage = Marks().lineage
+    """As far back as any founder's disk needs."""
     members: tuple[int, ...] = tuple(range(NODES_PER_GROUP))
+
+    @property
+    def lineage(self) -> Lineage:
+        return (*self.ancestors, (self.number, self.base))
+
+    @property
+    def is_pair(self) -> bool:
+        return len(self.members) < NODES_PER_GROUP
+
+    def credited(self, marks: Marks, level_peers: int) -> Marks:
+        """A running disk's marks. One that began empty counts again once nothing can rest on what it forgot."""
+        if marks.last >= self.base:
+            return marks.merged(Marks(joined=self.number, level=self.number))
+        return marks.merged(Marks(joined=self.number)) if level_peers > 1 else marks
 
 
 async def create_stream(stream: Stream, generation: Generation) -> None:

@@ -28,8 +28,12 @@ def join_store(data_folder: Path, identity: str) -> Path | None:
     aside = data_folder.rename(data_folder.with_name(f"aside-{new_stamp()}")) if data_folder.exists() else None
     data_folder.mkdir()
     sync_folder_of(data_folder)
-    replace_file(data_folder / f"{_FILE_PREFIX}{identity}", b"")
+    note_identity(data_folder, identity)
     return aside
+
+
+def note_identity(data_folder: Path, identity: str) -> None:
+    replace_file(data_folder / f"{_FILE_PREFIX}{identity}", b"")
 
 
 def cluster_name(generation: int, identity: str) -> str:

@@ -87,7 +87,8 @@ class Log:
 
     async def replace(self, stores: Iterable[str]) -> None:
         """From now on, a disk of one of those stores gives way to this one's."""
-        await self._note(Note(replaces=frozenset(stores)))
+        await self._note(note := Note(replaces=frozenset(stores)))
+        await self._note(note)  # the first to answer may have lost its disk, and rejoined, before any peer had heard
 
     async def replaced(self) -> frozenset[str]:
         await self.extent()

@@ -8,13 +8,14 @@ import shutil
 import signal
 import socket
 import subprocess
+from collections.abc import Callable
 from typing import IO
 
-from fleettune.errors import UserError
+from fleettune.errors import UserError, first_of
 from fleettune.store.blobs.node import BlobNode, check_blobs_place, running_blob_node
 from fleettune.store.disk_probe import LEAST_ROOM, DiskProbe
 from fleettune.store.folder_format import check_format, note_format
-from fleettune.store.generation import Generation, create_stream
+from fleettune.store.generation import create_stream
 from fleettune.store.identity import identity_of, join_store, new_stamp
 from fleettune.store.link import Link
 from fleettune.store.replica import Disk, Replica
@@ -54,7 +55,7 @@ async def run_store_node(node: StoreNode, probe: DiskProbe | None = None) -> Non
                     try:
                         await _serve(node, gate, disk, blobs, lock)
                     except* OSError as errors:
-                        logger.error("%s: its disk has failed (%s); mend %s", node.name, _first(errors), node.folder)
+                        logger.error("%s: its disk has failed (%s); mend %s", node.name, first_of(errors), node.folder)
                         gate.fall_silent()
                         await asyncio.sleep(1)
                     gate.fall_silent()
@@ -64,9 +65,13 @@ async def run_store_node(node: StoreNode, probe: DiskProbe | None = None) -> Non
 async def _serve(node: StoreNode, gate: Gate, disk: Disk, blobs: BlobNode, lock: IO[bytes]) -> None:
     """Runs in one generation, from the gate's leave until there is a reason to stop."""
     generation, is_founder = await gate.wait_for_leave_to_start()
-    blobs.use(identity_of(node.data_folder))
+    blobs.use(identity := disk.segments.identity)
+
+    def configure() -> None:
+        write_configuration(node, identity, generation, gate.routes.write(node.folder.resolve()))
+
     gate.routes.changed.clear()
-    await asyncio.to_thread(_configure, node, generation, gate.routes)
+    await asyncio.to_thread(configure)
     async with running_server(node, lock) as server:
         link = Link(node.local_address, tls_context(node.credentials_folder))
         replica = Replica(node, disk, generation, link)
@@ -80,7 +85,7 @@ async def _serve(node: StoreNode, gate: Gate, disk: Disk, blobs: BlobNode, lock:
             async with asyncio.TaskGroup() as tasks:
                 endings = list(map(tasks.create_task, [wait_for_exit(server), gate.wait_for_call_to_stop(replica)]))
                 chores = list(
-                    map(tasks.create_task, [replicate(), _follow_peers(node, generation, gate.routes, link, server)])
+                    map(tasks.create_task, [replicate(), _follow_peers(configure, gate.routes, link, server)])
                 )
                 await asyncio.wait(endings, return_when=asyncio.FIRST_COMPLETED)
                 for task in endings + chores:
@@ -92,7 +97,7 @@ async def _serve(node: StoreNode, gate: Gate, disk: Disk, blobs: BlobNode, lock:
 
 
 async def _follow_peers(
-    node: StoreNode, generation: Generation, routes: Routes, link: Link, server: subprocess.Popen[bytes]
+    configure: Callable[[], None], routes: Routes, link: Link, server: subprocess.Popen[bytes]
 ) -> None:
     """Has the server reload its settings whenever a peer has a new gate."""
     while not link.is_up:  # the signal would end a server that has only just begun
@@ -100,15 +105,11 @@ async def _follow_peers(
     while await routes.changed.wait():
         routes.changed.clear()
         try:
-            await asyncio.to_thread(_configure, node, generation, routes)
+            await asyncio.to_thread(configure)
             server.send_signal(signal.SIGHUP)
         except OSError:
             routes.changed.set()
         await asyncio.sleep(_RELOAD_S)
-
-
-def _configure(node: StoreNode, generation: Generation, routes: Routes) -> None:
-    write_configuration(node, generation, routes.write(node.folder.resolve()))
 
 
 async def _wait_for_room(node: StoreNode) -> None:
@@ -130,10 +131,6 @@ def _prepare_disk(node: StoreNode) -> str | None:
     except OSError as error:
         return f"the disk takes no writes ({error.strerror}); mend {node.folder}"
     return None
-
-
-def _first(error: BaseException) -> BaseException:
-    return _first(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
 
 
 async def _take(lock: IO[bytes], node: StoreNode) -> None:

@@ -21,7 +21,7 @@ from nats.aio.msg import Msg
 from fleettune.store import layout
 from fleettune.store.entries import Batch, Note, Status, Stored, decode_batch, encode, room_for, unbroken
 from fleettune.store.generation import Generation
-from fleettune.store.identity import identity_of, join_store
+from fleettune.store.identity import join_store
 from fleettune.store.link import Link, NoAnswer
 from fleettune.store.segments import SEGMENT_BYTES, Marks, Segments
 from fleettune.store.server import StoreNode
@@ -80,8 +80,6 @@ class Replica:
         """Ends only with `OSError`, in a group, if the disk fails."""
         for peer in set(self._generation.members) - {self._node.index}:
             await self._link.listen(layout.status_subject(peer), self._on_status)
-        if not await self._shares_the_history():
-            await self._disk.start_empty(identity_of(self._node.data_folder))
         async with asyncio.TaskGroup() as tasks:
 
             def answering(answer: Callable[[bytes], Coroutine[Any, Any, list[Stored]]]) -> Callable[[Msg], None]:
@@ -130,23 +128,6 @@ class Replica:
     def _heard(self) -> list[Status]:
         return [status for heard_at, status in self._peers.values() if heard_at > time.monotonic() - _HEARD_WITHIN_S]
 
-    async def _shares_the_history(self) -> bool:
-        """Whether this disk's entries begin the generation's log. Those of a disk that was away may not.
-
-        The last entry decides, since no two histories have the same one under the same number.
-        """
-        marks, generation = self._marks, self._generation
-        if marks.level == generation.number or not marks.last:
-            return True
-        if marks.last > generation.base or marks.level == generation.parent:
-            return marks.last <= generation.base
-        own = await asyncio.to_thread(self._disk.segments.read, marks.last - 1)
-        while self._noted.trimmed < marks.last:
-            if theirs := await self._fetch(marks.last - 1):
-                return own == theirs[:1]
-            await asyncio.sleep(BEAT_S)
-        return True
-
     def _on_committed(self, message: Msg) -> None:
         self._ordered.append(_entry(message))
         self._to_write.set()
@@ -177,10 +158,7 @@ class Replica:
             repeated = self._next_ordered(last)
             entries = repeated or (await self._fetch(last) if may_be_behind or self._ordered else [])
             marks = self._marks.merged(self._noted).merged(Marks(last=last + len(entries)))
-            if marks.last >= self._generation.base:
-                marks = marks.merged(Marks(joined=self._generation.number, level=self._generation.number))
-            elif sum(status.is_level for _, status in self._peers.values()) > 1:  # so nothing rests on what it forgot
-                marks = marks.merged(Marks(joined=self._generation.number))
+            marks = self._generation.credited(marks, sum(status.is_level for _, status in self._peers.values()))
             if marks != self._marks:
                 await self._disk.run(self._disk.segments.write, entries, marks)
                 self._unconfirmed.extend(repeated)

@@ -18,7 +18,7 @@ from pathlib import Path
 import msgspec
 
 from fleettune.store.entries import Stored, encode, room_for, unbroken
-from fleettune.store.identity import identity_of
+from fleettune.store.identity import identity_of, note_identity
 from fleettune.wire.files import sync_folder_of
 
 SEGMENT_BYTES = 1 << 20
@@ -26,6 +26,8 @@ MARKS_FILE = "marks"
 
 Span = tuple[int, int]
 """A first and a last entry."""
+Lineage = tuple[tuple[int, int], ...]
+"""Generations, oldest first, each as its number and its base: how many entries it took over from the one before."""
 
 _HEADER = struct.Struct("<8sII")  # the store's signature, the length, the CRC-32
 _SLOWEST_BYTES_PER_S = 40e6
@@ -42,6 +44,8 @@ class Marks(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
     last: int = 0
     replaces: frozenset[str] = frozenset()
     """The stores that a restore put this one in place of."""
+    lineage: Lineage = ((0, 0),)
+    """That of the latest generation which it has entered. Its entries begin that generation's log."""
 
     def merged(self, other: "Marks") -> "Marks":
         return Marks(
@@ -50,6 +54,7 @@ class Marks(msgspec.Struct, array_like=True, frozen=True, kw_only=True):
             trimmed=max(self.trimmed, other.trimmed),
             last=max(self.last, other.last, other.trimmed),
             replaces=self.replaces | other.replaces,
+            lineage=max(self.lineage, other.lineage, key=lambda each: each[-1]),
         )
 
 
@@ -89,11 +94,12 @@ class Segments:
         """Reads and checks every file."""
         self.holes, self.room = tuple[Span, ...](), 0
         self._folder = data_folder
-        self._signature = hashlib.sha256(identity_of(data_folder).encode()).digest()[:8]
+        self.identity = identity_of(data_folder)
+        self._signature = hashlib.sha256(self.identity.encode()).digest()[:8]
         self._files: dict[Path, _File] = {}
         self._suspects: set[Path] = set()
         self._current: Path | None = None
-        self.marks = self._copied = self._scan(data_folder / MARKS_FILE, 0)[1]
+        self.marks = self._scan(data_folder / MARKS_FILE, 0)[1]
         for path in reversed(paths := files_in(data_folder)):  # the newest first, since it knows of the trim
             self._files[path], marks = self._scan(path, self.marks.trimmed)
             self.marks = self.marks.merged(marks)
@@ -129,14 +135,16 @@ class Segments:
         return []
 
     def inspect(self) -> None:
-        """Finds the holes in each file that has gone, been changed by another, or failed a read. Copies the marks."""
+        """Finds the holes in each file that has gone, been changed by another, or failed a read. Mends the rest."""
         suspects, self._suspects = self._suspects, set()
         if harmed := [path for path, file in self._files.items() if path in suspects or _is_changed(path, file)]:
             self._files |= {path: self._scan(path, self.marks.trimmed)[0] for path in harmed}
             self._current = None
             self.write()  # the marks may have been in one of them
             self._count()
-        if self._copied != self.marks:
+        if identity_of(self._folder) != self.identity:
+            note_identity(self._folder, self.identity)
+        if self._scan(self._folder / MARKS_FILE, 0)[1] != self.marks:
             self.copy_marks()
 
     def copy_marks(self) -> None:
@@ -146,7 +154,6 @@ class Segments:
             file.write(self._framed(_Frame(self.marks, 0, 0, 0, msgspec.Raw(encode([])))))
             file.flush()
             os.fdatasync(file.fileno())
-        self._copied = self.marks
 
     def _framed(self, frame: _Frame) -> bytes:
         payload = encode(frame)

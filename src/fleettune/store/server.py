@@ -17,7 +17,7 @@ from typing import IO, Any
 from fleettune.errors import UserError
 from fleettune.orphans import die_with
 from fleettune.store.generation import STREAM_BYTES, Generation
-from fleettune.store.identity import cluster_name, identity_of
+from fleettune.store.identity import cluster_name
 from fleettune.store.layout import BUS_PREFIX, ECHO, LARGEST_MESSAGE, NOTE, READ, Address, server_name
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE
 
@@ -87,7 +87,7 @@ class StoreNode:
         return self.folder / "nats.log"
 
 
-def _configuration(node: StoreNode, generation: Generation, route_tls: dict[str, Any]) -> dict[str, Any]:
+def _configuration(node: StoreNode, identity: str, generation: Generation, route_tls: dict[str, Any]) -> dict[str, Any]:
     credentials = node.credentials_folder.resolve()
     tls = {
         "cert_file": str(credentials / CERTIFICATE_FILE),
@@ -112,7 +112,7 @@ def _configuration(node: StoreNode, generation: Generation, route_tls: dict[str,
             "max_file_store": STREAM_BYTES,
         },
         "cluster": {
-            "name": cluster_name(generation.number, identity_of(node.data_folder)),
+            "name": cluster_name(generation.number, identity),
             "listen": f"{node.listen_host}:{node.address.route_port}",
             "routes": [f"tls://{peer.host}:{peer.route_port}" for peer in peers],
             "no_advertise": True,
@@ -125,8 +125,8 @@ def _configuration(node: StoreNode, generation: Generation, route_tls: dict[str,
     }
 
 
-def write_configuration(node: StoreNode, generation: Generation, route_tls: dict[str, Any]) -> None:
-    settings = _configuration(node, generation, route_tls)
+def write_configuration(node: StoreNode, identity: str, generation: Generation, route_tls: dict[str, Any]) -> None:
+    settings = _configuration(node, identity, generation, route_tls)
     node.server_settings.write_text(json.dumps(settings, indent=2, ensure_ascii=False))
 
 

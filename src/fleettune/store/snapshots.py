@@ -14,7 +14,7 @@ from fleettune.ledger.state import State
 from fleettune.ledger.versioning import RULES, check_rules, version_of
 from fleettune.store.client import Store
 from fleettune.store.errors import BlobMissing
-from fleettune.store.labels import RESTORING, SNAPSHOT
+from fleettune.store.labels import RESTORING, SNAPSHOT, Label
 
 log = logging.getLogger(__name__)
 
@@ -94,8 +94,14 @@ async def catch_up(store: Store, state: State) -> None:
             rules.apply(state, entry.sequence, entry.time, records.decode(entry.data))
 
 
+async def restore_marks(store: Store) -> set[str]:
+    """Those of a restore that is unfinished. The log decides, since a put that was given up may land at any time."""
+    last = await store.log.last_sequence()
+    return {key for key in await store.blobs.keys(RESTORING) if Label.of(key).number >= last}
+
+
 async def check_is_whole(store: Store) -> None:
-    if await store.blobs.keys(RESTORING):
+    if await restore_marks(store):
         raise UserError(
             "A restore of this store has not finished: run `fleettune up --only store`, "
             "and the same `fleettune restore` again."

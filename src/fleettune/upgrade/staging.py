@@ -4,6 +4,7 @@ Only the folders' contents move, since a folder may be a mount point, or a link 
 """
 
 import shutil
+import zlib
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -16,14 +17,15 @@ _STAGED, _READY, _SWAPPING = "upgrade-", "upgraded", "upgrade-unfinished"
 
 
 class Staging:
-    def __init__(self, data: Path, folders: Iterable[Path]) -> None:
-        """`folders` are those in `data` that hold this machine's part of the store."""
+    def __init__(self, data: Path, folders: Iterable[Path], blobs: str = "") -> None:
+        """`folders` are those in `data` that hold this machine's part of the store. Each place for the blobs
+        is staged apart, so an upgrade that failed on one can be run again on another."""
         self._mark, self._folders = data / _SWAPPING, list(folders)
         if self.is_swapping:
             self._name = self._mark.read_text()
         else:  # by the old store's identity, so that what was staged from it never stands in for one restored since
             identities = [mark.name for folder in self._folders for mark in folder.glob("data/store-*")]
-            self._name = _STAGED + max(identities, default="store")
+            self._name = f"{_STAGED}{max(identities, default='store')}.{zlib.crc32(blobs.encode())}"
 
     @property
     def is_swapping(self) -> bool:
@@ -42,8 +44,9 @@ class Staging:
     def swap(self) -> None:
         """Call it once the new store is whole, with all nodes stopped. No server starts until it has returned."""
         replace_file(self._mark, self._name.encode())
+        old_store = Path(self._name).stem.removeprefix(_STAGED)
         for folder in self._folders:
-            staged, ready, kept = folder / self._name, folder / _READY, folder / KEPT / self._name.removeprefix(_STAGED)
+            staged, ready, kept = folder / self._name, folder / _READY, folder / KEPT / old_store
             if staged.exists():
                 for old in set(folder.iterdir()) - {staged, folder / KEPT, folder / "lost+found"}:
                     kept.mkdir(parents=True, exist_ok=True)

@@ -8,10 +8,13 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from fleettune.errors import UserError
 from fleettune.ops.console.watch import Watch
 from fleettune.ops.launch import health, vitals
 from fleettune.ops.launch.vitals import _level_servers, examine_store_node
+from fleettune.ops.operator.session import store_of
 from fleettune.store.blobs.calls import Reply
+from fleettune.store.client import Store
 from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.link import NoAnswer
 from tests.support.site import until
@@ -54,8 +57,8 @@ async def test_a_node_names_its_own_disk(tmp_path, monkeypatch, free, said, soun
         assert said in ((await examine_store_node(Mock(group=1), Mock(), disk)).trouble or "")
 
 
-async def test_it_does_so_without_waiting_for_the_server_that_the_disk_has_stopped(sound_blobs):
-    link = Mock(is_up=False, request=AsyncMock(side_effect=NoAnswer), reaches_another_store=False)
+async def test_a_node_names_its_full_disk_without_waiting_for_a_leader(sound_blobs):
+    link = Mock(is_up=True, request=AsyncMock(side_effect=NoAnswer), reaches_another_store=False)
     disk = Mock(trouble="its disk is full", quickest_s=0)
     assert (await examine_store_node(Mock(group=0, folder="."), link, disk)).trouble == disk.trouble
     assert link.request.call_count <= 1
@@ -73,3 +76,24 @@ async def test_status_has_its_word_though_its_peers_are_slow_to_answer_in_the_el
     async with Watch.of(Mock(of_role=lambda _: nodes), store) as watch:
         await watch.first_look()
         assert watch.store_troubles == {"full": "its disk is full"}
+
+
+async def test_a_command_that_gives_up_on_the_store_names_a_disk_that_was_full_while_it_waited(monkeypatch, tmp_path):
+    troubles = iter(["its disk is full", "it is catching up with its peers"])
+
+    async def health_of(server, is_local):
+        if (trouble := next(troubles, None)) is None:
+            gives_up.set()
+        return health.Health(1, trouble or "it is catching up with its peers")
+
+    async def connect(*_):
+        await gives_up.wait()
+        raise TimeoutError
+
+    gives_up = asyncio.Event()
+    monkeypatch.setattr(health, "health_of", health_of)
+    monkeypatch.setattr(Store, "connect", connect)
+    deployment = Mock(of_role=lambda _: [SimpleNamespace(name="store-2")], folder=lambda _: tmp_path)
+    with pytest.raises(UserError, match=r"it is catching up.*store-2 said that its disk is full"):
+        async with store_of(deployment):
+            pass

@@ -1,6 +1,7 @@
 """A restore or a rebase that is killed outside its main work is not served either, and can be finished."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -44,9 +45,15 @@ async def test_a_restore_that_is_killed_while_it_checks_the_backup_is_not_served
             await recovery.restore(deployment, store, folder)
         with pytest.raises(UserError, match="has not finished"):
             await serve(store, OLD)
+        monkeypatch.setattr(store.blobs, "put", put := AsyncMock(wraps=store.blobs.put))
         await recovery.restore(deployment, store, folder)
         await serve(store, OLD)
         assert await store.blobs.keys() == [head]
+        for call in list(put.call_args_list):  # a bucket may land a put long after it was given up
+            await store.blobs.put(*call.args)
+        await serve(store, OLD)
+        with pytest.raises(UserError, match="this backup in full"):
+            await recovery.restore(deployment, store, folder)
 
 
 @pytest.mark.parametrize("killed_at", [(rebasing, "enact"), (Blobs, "delete")], ids=["its record", "a deletion"])

@@ -2,7 +2,7 @@
 
 import shutil
 
-from tests.support.s3 import BUCKET, running_s3
+from tests.support.s3 import BUCKET, running_s3, write_credentials
 from tests.support.site import running_site, until
 
 
@@ -41,7 +41,7 @@ def test_nights_scrubs_backups_and_restores_work_in_every_place(tmp_path_factory
         assert 'set store.blobs = "folder"' in site.run("up", code=1)
         shutil.rmtree(folder / "servers")
         assert "s3.toml" in site.run("up", "--only", "store", code=1)
-        s3.write_credentials(folder / "keys/127.0.0.1")
+        write_credentials(folder / "keys/127.0.0.1")
         restore_into_empty_nodes(1)
         train_and_back_up(2)
         assert not list(folder.glob("servers/**/version-*"))

@@ -13,7 +13,7 @@ from typing import Any
 
 import uvloop
 
-from fleettune.errors import UserError, first_user_error
+from fleettune.errors import UserError, first_of
 from fleettune.lab.emulator import log_shipping, sizing
 from fleettune.lab.emulator.controller import Controller
 from fleettune.lab.emulator.display import Display
@@ -70,7 +70,7 @@ def emulate(options: Options) -> Mapping[str, Any] | None:
         try:
             uvloop.run(_take_part(share, options.capture and (workload.folder / "canaries.txt").exists()))
         except* UserError as errors:
-            raise first_user_error(errors) from None
+            raise first_of(errors) from None
     share.unfinished.unlink()
     return report_run(share.run) if share.is_controller else None
 

@@ -28,11 +28,13 @@ def status(deployment_file: Path, device: str | None, update: str | None, as_jso
     os.environ.update(ONE_THREAD)  # before numpy loads, since starting its threads takes time
     from fleettune.ops.console.overview import explain_round, overview
     from fleettune.ops.console.watch import Watch, look_up
-    from fleettune.ops.operator.session import on_store
+    from fleettune.ops.launch.deployment import Deployment
+    from fleettune.ops.operator.session import run, store_of
     from fleettune.ops.status.questions import Question
 
-    async def look(deployment: "Deployment", store: "Store") -> "Explanation":
-        async with Watch.of(deployment, store) as watch:
+    async def look(deployment: Deployment) -> "Explanation":
+        async with store_of(deployment, said := set[str]()) as store, Watch.of(deployment, store) as watch:
+            watch.earlier_warnings = sorted(said)
             answer = await look_up(store, watch, Question(device, update))
         if answer.records_behind:
             click.echo(f"The coordinator that answered is {answer.records_behind:,} records behind.", err=True)
@@ -44,7 +46,7 @@ def status(deployment_file: Path, device: str | None, update: str | None, as_jso
 
     if device and update:
         raise UserError("Give --device or --update, not both.")
-    sentences, facts = on_store(deployment_file, look)
+    sentences, facts = run(look(Deployment.load(deployment_file)))
     click.echo(json.dumps(facts) if as_json else "\n".join(sentences))
 
 

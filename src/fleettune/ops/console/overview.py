@@ -107,6 +107,7 @@ def _doubt_in_words(claim: tuple[str, int]) -> str:
 
 def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
     warnings = [f"{name} runs, but {trouble}." for name, trouble in sorted(watch.store_troubles.items())]
+    warnings += watch.earlier_warnings
     if watch.store_answered_at is None:
         return ["The store's log does not answer, so all of this may be out of date.", *warnings]
     if (silent_s := time.monotonic() - watch.store_answered_at) > STORE_SILENT_S:

@@ -32,6 +32,7 @@ class Watch:
         self.rosters = rosters
         self.store_nodes_up: set[str] = set()
         self.store_troubles: dict[str, str] = {}
+        self.earlier_warnings: list[str] = []
         self.store_answered_at: float | None = None
         self.fullest_stream = "", 0.0
         self._began_at, self._unpolled = time.monotonic(), {node.name for node in deployment.of_role("store")}

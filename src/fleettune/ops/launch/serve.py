@@ -16,7 +16,7 @@ from typing import Any
 
 import uvloop
 
-from fleettune.errors import UserError, first_user_error
+from fleettune.errors import UserError, first_of
 from fleettune.model.base import BaseModel
 from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment, Server
 from fleettune.ops.launch.logs import log_to_stderr
@@ -60,7 +60,7 @@ def serve(deployment_file: Path, name: str, wiring: Wiring | None = None) -> Non
             raise UserError(f"{deployment_file} has no server {name!r}: choose from {', '.join(deployment.servers)}.")
         uvloop.run(_run_monitored(deployment, server, wiring or Wiring(server.port, deployment.store_addresses)))
     except* UserError as errors:
-        log.error("%s", first_user_error(errors))
+        log.error("%s", first_of(errors))
         os._exit(os.EX_CONFIG)
 
 

@@ -67,7 +67,7 @@ async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Re
     quota: dict[str, float] = {"BLOBS": blobs.quota} if blobs.quota else {}
     current = {} if node.group else {LOG_STREAM: 0.0}
     try:
-        async with asyncio.timeout(0 if disk.trouble and not link.is_up else 2 * _PATIENCE_S):  # `status` will not wait
+        async with asyncio.timeout(0 if disk.trouble else 2 * _PATIENCE_S):  # `status` will not wait
             if not node.group:
                 level = await _level_servers(Stream([link], _PATIENCE_S / 2))
                 status = await status_of_node(link, _PATIENCE_S)

@@ -5,16 +5,18 @@ import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
-from fleettune.errors import UserError, first_user_error
+from fleettune.errors import UserError, first_of
 from fleettune.ledger.records import AnyRecord, Envelope
 from fleettune.ledger.rules import Rejected, Verdict
-from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import reported_troubles
 from fleettune.ops.operator.notes import Note, drop_void_advances
 from fleettune.store.client import Store
-from fleettune.store.errors import StoreFull, StoreUnavailable
+from fleettune.store.context import running
+from fleettune.store.disk_probe import IS_FULL, TAKES_NO_WRITES
+from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.folder_format import check_format
 from fleettune.store.follower import Ledger
 
@@ -22,22 +24,34 @@ T = TypeVar("T")
 
 PATIENCE_S = 14.0
 """Longer than the store takes to elect a leader."""
+_ASK_EVERY_S = 0.5
 
 
 @asynccontextmanager
-async def store_of(deployment: Deployment) -> AsyncIterator[Store]:
+async def store_of(deployment: Deployment, disk_troubles: set[str] | None = None) -> AsyncIterator[Store]:
+    """What nodes say of their disks while this waits is added to `disk_troubles`, since it may be over by the end."""
+    disk_troubles = set() if disk_troubles is None else disk_troubles
     if not deployment.operator_keys.is_dir():
         raise UserError(f"There is no {deployment.operator_keys}: run this where you ran `fleettune init`.")
     for node in deployment.of_role("store"):
         check_format(deployment.folder(node))
     try:
-        store = await asyncio.wait_for(Store.connect(deployment.store_addresses, deployment.operator_keys), PATIENCE_S)
-    except TimeoutError:
-        raise UserError(await _why_no_store(deployment)) from None
+        async with running(*(_note_disk_troubles(node, disk_troubles) for node in deployment.of_role("store"))):
+            connecting = Store.connect(deployment.store_addresses, deployment.operator_keys)
+            store = await asyncio.wait_for(connecting, PATIENCE_S)
+    except* TimeoutError:
+        raise UserError(" ".join([await _why_no_store(deployment), *sorted(disk_troubles)])) from None
     try:
         yield store
     finally:
         await store.close()
+
+
+async def _note_disk_troubles(node: Server, sentences: set[str]) -> NoReturn:
+    while True:
+        await asyncio.sleep(_ASK_EVERY_S)
+        if (trouble := (await reported_troubles([node])).get(node.name, "")).startswith((IS_FULL, TAKES_NO_WRITES)):
+            sentences.add(f"While this command waited for the store, {node.name} said that {trouble}.")
 
 
 async def _why_no_store(deployment: Deployment) -> str:
@@ -62,11 +76,13 @@ def run(work: Coroutine[Any, Any, T]) -> T:
     try:
         return asyncio.run(work)
     except* UserError as errors:
-        failure = first_user_error(errors)
+        failure = first_of(errors)
     except* StoreFull:
         failure = UserError("The store is full: run `fleettune trim`, or raise store.max_gb (see docs/runbook.md).")
-    except* StoreUnavailable:
-        failure = UserError("The store did not answer, so this may or may not be done: see `fleettune status`.")
+    except* BlobMissing as errors:
+        failure = UserError(f"{first_of(errors)} Run `fleettune scrub`, which says what to do.")
+    except* StoreUnavailable as errors:
+        failure = UserError(f"{first_of(errors)} So this may or may not be done: see `fleettune status`.")
     raise failure
 
 

@@ -50,9 +50,11 @@ async def upgrade(deployment: Deployment, host: str | None, archive: Path | None
     """Returns what it did. `host` is None on an operator's machine that runs no server."""
     nodes = [server for server in deployment.of_role("store") if server.host == host]
     shared = [deployment.data / BLOBS_FOLDER] if nodes and deployment.store.blobs == FOLDER else []
-    kept = deployment.data / KEPT
+    kept, place = deployment.data / KEPT, deployment.store
     with claimed(deployment, host or "operator", advice="stop it, on every machine"):
-        staging = Staging(deployment.data, [*map(deployment.folder, nodes), *shared])
+        staging = Staging(
+            deployment.data, [*map(deployment.folder, nodes), *shared], f"{place.blobs} {place.s3_endpoint}"
+        )
         if not staging.is_swapping:
             if not _has_work(deployment, nodes):
                 return "Nothing on this machine needs an upgrade."
@@ -136,6 +138,7 @@ async def _carry_over_alone(store: Store, old_file: Path, data: Path, archive: P
 
 async def _carry_over(store: Store, old_file: Path, kept: Path, archive: Path) -> None:
     """Restores nothing if a record landed in the old store after the backup. None can after that, so try again."""
+    await _try_the_blobs(store)
     log.info("Backing up the old store into %s.", kept)
     taken = Path(await frozen.ask("take", old_file, kept, archive.resolve()))
     async with in_this_format(taken) as converted:
@@ -143,6 +146,16 @@ async def _carry_over(store: Store, old_file: Path, kept: Path, archive: Path) -
             log.info("Filling the new store.")
             tick = records.encode(records.Envelope(records.Tick(), secrets.randbits(63), None))
             await backup.restore(store, converted, tick)
+
+
+async def _try_the_blobs(store: Store) -> None:
+    """Lists, puts, gets and deletes, so that a wrong bucket or key is found before the old ledger is ended."""
+    try:
+        if mark := await backup.reserve_for_restore(store):
+            await store.blobs.get(mark)
+            await store.blobs.delete(mark)
+    except StoreUnavailable as error:
+        raise UserError(f"{error} Mend that, or change store.blobs, and run `fleettune upgrade` again.") from None
 
 
 async def _say_what_waits(old: Deployment, nodes: Sequence[Server]) -> NoReturn:

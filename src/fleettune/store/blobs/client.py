@@ -109,7 +109,8 @@ class Blobs:
         """Every key, or each whose label begins with those words. A blob whose put failed may be among them."""
         start = self._name(f"{label_start}." if label_start else "")
         listings = await asyncio.gather(*(self._list(group, start) for group in self._groups))
-        return sorted({name.partition("@")[0].partition("/")[2] for sizes, _ in listings for name in sizes})
+        keys = {name.partition("@")[0].partition("/")[2] for sizes, _ in listings for name in sizes}
+        return sorted(filter(KEY.fullmatch, keys))  # a folder or a bucket may hold other files
 
     async def share_used(self) -> float:
         """Of the quota, in the group that is fullest."""

@@ -68,13 +68,14 @@ class Folder:
 
     async def get(self, name: str) -> tuple[int, AsyncGenerator[bytes, None]]:
         file = await self._read(self._open, name)
+        size = os.fstat(file.fileno()).st_size
 
         async def pieces() -> AsyncGenerator[bytes, None]:
             with file:
-                while piece := await self._read(file.read, PIECE_BYTES):
-                    yield piece
+                for start in range(0, size, PIECE_BYTES):
+                    yield await self._read(_piece_of, file, min(PIECE_BYTES, size - start))
 
-        return os.fstat(file.fileno()).st_size, pieces()
+        return size, pieces()
 
     async def sizes(self, start: str) -> dict[str, int]:
         return await self._read(self._scan, start)
@@ -131,6 +132,16 @@ class Folder:
             path.unlink(missing_ok=True)
         for path in {path.parent: path for path in paths if path.parent.exists()}.values():
             sync_folder_of(path)
+
+
+def _piece_of(file: BinaryIO, size: int) -> bytes:
+    """A bad sector reads as zeros, so the hash shows it like any other damage."""
+    try:
+        return file.read(size).ljust(size, b"\0")
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return bytes(size)
 
 
 def _discard(file: BinaryIO, draft: Path) -> None:

@@ -78,16 +78,17 @@ class Replica:
     async def get(self, name: str) -> tuple[int, AsyncGenerator[bytes, None]]:
         for copy, size in list(self._copies.get(name, {}).items()):
             if size != OWED:
-                with suppress(OSError):
+                with suppress(FileNotFoundError):
                     return await self._folder.get(copy)
                 self._note(copy, OWED)
         raise FileNotFoundError(name)
 
     async def check(self, name: str) -> bool:
         """Reads every copy of the blob. One that is damaged stays on the disk until a sound one takes its place."""
+        await self._folder.write(self._folder.create)
         for copy in list(self._copies.get(name, ())):
             size = OWED
-            with suppress(OSError):
+            with suppress(FileNotFoundError):
                 found, pieces = await self._folder.get(copy)
                 size = found if await has_hash(name, pieces) else OWED
             if size == OWED and self._size_of(copy) != OWED:

@@ -20,13 +20,13 @@ from fleettune.store.blobs.calls import PIECE_BYTES, PROTOCOL
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.generation import Generation
 from fleettune.store.identity import identity_of, new_stamp
-from fleettune.store.layout import NODES_PER_GROUP, Address
+from fleettune.store.layout import Address
 from fleettune.store.log import status_of_node
 from fleettune.store.replica import Disk, Replica
 from fleettune.store.segments import Marks
 from fleettune.store.server import BLOBS_VOUCHED_FILE, DATA_FOLDER, StoreNode
 from fleettune.store.startup.routes import Routes
-from fleettune.store.startup.rules import Decision, Report, Step, decide, has_stalled, is_called_to_pair, must_stop
+from fleettune.store.startup.rules import Decision, Report, Step, decide, entering, has_stalled, may_pair, must_stop
 from fleettune.store.stream import Stream, open_stream
 from fleettune.store.tls import STORE_NAME, tls_context
 from fleettune.wire.door import Door
@@ -150,11 +150,10 @@ class Gate:
         return True
 
     async def _enter(self, me: Report, decision: Decision, generation: Generation) -> None:
-        """An empty disk that founds a generation stays marked as empty until it has caught up."""
-        if decision.identity != me.identity:
+        keeps_its_entries, marks = entering(me, decision)
+        if not keeps_its_entries:
             await self._disk.start_empty(decision.identity)
-        if self._disk.segments.marks.joined or decision.step is Step.JOIN:
-            await self._disk.run(self._disk.segments.write, (), Marks(joined=generation.number))
+        await self._disk.run(self._disk.segments.write, (), marks)
         self._vouched.unlink(missing_ok=True)
         self._may_pair = False
         self._report = replace(
@@ -170,12 +169,10 @@ class Gate:
         me = self._report
         assert me is not None and me.generation is not None
         while not await self._is_replaced(me):
-            self._report = replace(me, marks=Marks(joined=me.generation.number, replaces=self._marks.replaces))
             peers = await self._ask_peers()
             self._answering = sum(peer is not None for peer in peers)
             if reason := must_stop(me, peers):
-                is_of_a_pair = len(me.generation.members) < NODES_PER_GROUP or is_called_to_pair(me, peers)
-                self._may_pair = is_of_a_pair and self._marks.level == me.generation.number
+                self._may_pair = may_pair(replace(me, marks=self._marks), peers)
                 return reason
             self._vouched.unlink(missing_ok=True)  # a word given now says nothing of a later start
             await asyncio.sleep(_SLOWEST_POLL_S)
@@ -199,7 +196,7 @@ class Gate:
                 else:  # if the look took longer, it was this process that stood still
                     stuck_s += _SLOWEST_POLL_S + min(time.monotonic() - began, _MOST_PATIENCE_S)
         self._stalls += 1
-        self._may_pair = len(generation.members) < NODES_PER_GROUP and self._marks.level == generation.number
+        self._may_pair = generation.is_pair and self._marks.level == generation.number
         return "nothing is confirmed"
 
     @property
@@ -252,6 +249,7 @@ class Gate:
         """Answers with this node's report. The caller may then name a node, and is told the spell heard from it."""
         with closing(writer), suppress(OSError, RuntimeError, ValueError, IndexError):  # it has hung up, or is no gate
             if (report := self._report) is not None:
+                report = replace(report, marks=self._marks) if report.generation else report
                 writer.write(msgspec.json.encode(report) + b"\n")
                 index = int(await asyncio.wait_for(reader.readline(), _REQUEST_S))
                 heard = await self._ask(Address.parse(self._node.addresses[index]))

@@ -11,8 +11,7 @@ from dataclasses import dataclass, field, replace
 from enum import Enum
 
 from fleettune.store.generation import Generation
-from fleettune.store.layout import NODES_PER_GROUP
-from fleettune.store.segments import Marks, Span, gaps
+from fleettune.store.segments import Lineage, Marks, Span, gaps
 
 STALL_S = 18.0  # an election takes up to 9 s, and may have to be held twice
 
@@ -56,13 +55,15 @@ class Decision:
     identity: str = ""
     generation: Generation | None = None
     invited: tuple[str, ...] = ()
+    replaces: frozenset[str] = frozenset()
+    """Every store that any of the disks knows this one to replace."""
 
 
 _TWO_STORES = (
     "the disks belong to different stores ({}), as before and after a restore; "
     "move aside the folder of each node that has the wrong one, and see docs/store.md"
 )
-_TWO_EMPTY = "two disks are empty, so confirmed entries may be lost; to go on with what node {} holds, vouch for it"
+_TWO_EMPTY = "two disks are empty or old, so confirmed entries may be lost; to go on with node {}'s, vouch for it"
 _TWO_BAD = "more than one disk is bad, and entries {} to {} are on none; see docs/store.md"
 
 
@@ -72,20 +73,31 @@ def decide(me: Report, peers: Sequence[Report | None]) -> Decision:
     for peer in heard:
         if me.spell in peer.invited:
             reason = f"node {peer.index} has compared the disks"
-            return Decision(Step.FOUND, reason, peer.identity, peer.generation, peer.invited)
+            return Decision(Step.FOUND, reason, peer.identity, peer.generation, peer.invited, peer.marks.replaces)
     reports = sorted([me, *heard], key=lambda report: report.index)
     if len(heard) < len(peers) and not (heard and all(each.is_vouched for each in reports)):
         return Decision(Step.WAIT, "both peers must answer, because this disk may be out of date")
     generation, *others = {peer.generation for peer in heard}
-    if others or (generation and len(generation.members) < NODES_PER_GROUP):
+    if others or (generation and generation.is_pair):
         return Decision(Step.WAIT, "its peers are about to stop, or to start")
     if (identity := _agreed_identity(reports)) is None:
         whose = "; ".join(f"node {each.index} to {each.identity or 'none, being empty'}" for each in reports)
         return Decision(Step.WAIT, _TWO_STORES.format(whose))
-    if generation:
-        return Decision(Step.JOIN, "both peers are running", identity, generation)
     reports = [each if each.identity == identity else Report(each.index, each.spell) for each in reports]
-    return replace(_compare_disks(reports), identity=identity)
+    decision = Decision(Step.JOIN, "both peers are running", "", generation) if generation else _compare_disks(reports)
+    return replace(decision, identity=identity, replaces=frozenset().union(*(each.marks.replaces for each in reports)))
+
+
+def entering(me: Report, decision: Decision) -> tuple[bool, Marks]:
+    """Whether the node may keep its entries, and the marks that it must sync before its server starts."""
+    generation = decision.generation
+    assert generation is not None
+    is_earlier = me.identity == decision.identity and me.marks.lineage[-1] <= generation.lineage[-1]
+    keeps = is_earlier and _begins(me.marks, generation.lineage)
+    counts = decision.step is Step.JOIN or not generation.base or (keeps and me.marks.joined)
+    return keeps, Marks(
+        joined=generation.number if counts else 0, replaces=decision.replaces, lineage=generation.lineage
+    )
 
 
 def must_stop(me: Report, peers: Sequence[Report | None]) -> str:
@@ -100,14 +112,20 @@ def must_stop(me: Report, peers: Sequence[Report | None]) -> str:
         return "a peer runs a later generation"
     if len(waiting) == len(peers):
         return "both peers wait to compare disks"
-    if waiting and len(me.generation.members) < NODES_PER_GROUP:
+    if waiting and me.generation.is_pair:
         return "it runs as one of two, and a peer waits"
-    if is_called_to_pair(me, peers):
+    if _is_called_to_pair(me, peers):
         return "one peer is gone, and the operator vouches for the other"
     return ""
 
 
-def is_called_to_pair(me: Report, peers: Sequence[Report | None]) -> bool:
+def may_pair(me: Report, peers: Sequence[Report | None]) -> bool:
+    """Whether a node that is stopping needs no word of the operator's: it has run on this disk, and caught up."""
+    assert me.generation is not None
+    return me.marks.level == me.generation.number and (me.generation.is_pair or _is_called_to_pair(me, peers))
+
+
+def _is_called_to_pair(me: Report, peers: Sequence[Report | None]) -> bool:
     return None in peers and any(peer and peer.is_vouched and peer.spell not in me.invited for peer in peers)
 
 
@@ -122,7 +140,7 @@ def _agreed_identity(reports: Sequence[Report]) -> str | None:
     One disk counts as empty if the other two have replaced its store. Otherwise they may be the old ones, unless they
     run already and it knows nothing against them.
     """
-    holders = [each for each in reports if each.marks != Marks() or each.generation]
+    holders = [each for each in reports if each.marks.level or each.marks.last or each.generation]
     if not holders:
         return max(each.identity for each in reports) or reports[0].spell
     [(identity, count)] = Counter(each.identity for each in holders).most_common(1)
@@ -141,18 +159,39 @@ def _compare_disks(reports: Sequence[Report]) -> Decision:
 
     The entries that only a damaged disk ever had were not confirmed, if the other two are sound.
     """
-    *others, newest = sorted(reports, key=lambda each: (each.marks.level, each.marks.last, -len(each.holes)))
-    has_begun = newest.marks.last or (newest.marks.joined and not any(each.identity for each in others))
+    *others, newest = sorted(reports, key=_newness)
+    has_begun = newest.marks.last or (newest.marks.level and not any(each.identity for each in others))
     if has_begun and not newest.is_vouched:
-        if sum(bool(each.marks.joined) for each in reports) < 2:
+        others = [each for each in others if _begins(each.marks, newest.marks.lineage)]
+        if sum(bool(each.marks.joined) for each in (newest, *others)) < 2:
             return Decision(Step.WAIT, _TWO_EMPTY.format(newest.index))
-        if lost := gaps((span for each in reports for span in each.spans), (1, newest.marks.last)):
-            if not all(each.marks.joined and not each.holes for each in others):
+        if lost := gaps((span for each in (newest, *others) for span in each.spans), (1, newest.marks.last)):
+            if sum(bool(each.marks.joined and not each.holes) for each in others) < 2:
                 return Decision(Step.WAIT, _TWO_BAD.format(*lost[0]))
             newest = others[-1]
     spells = tuple(each.spell for each in reports)
-    # Clocks and spells only keep it apart from the generations of disks that are not here.
-    number = max(max(each.marks.joined, each.since_ns) for each in reports) + 1 + zlib.crc32("".join(spells).encode())
-    generation = Generation(number, newest.marks.last, newest.marks.level, tuple(each.index for each in reports))
+    # Clocks and the checksum only keep it apart from the generations of disks that are not here.
+    number = 1 + max(max(each.marks.lineage[-1][0], each.marks.joined, each.since_ns) for each in reports)
+    oldest = min(each.marks.level for each in reports)
+    generation = Generation(
+        number=number + zlib.crc32(repr((spells, newest.index)).encode()),
+        base=newest.marks.last,
+        ancestors=tuple(each for each in newest.marks.lineage if each[0] >= oldest),
+        members=tuple(each.index for each in reports),
+    )
     reason = f"node {newest.index} has the newest log, which ends at entry {generation.base}"
     return Decision(Step.FOUND, reason, generation=generation, invited=spells)
+
+
+def _newness(report: Report) -> tuple[int, int, int]:
+    """A disk that has an entry of some generation has reached that one's base, if only while it ran in a later one."""
+    marks = report.marks
+    level = max([marks.level, *(number for number, base in marks.lineage if base < marks.last)])
+    return level, marks.last, -len(report.holes)
+
+
+def _begins(marks: Marks, lineage: Lineage) -> bool:
+    """Whether a disk's entries begin that lineage's log: each generation since the two parted has kept them all."""
+    if not (common := set(marks.lineage) & set(lineage)):
+        return not marks.last
+    return all(base >= marks.last for number, base in (*marks.lineage, *lineage) if (number, base) > max(common))
