@@ -77,15 +77,18 @@ async def test_a_device_that_opens_leg_after_leg_and_sends_nothing_holds_nobody_
 
 
 async def test_rehearsals_that_wait_for_new_work_leave_a_place_for_it():
-    _, slots = pool_of(2 * FIRST_LEGS, 600)
+    slots = [pool_of(1, 600)[1][0] for _ in range(2 * FIRST_LEGS)]
+    assert all(each.is_queued(each.opened_at) for each in slots)
     for each in slots:
         each.ticket.is_rehearsal = True
     assert legs_wanted(0.0, len(slots), sum(each.is_queued(each.opened_at) for each in slots), free_slots=1)
 
 
-@pytest.mark.xfail(strict=True, reason="at first, nothing tells them from devices at work on their first pass")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="at first, nothing tells them from devices at work on their first pass"
+)
 async def test_devices_that_open_their_first_legs_and_send_nothing_leave_a_place_for_others():
-    _, slots = pool_of(FIRST_LEGS, 600)
+    slots = [pool_of(1, 600)[1][0] for _ in range(FIRST_LEGS)]
     queued = sum(each.is_queued(each.opened_at + 5) for each in slots)
     assert legs_wanted(0.0, len(slots), queued, free_slots=100)
 
