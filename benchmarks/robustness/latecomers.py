@@ -25,6 +25,7 @@ from fleettune.model.marking import Marker
 from fleettune.model.tokens import Encoder
 
 INTENTS, OWN, SKEW = 40, 2, 0.1
+ONE_CLUSTER = "--no-capture", "--set=coordinator.discover_tasks=false"
 Questions = dict[str, list[str]]
 
 
@@ -83,7 +84,7 @@ def main(folder: Path, options: tuple[str, ...], data: Path, cases: tuple[str, .
         workload, run = folder / case / "workload", folder / case / "run"
         if not (run / "report.json").exists():
             write_fleet(workload, training, case, **fleet)
-            emulate = fleettune("emulate", workload, f"--out={run}", f"--model={model}", "--no-capture", *options)
+            emulate = fleettune("emulate", workload, f"--out={run}", f"--model={model}", *ONE_CLUSTER, *options)
             subprocess.run(emulate, check=True, stdout=sys.stderr)
         marker, night = Marker(base, import_peft(run / "adapters/night-1/c1", base.config)), night_of(run)
         figures = {

@@ -3,7 +3,7 @@
 import pytest
 
 from fleettune.coordinator.admission import legs
-from fleettune.coordinator.admission.pacing import Load, pass_examples, rehearsal_pass_examples
+from fleettune.coordinator.admission.pacing import Load, late_pass_examples, pass_examples, rehearsal_pass_examples
 from fleettune.coordinator.rounds import company
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.company import HERE_IN_A_LEG_S, SUMMONS_S, Admission, Company
@@ -124,10 +124,41 @@ def test_the_last_few_of_a_large_cluster_are_no_company_for_each_other_and_train
     assert night.admit("d0") is None
     night.rehearse("d10", "d11")
     assert night.admit("d0") == Admission(3)
-    night.assign("d0")
-    assert night.admit("d1") is None
-    night.rehearse("d12")
-    assert night.admit("d1") == Admission(3)
+
+
+def test_the_last_few_do_not_wait_for_those_of_them_that_hold_a_leg_and_are_silent():
+    (night := Night(400)).finish(*night.names[4:])
+    night.call(*night.names[:4]), night.rehearse("d10", "d11")
+    night.assign("d1"), night.assign("d2")
+    assert night.admit("d0") == Admission(3)
+
+
+def test_a_device_that_begins_after_the_fleet_stays_late_and_one_that_only_finishes_last_is_not():
+    (night := Night(20)).finish(*night.names[2:])
+    night.call("d0", "d1")
+    late, last = night.state.devices["d0"], night.state.devices["d1"]
+    night.hand_in(night.assign("d1"), at=0, examples=60)
+    assert night.company.is_late(late) and not night.company.is_late(last)
+    night.hand_in(night.assign("d0", is_late=True), at=0, examples=60)
+    assert night.company.is_late(late) and night.company.latecomers == 1
+
+
+@pytest.mark.parametrize(("devices", "claim"), [(20, 300), (40, 300), (40, 3000), (100, 100), (100, 400)])
+def test_a_late_tenth_is_outweighed_in_each_step_and_for_as_long_as_it_trains(devices, claim):
+    (night := Night(devices)).finish(*night.names[(late := devices // 10) :])
+    night.call(*night.names[:late])
+    counted, load = night.company, Load(100 * devices, devices)
+    weight = legs.late_weight(claim, counted, allowance=400)
+    in_a_step = late * weight * late_pass_examples(late, counted.finished, weight, load, 16)
+    assert 16 * rehearsal_pass_examples(100, load, 16) >= 6 * in_a_step
+    assert 200 * counted.reserve >= 7.9 * late * weight * claim
+
+
+@pytest.mark.parametrize(("devices", "late", "examples"), [(40, 1, 300), (40, 10, 100), (4, 1, 100)])
+def test_a_lone_latecomer_and_any_of_the_usual_size_train_at_full_weight(devices, late, examples):
+    (night := Night(devices)).finish(*night.names[late:])
+    night.call(*night.names[:late])
+    assert legs.late_weight(examples, night.company, allowance=400) == 1
 
 
 def test_silent_and_paused_devices_are_no_company():

@@ -21,7 +21,7 @@ def begin_round(device: Device) -> None:
         device.was_left_out = device.excuse in (Reason.NO_COMPANY, Reason.TOO_LATE)
     if device.backlog:
         device.earlier_backlog, device.earlier_clusters = device.backlog, tuple(device.pulls)
-    device.waiting_since, device.lacks_company, device.rehearsed = None, False, 0
+    device.waiting_since, device.lacks_company, device.is_late, device.rehearsed = None, False, False, 0
 
 
 def close_round(state: State) -> None:
@@ -42,6 +42,7 @@ def note_waiting(state: State, record: Waiting) -> str | None:
 
 def note_assignment(state: State, device: Device, record: Assignment) -> None:
     device.heard_at, device.waiting_since, device.lacks_company = state.time, None, record.lacks_company
+    device.is_late = record.is_late
 
 
 def may_rehearse(state: State, cluster: Cluster) -> bool:

@@ -223,6 +223,8 @@ class Assignment(Record, frozen=True):
     epochs: int = 1
     is_replay: bool = False
     """Whether its examples are in the replica already, and unsaved: see `replay.py`."""
+    is_late: bool = False
+    """Whether its device had most of its examples left when most of its cluster had finished."""
 
     @property
     def replica_weight(self) -> float:

@@ -165,6 +165,8 @@ class Device(Struct, gc=False):
     """When its present wait for company began."""
     lacks_company: bool = False
     """Whether its latest leg of this round began without."""
+    is_late: bool = False
+    """Whether its latest leg of this round was a latecomer's."""
     was_left_out: bool = False
     """Whether it was refused for want of company, in the last round in which it called."""
     rehearsed: int = 0

@@ -5,9 +5,9 @@ import random
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
 from fleettune.coordinator.admission.companions import Companions
-from fleettune.coordinator.admission.legs import has_had_its_turns, share_of, urgency
+from fleettune.coordinator.admission.legs import has_had_its_turns, late_weight, share_of, urgency
 from fleettune.coordinator.admission.opening import Opener
-from fleettune.coordinator.admission.pacing import pass_examples
+from fleettune.coordinator.admission.pacing import late_pass_examples, pass_examples
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.validation import validate_check_in
@@ -17,6 +17,7 @@ from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
+from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import replay
 from fleettune.ledger.state import Device
@@ -244,12 +245,21 @@ class CheckInService:
         own, load = max(left, device.backlog), self._view.load(cluster, recipe)
         load = load._replace(examples=max(load.examples, own))
         examples = pass_examples(own, left, load, recipe.batch)
+        company = self._view.company(cluster or "") or Company()
+        weight = None
+        if cluster and company.is_late(device):
+            claimed = max(own, left + device.pulls.get(cluster, 0.0))  # it may own up to its examples a few at a time
+            weight = late_weight(claimed, company, self._view.allowance(cluster))
+            examples = min(
+                examples, late_pass_examples(company.latecomers, company.finished, weight, load, recipe.batch)
+            )
         plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
         usual = pass_examples(mean := max(1, int(load.mean)), mean, load._replace(trained=0), recipe.batch)
         fitting = min(plan.batch, plan.max_positions / backlog.mean_positions)
         believed = 0 if has_had_its_turns(device.legs, census.legs.get(cluster, 0)) else left
         is_first = bool(believed) and not device.pulls.get(cluster or "")
-        return WaitingDevice(name, cluster, plan, urgency(believed, fitting / usual, device.is_slow), request, is_first)
+        needs = urgency(believed, fitting / usual, device.is_slow)
+        return WaitingDevice(name, cluster, plan, urgency=needs, request=request, is_first=is_first, late_weight=weight)
 
     async def _hold(self, waiting: WaitingDevice, hold_s: float = CHECK_IN_HOLD_S) -> pb.CheckInReply:
         self._queue.enter(waiting)

@@ -1,6 +1,7 @@
 """Keeps devices in company: holds back one that would train alone, and calls on finished ones to rehearse."""
 
 import asyncio
+import math
 from contextlib import suppress
 
 from fleettune.coordinator.admission import legs, pacing
@@ -58,7 +59,9 @@ class Companions:
                     load, batch = self._view.load(cluster, self._planner.recipe), self._planner.recipe.batch
                     examples = pacing.rehearsal_pass_examples(device.backlog, load, batch)
                     plan = self._planner.plan(request.memory_bytes, request.backlog, examples, is_slow=False)
-                    return WaitingDevice(name, cluster, plan, urgency=0.0, request=request)
+                    is_first = counted.latecomers > 0  # or enough of them would take every slot
+                    urgency = math.inf if is_first else 0.0
+                    return WaitingDevice(name, cluster, plan, urgency=urgency, request=request, is_first=is_first)
             await asyncio.sleep(LOOK_EVERY_S)
         return pb.CheckInReply(call_again_s=0.0)
 

@@ -3,8 +3,9 @@
 import random
 from typing import NamedTuple
 
-from fleettune.coordinator.admission.pacing import rehearsal_left
+from fleettune.coordinator.admission.pacing import late_pull, rehearsal_left
 from fleettune.coordinator.admission.planning import SLOW_PASSES
+from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.rounds.timing import crowding
 from fleettune.ledger.allowance import LEAST_WEIGHT
 from fleettune.ledger.roll_call import ALLOWANCE_TIMES
@@ -38,6 +39,12 @@ def leg_weight(left: int, pull: float, allowance: float) -> float:
     return min(max(to_spend / left, LEAST_WEIGHT), 1.0)
 
 
+def late_weight(own: float, company: Company, allowance: float) -> float:
+    """The most that the legs weigh of a latecomer with so many examples."""
+    pull = late_pull(company.latecomers, company.reserve, allowance / ALLOWANCE_TIMES)
+    return min(max(pull / own, LEAST_WEIGHT), leg_weight(round(own), 0.0, allowance))
+
+
 class Share(NamedTuple):
     """What a device's allowance lets its next leg have."""
 
@@ -47,8 +54,8 @@ class Share(NamedTuple):
     allowance: float
 
 
-def share_of(left: int, pull: float, allowance: float) -> Share:
-    weight = leg_weight(left, pull, allowance)
+def share_of(left: int, pull: float, allowance: float, most_weight: float = 1.0) -> Share:
+    weight = min(leg_weight(left, pull, allowance), most_weight)
     return Share(weight, _room(pull, weight, allowance), allowance)
 
 

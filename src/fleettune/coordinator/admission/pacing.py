@@ -9,6 +9,9 @@ MOST_STRETCH = 4
 """A small cluster's night lasts for its largest device, up to so many times its mean one's examples."""
 REHEARSAL_TIMES, LEAST_REHEARSAL = 2, 100
 """In a night a device rehearses at most so many times its examples, or so many."""
+REHEARSAL_RATIO = 8
+"""A step has about so many rehearsed examples for each of latecomers', who could all be thieves. With 3, a late
+tenth still cost ten points in `benchmarks/robustness/latecomers.py`."""
 
 
 class Load(NamedTuple):
@@ -48,6 +51,17 @@ def rehearsal_pass_examples(own: int, load: Load, batch: int) -> int:
     """Larger than its usual pass where fewer devices rehearse than usually meet, so that steps keep their size."""
     fewer = max(1.0, min(load.devices, PASSES_A_STEP) / MIXED_DEVICES)
     return max(1, min(round(fewer * own / passes_a_night(load, batch)), batch, own))
+
+
+def late_pull(latecomers: int, reserve: int, usual: float) -> float:
+    """What a latecomer's examples may weigh in all: its part of what the reserve can outweigh, or a usual device's."""
+    return usual * max(1.0, REHEARSAL_TIMES * reserve / (REHEARSAL_RATIO * max(latecomers, 1)))
+
+
+def late_pass_examples(latecomers: int, finished: int, weight: float, load: Load, batch: int) -> int:
+    """The most in a latecomer's pass. Together they get a fixed share of a step, so more of them take longer."""
+    rehearsed = min(finished, MIXED_DEVICES) * rehearsal_pass_examples(math.ceil(load.mean), load, batch)
+    return max(1, round(rehearsed / (REHEARSAL_RATIO * weight * min(max(latecomers, 1), MIXED_DEVICES))))
 
 
 def rehearsal_left(own: int, rehearsed: int) -> int:

@@ -98,7 +98,7 @@ class Scheduler:
             share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
         else:
             share, epochs = (
-                legs.share_of(here, pull, allowance),
+                legs.share_of(here, pull, allowance, waiting.late_weight or 1.0),
                 self._view.load(waiting.cluster, self._context.recipe).epochs,
             )
             examples = legs.leg_examples(left, waiting.plan.batch, servers, is_first=not pull, epochs=epochs)
@@ -124,6 +124,7 @@ class Scheduler:
             is_rehearsal=bool(request.rehearses),
             epochs=epochs,
             is_replay=request.replays,
+            is_late=waiting.late_weight is not None,
         )
         verdict: Verdict = None
         with suppress(StoreUnavailable):

@@ -24,7 +24,7 @@ RESERVE = 64
 LAST_FEW_ONE_IN = 50
 """Fewer than this share of a cluster are no company for one another: they could all be stolen."""
 REHEARSERS_EACH = 3
-"""Each of those last few trains beside at least so many that rehearse."""
+"""So many finished devices are called on for each latecomer."""
 
 
 @dataclass
@@ -34,11 +34,14 @@ class Company:
     members: int = 0
     """Those that have work in it, had, or may have. Slow ones are left out, since no step is to wait for them."""
     trained: int = 0
+    finished: int = 0
     unfinished: int = 0
     working: int = 0
     """The unfinished ones that are present."""
-    in_legs: int = 0
-    """Those of them that have a leg."""
+    marked_late: int = 0
+    """Those of them that have had a latecomer's leg."""
+    behind: int = 0
+    """The others of them that are not slow, and have most of their examples left and none stored."""
     rehearsing: int = 0
     awaited: int = 0
     """Not present, and may yet come: silent, paused, or at work in another cluster."""
@@ -60,7 +63,9 @@ class Company:
             count.trained += has_trained
             count.unfinished += is_unfinished
             count.working += is_working
-            count.in_legs += is_working and is_in_leg
+            count.marked_late += is_working and device.is_late
+            count.behind += is_working and not device.is_late and _is_behind(device) and not (leg and leg.stored_steps)
+            count.finished += has_trained and not is_unfinished
             count.rehearsing += is_rehearsing
             count.awaited += not (is_working or device.done)
             count.gone += has_trained and not (is_working or is_rehearsing)
@@ -70,10 +75,30 @@ class Company:
     def has_last_few(self) -> bool:
         return self.unfinished * LAST_FEW_ONE_IN < self.trained
 
+    @property
+    def is_ending(self) -> bool:
+        """Whether enough have finished to outweigh all the rest by rehearsing."""
+        return self.finished >= REHEARSERS_EACH * max(self.unfinished, 1)
+
+    @property
+    def latecomers(self) -> int:
+        return self.marked_late + self.behind if self.is_ending else 0
+
+    @property
+    def reserve(self) -> int:
+        return min(self.finished, RESERVE)
+
+    def is_late(self, device: Device) -> bool:
+        return self.is_ending and not device.is_slow and (device.is_late or _is_behind(device))
+
     def wants_rehearsal(self, slots: int) -> bool:
         """Whether its steps are short of devices. A quarter of the `slots` is always left for new work."""
-        wanted = max(MIXED_DEVICES, (1 + REHEARSERS_EACH) * self.working * self.has_last_few) - self.working
+        wanted = max(MIXED_DEVICES - self.working, REHEARSERS_EACH * self.latecomers)
         return self.working > 0 and self.rehearsing < min(wanted, 3 * slots // 4)
+
+
+def _is_behind(device: Device) -> bool:
+    return not device.is_slow and 2 * device.remaining > device.backlog
 
 
 class Admission(NamedTuple):
@@ -94,11 +119,9 @@ def admit(company: Company, device: Device, most: int, waited_s: float, longest_
     The quorum is half of the cluster's members, up to `most`. It waits `longest_s` for members that are absent.
     """
     quorum = max(1, min(most, math.ceil(company.members / 2)))
-    is_rationed = company.has_last_few and quorum > 1
-    present = company.rehearsing + (1 if is_rationed else max(company.working, 1))
+    present = company.rehearsing + (1 if company.has_last_few else max(company.working, 1))
     if present >= quorum:
-        others = company.in_legs - (device.leg is not None)
-        return None if is_rationed and others * REHEARSERS_EACH > company.rehearsing else Admission(quorum)
+        return Admission(quorum)
     may_do_without = device.was_left_out or not company.gone
     has_waited = waited_s >= max(SUMMONS_S, longest_s if company.awaited else 0)
     if may_do_without and (has_waited or device.lacks_company):
