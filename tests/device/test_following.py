@@ -10,8 +10,9 @@ import pytest
 from fleettune.device.examples import retention
 from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.sources import folder_sources, with_tasks
+from fleettune.model.fields import Fields
 from tests.device.test_check import USER, jsonl
-from tests.support.examples import Machine, acknowledge, backlog_of
+from tests.support.examples import Machine, acknowledge, backlog_of, numbered
 
 ANSWER = {"role": "assistant", "content": "No."}
 
@@ -238,3 +239,54 @@ def test_deep_json_and_a_pipe_are_counted_and_the_rest_is_trained(tmp_path):
     assert night(tmp_path, replacer=Replacer(["phone"])) == {"usable": 1, "broken": 2}
     os.mkfifo(tmp_path / "pipe.jsonl")
     assert night(tmp_path) == {"unread": 1}
+
+
+def write(machine: Machine, *lines, name: str = "log.jsonl") -> None:
+    (machine.data / name).write_bytes(jsonl(*(numbered([x])[0] if isinstance(x, int) else x for x in lines)))
+
+
+@pytest.mark.parametrize("files", ["append", "replace", "unique"])
+@pytest.mark.parametrize("name", ["log.jsonl", "log.jsonl.1"])
+def test_mending_broken_lines_trains_only_those(tmp_path, files, name):
+    machine = Machine(tmp_path, files=files)
+    write(machine, b"{first", 1, 2, b"{two {joined", 3, b"{cut in", b"two}", 4, b"{deleted", 5, b"{later", 6)
+    assert machine.night() == [1, 2, 3, 4, 5, 6]
+    (machine.data / "log.jsonl").unlink()
+    for last, trained in (b"{later", [10, 11, 12, 13]), (14, [14]):
+        write(machine, 10, 1, 2, 11, 12, 3, 13, 4, 5, last, 6, name=name)
+        assert (machine.night(), machine.counts["unsure"]) == (trained, 0)
+    assert machine.queue.counts() == {name: {"saved": 11}}
+    machine.wipe()
+    assert (machine.night(), machine.counts) == ([], {})
+
+
+def test_honest_repeats_are_trained_in_a_file_that_was_mended(tmp_path):
+    write(machine := Machine(tmp_path), 1, b"{", 2, 3)
+    machine.night()
+    write(machine, 1, 2, 2, 3, 1)
+    assert (machine.night(), machine.counts["unsure"]) == ([2, 1], 0)
+
+
+def test_a_line_that_is_put_where_none_was_broken_makes_a_file_rewritten(tmp_path):
+    write(machine := Machine(tmp_path), 1, b"{", 2, 3)
+    machine.night()
+    write(machine, 9, 1, 8, 2, 3)
+    assert (machine.night(), machine.counts["unsure"]) == ([9, 8], 3)
+
+
+@pytest.mark.parametrize("files", ["append", "replace", "unique"])
+def test_changing_the_fields_back_and_forth_trains_each_line_once(tmp_path, files):
+    machine, (one, two, three) = Machine(tmp_path, files=files), numbered([1, 2, 3])
+    write(machine, one | {"key": "a"}, two | {"key": "b", "image": "b.jpg"}, three)
+    other = {"id": "key", "image": ""}
+    for names, trained in ({}, [1, 3]), (other, [2]), ({}, []), ({"image": ""}, []), (other, []):
+        machine.fields = Fields(names)
+        assert (machine.night(), machine.counts["unsure"]) == (trained, 0)
+
+
+@pytest.mark.parametrize("files", ["append", "unique"])
+def test_lines_that_differ_only_in_their_system_are_each_trained(tmp_path, files):
+    machine = Machine(tmp_path, files=files)
+    for system in "Be brief.", "Be kind.":
+        write(machine, *(line | {"system": system} for line in numbered([1, 2])), name=f"{system}.jsonl")
+    assert machine.night() == [1, 2, 1, 2]

@@ -1,5 +1,6 @@
 """A device that loses its state folder does not become a second device."""
 
+import json
 import shutil
 
 import pytest
@@ -42,15 +43,16 @@ def test_a_machine_that_keeps_only_its_examples_finds_its_name_with_them(tmp_pat
         Trainer(tmp_path / "neighbour", depot, data=data).close()
 
 
-def test_a_machine_that_loses_every_note_trains_only_its_new_queue_under_its_next_name(tmp_path):
-    state = tmp_path / "machine/state"
+def test_a_machine_that_loses_every_note_trains_nothing_twice_under_its_next_names(tmp_path):
+    state, days = tmp_path / "machine/state", sums(100)
 
-    def saved_of(examples: list[tuple[str, str]]) -> int:
+    def saved_of(examples: list[tuple[str, str]], folder=state) -> int:
         """On a machine that is set up afresh."""
-        shutil.rmtree(state.parent, ignore_errors=True)
-        with Trainer(state, depot) as trainer:
-            trainer.queue.add(examples)
-            return trainer.train("none", [], measure=False).acknowledged
+        shutil.rmtree(folder.parent, ignore_errors=True)
+        with Trainer(folder, depot) as trainer:
+            assert trainer.train("days", examples, measure=False) == (len(examples), len(examples))
+        history = map(json.loads, (folder / "history.jsonl").read_text().splitlines())
+        return sum(line["examples"] for line in history if line["event"] == "sent")
 
     with running_site(tmp_path, "coordinator.discover_tasks=false") as site:
         depot = site.run("enroll", "north", "--depot", 9)
@@ -58,4 +60,9 @@ def test_a_machine_that_loses_every_note_trains_only_its_new_queue_under_its_nex
             server = site.deployment.keys_of(site.deployment.of_role("split")[0])
             assert Credentials.load(tmp_path / "idle/keys").knock == Credentials.load(server).knock
         site.run("open")
-        assert [saved_of(sums(40)), saved_of(sums(30, seed=40))] == [40, 30]
+        assert [saved_of(days[:count]) for count in (40, 40, 70, 100)] == [40, 0, 30, 30]
+        assert saved_of(days[:40], tmp_path / "neighbour/state") == 40
+        shutil.rmtree(state.parent)
+        with Trainer(state, depot) as trainer:
+            trainer.queue.add(sums(30, seed=400))
+            assert trainer.train("none", [], measure=False) == (30, 30)

@@ -41,11 +41,11 @@ async def trained(tmp_path, monkeypatch, change, before_openings):
     (data / "day.jsonl").write_bytes(LINES)
     openings, read = [], sources._read
 
-    def changing(path, fields):
+    def changing(path):
         openings.append(path)
         if len(openings) in before_openings:
             change(path)
-        return read(path, fields)
+        return read(path)
 
     monkeypatch.setattr(sources, "_read", changing)
     async with running_servers(tmp_path) as servers:

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from fleettune.device.examples.digest import digest_of
+from fleettune.device.examples.digest import WITHOUT_SYSTEM, digest_of
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.fields import Fields
@@ -169,7 +169,8 @@ def test_a_long_pair_keeps_its_instruction_and_its_question():
     ],
 )
 def test_a_line_keeps_the_digest_that_devices_of_0_1_0_stored(line, digest):
-    assert digest_of(parse_example(line)) == digest
+    assert digest_of(parse_example(line | {"system": None})) == digest
+    assert digest_of(parse_example(line)) & WITHOUT_SYSTEM == digest & WITHOUT_SYSTEM
 
 
 @pytest.mark.parametrize(

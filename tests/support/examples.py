@@ -5,7 +5,7 @@ import json
 import os
 import shutil
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -14,14 +14,15 @@ from pathlib import Path
 from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.examples import saving
 from fleettune.device.examples.backlog import Backlog, Place
-from fleettune.device.examples.database import Database
+from fleettune.device.examples.database import Database, Files
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.following import Files, follow
+from fleettune.device.examples.following import follow
 from fleettune.device.examples.held_back import HeldBack, Night, hold
 from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.sources import Source, folder_sources
 from fleettune.device.queue import Queue
 from fleettune.model.base import SMALL_MODEL
+from fleettune.model.fields import Fields
 from fleettune.model.tokens import Encoded, Unusable
 from fleettune.wire import fleet_pb2 as pb
 
@@ -109,6 +110,8 @@ class Machine:
     encoder: Numbers = field(default_factory=Numbers)
     place: Place | None = None
     counts: Counter[str] = field(default_factory=Counter)
+    fields: Fields = field(default_factory=Fields)
+    forerunners: Callable[[pb.ForerunnersRequest], pb.ForerunnersReply] | None = None
 
     def __post_init__(self) -> None:
         self.state, self.data = self.folder / "state", self.folder / "data"
@@ -141,11 +144,13 @@ class Machine:
         (disk := Disk(self.state, KEY)).prepare()
         self._deliver(disk)
         disk.train_in(ledger.era, ledger.era_positions, ledger.retrains)
-        followed = follow(disk.database, lambda: folder_sources(self.data), self.files)
+        followed = follow(disk.database, lambda: folder_sources(self.data, self.fields), self.files)
         self.backlog = backlog = Backlog(followed, ledger.night, lambda: self.encoder, 192, retrains=ledger.retrains)
         missing = 0
         if disk.position != ledger.position or disk.lacks_bookmark:
             missing = disk.catch_up(ledger.position, ledger.bookmark, followed)
+        if self.forerunners and not disk.position:
+            self.former_names = disk.inherit(self.forerunners, followed)
         backlog.place(self.place)
         backlog.select(self.held_back)
         self.counts = backlog.counts + Counter(missing=missing)

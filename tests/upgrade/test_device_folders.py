@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import sys
+from collections import Counter
 from functools import partial
 from pathlib import Path
 
@@ -111,8 +112,11 @@ def test_an_empty_state_folder_finds_its_saved_lines_by_the_old_bookmark(state, 
     (state.parent / "new.jsonl").write_text('{"prompt": "Box crushed.", "completion": "claims desk"}\n')
     counts = read(opened(tmp_path / "empty", key), state.parent, disk.position, pending.request.bookmark).counts
     assert (counts["usable"], counts["unsure"]) == ((0, waiting + 1) if deleted else (waiting + 1, 0))
-    if not deleted:
-        assert sum(each["saved"] for each in Queue(tmp_path / "empty").counts().values()) == disk.position
+    shown = sum(Queue(tmp_path / "empty").counts().values(), Counter())
+    if deleted:
+        assert (shown["saved"], shown["saved_or_held_back"]) == (0, LINES - EXAMPLES_A_NIGHT - waiting)
+    else:
+        assert (shown["saved"], shown["held_back"]) == (disk.position, 18)
 
 
 SAVES_ALL = """
@@ -140,7 +144,16 @@ def test_a_file_whose_lines_the_two_releases_accept_differently_trains_none_agai
 
     machine, now_accepted = Machine(tmp_path), [{"question": str(number), "answer": "yes"} for number in (50, 51)]
     now_refused = {"prompt": "", "completion": "yes"}
-    write(lines := [now_accepted[0], *numbered([1, 2]), now_refused, *numbered([1]), now_accepted[1], *numbered([3])])
+    write(
+        lines := [
+            now_accepted[0],
+            *numbered([1, 2]),
+            now_refused,
+            *numbered([1]),
+            now_accepted[1],
+            numbered([3])[0] | {"system": "Be brief."},
+        ]
+    )
     command = [sys.executable, "-c", SAVES_ALL, tmp_path, KEY.hex()]
     position, bookmark = subprocess.check_output(command, env=os.environ | frozen.environment(), text=True).split()
     assert position == "5"

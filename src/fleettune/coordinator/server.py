@@ -12,6 +12,7 @@ from fleettune.coordinator.clusters.candidates import CandidateService
 from fleettune.coordinator.clusters.regrouping import keep_clusters
 from fleettune.coordinator.enrollment import EnrollmentService
 from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.forerunners import ForerunnerService
 from fleettune.coordinator.model_downloads import ModelDownloads
 from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
 from fleettune.coordinator.releases.evaluation_set import EvaluationSets
@@ -80,6 +81,7 @@ async def run(context: Context, settings: Settings) -> None:
             calls.HELLO: hello,
             calls.CHECK_IN: catch_up.in_this_era(check_ins.check_in),
             calls.CANDIDATES: CandidateService(context, view, catch_up.enrolled).tickets,
+            calls.FORERUNNERS: ForerunnerService(ledger, catch_up).find,
             calls.CATALOGUE: downloads.catalogue,
             calls.FETCH: downloads.fetch,
             calls.MEASURE: catch_up.in_this_era(MeasurementService(context, view, catch_up.enrolled).measure),

@@ -5,9 +5,10 @@ A file that is damaged, or of an unknown format, is refused with a `UserError`, 
 
 import json
 import os
+import sqlite3
 import time
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
@@ -16,7 +17,7 @@ from google.protobuf.message import DecodeError
 
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.download import remove_parts
-from fleettune.device.examples import catching_up, from_0_1, saving
+from fleettune.device.examples import catching_up, forerunners, from_0_1, saving
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
 from fleettune.device.examples.following import Followed, settle_alike
@@ -24,11 +25,14 @@ from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.retention import withdraw_retraining
 from fleettune.device.queue import Queue
 from fleettune.device.state_folder import require_room
+from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.bookmark_label import MOST_PROOFS, tag_of
 from fleettune.wire.files import erase_file, replace_file
 from fleettune.wire.refusals import Reason, Refused
 
 HISTORY_BYTES = 4 << 20
+_ANY_POSITION = 2**32 - 1
 FORMAT = 1
 """Of the notes and the outbox. Release 0.1.0 wrote the same, and no number."""
 
@@ -124,7 +128,11 @@ class Disk:
         with self.database.writing() as db:
             leg = saving.committed_leg(db)
             assert leg
-            return saving.bookmark_after(db, leg, pending.receipt.examples).encrypt(self._bookmark_key)
+            saving.save(db, leg, pending.receipt.examples)
+            proof = forerunners.latest_proof(db, self._bookmark_key, self.model.parent)
+            bookmark = saving.whole_bookmark(db).encrypt(self._bookmark_key, proof)
+            db.rollback()
+        return bookmark
 
     def acknowledge(self, pending: PendingUpdate) -> None:
         """Marks that update's examples as saved. If the database is not of that time, the bookmark does so later."""
@@ -140,19 +148,39 @@ class Disk:
 
     def catch_up(self, position: int, encrypted: bytes, followed: Followed) -> int:
         """Takes the ledger's position and bookmark. Returns how many of the examples saved meanwhile are not here."""
-        bookmark = Bookmark.decrypt(encrypted, self._bookmark_key)
         with self.database.writing() as db:
             if position < one(db, "SELECT position FROM device"):
                 saving.rewind(db, position)
             since = one(db, "SELECT position FROM device")
-            if bookmark or not from_0_1.catch_up(db, position, encrypted, self._bookmark_key):
-                known = bookmark or (
-                    Bookmark.of_anything(position) if position > since else saving.bookmark_of_rows(db, position)
-                )
-                catching_up.catch_up(db, position, known, followed.files, followed.is_whole)
-            settle_alike(db, followed.files)
+            self._catch_up(db, position, encrypted, followed)
             found = one(db, f"SELECT count(*) FROM rows WHERE state = {Row.SAVED} AND position > ?", since)
         return int(max(0, position - since - found))
+
+    def _catch_up(self, db: sqlite3.Connection, position: int, encrypted: bytes, followed: Followed) -> None:
+        bookmark = Bookmark.decrypt(encrypted, self._bookmark_key)
+        if bookmark or not from_0_1.catch_up(db, position, encrypted, self._bookmark_key):
+            is_behind = position > one(db, "SELECT position FROM device")
+            known = bookmark or (Bookmark.of_anything(position) if is_behind else saving.bookmark_of_rows(db, position))
+            catching_up.catch_up(db, position, known, followed.files, followed.is_whole)
+        settle_alike(db, followed.files)
+
+    def inherit(self, ask: Callable[[pb.ForerunnersRequest], pb.ForerunnersReply], followed: Followed) -> list[str]:
+        """For a depot's device that has saved nothing: finds the names that it had, and what it saved under them."""
+        with self.database.reading() as db:
+            if not followed.sources or one(db, f"SELECT 1 FROM rows WHERE state > {Row.SKIPPED} AND position > 0"):
+                return []
+            tags, proofs = set(ask(pb.ForerunnersRequest()).tags), forerunners.all_proofs
+            shown = (
+                {each: 0 for each in proofs(db, self._bookmark_key, self.model.parent) if tag_of(each) in tags}
+                if tags
+                else {}
+            )
+        found = dict(ask(pb.ForerunnersRequest(proofs=[*shown][-MOST_PROOFS:])).bookmarks) if shown else {}
+        for encrypted in found.values():
+            with suppress(UserError), self.database.writing() as db:
+                self._catch_up(db, _ANY_POSITION, encrypted, followed)
+                forerunners.inherit(db)
+        return sorted(found)
 
     def use_model(self, identity: str) -> None:
         """Drops all that was made with another base model: its layers, its fingerprint, and tokens held back."""

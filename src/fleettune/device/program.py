@@ -13,8 +13,9 @@ from fleettune.device.adopting import Adopting
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
+from fleettune.device.examples.database import Files
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.following import MOST_READINGS, Files, follow
+from fleettune.device.examples.following import MOST_READINGS, follow
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
@@ -27,6 +28,7 @@ from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
 from fleettune.model.tokens import Encoder
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.enrollment import depot_of
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
@@ -75,7 +77,7 @@ class Device:
         self._limits.resume(*self._notes.spending)
         self._limits.save_count, self._limits.spent_by_fetch = self._save_notes, AdapterFolder(folder).spent_by_fetch
         self._kind, self._waits_at_cap = kind, waits_at_cap
-        self._link = link
+        self._link, self._is_of_a_depot = link, depot_of(credentials.name) != credentials.name
         self._on_progress = on_progress
         self._adopting = Adopting(
             self._servers, link, self._disk, folder, self._limits, measures=measures, fetches=fetches
@@ -277,6 +279,9 @@ class Device:
             if not (reply := self._servers.check_in(request)).HasField("position"):
                 return reply.finished
             self._catch_up(reply, backlog)
+        if self._is_of_a_depot and not self._disk.position:
+            for name in self._disk.inherit(self._servers.forerunners, backlog.followed):
+                log.warning("This device was %s: what it saved then is not trained again.", name)
         self._adopting.note_tasks(backlog.named_tasks())
         self._legs.recall(backlog)
         backlog.place(None)

@@ -104,13 +104,13 @@ class Queue:
         """How many examples are in each state, for each followed file and batch. "" has those with no batch."""
         counts = dict[str, Counter[str]]()
         with self._using(), self._database.reading() as db:
-            for name, state, has_no_text, count in db.execute(
-                f"""SELECT coalesce(name, ''), state, kind != {Kind.FILE} AND rows.id NOT IN (SELECT row FROM texts),
-                count(*) FROM queues CROSS JOIN rows ON queue = queues.id
+            for name, state, word, count in db.execute(
+                f"""SELECT coalesce(name, ''), state, CASE WHEN leg = -1 THEN 'saved_or_held_back'
+                    WHEN state = {Row.SKIPPED} AND kind != {Kind.FILE} AND rows.id NOT IN (SELECT row FROM texts)
+                    THEN 'erased' END, count(*) FROM queues CROSS JOIN rows ON queue = queues.id
                 WHERE (kind != {Kind.FILE} OR is_open) AND state != {Row.AWAY} GROUP BY 1, 2, 3 ORDER BY min(queue)"""
             ):
-                word = "erased" if state == Row.SKIPPED and has_no_text else _STATES[state]
-                counts.setdefault(name, Counter())[word] += count
+                counts.setdefault(name, Counter())[word or _STATES[state]] += count
         return counts
 
     def settle(self, train: bool, names: Sequence[str] = ()) -> int:

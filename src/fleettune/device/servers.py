@@ -54,6 +54,9 @@ class Servers:
     def candidates(self, clusters: Sequence[str]) -> pb.CandidatesReply:
         return self._ask_coordinator(calls.CANDIDATES, pb.CandidatesRequest(clusters=clusters), 0.0)
 
+    def forerunners(self, request: pb.ForerunnersRequest) -> pb.ForerunnersReply:
+        return self._ask_coordinator(calls.FORERUNNERS, request, 0.0)
+
     def catalogue(self) -> pb.CatalogueReply:
         return self._ask_coordinator(calls.CATALOGUE, pb.CatalogueRequest(), 0.0)
 

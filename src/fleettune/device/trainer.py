@@ -14,7 +14,7 @@ from typing import Any, Self, get_args
 
 from fleettune.device.disk import Disk, forget_examples
 from fleettune.device.examples.backlog import Progress
-from fleettune.device.examples.following import Files
+from fleettune.device.examples.database import Files
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source, folder_sources, with_tasks
@@ -121,7 +121,7 @@ class Trainer:
         them. Without `measure` it returns sooner, but a version that no device measures is not released.
         """
         records = examples if isinstance(examples, Sequence) else list(examples)
-        source, after = Source(name or "examples", lambda: map(self._fields.apply, records), task), 0
+        source, after = Source(name or "examples", lambda: records, task, fields=self._fields), 0
         with self._alone():
             self.progress = Progress(0, len(records))
             with suppress(Stopped):

@@ -22,6 +22,7 @@ class Fields:
     """
 
     def __init__(self, names: Mapping[str, str] | None = None) -> None:
+        self.as_json = json.dumps(dict(names or {}), sort_keys=True)
         self._ignored = {ours for ours, theirs in (names or {}).items() if not theirs}
         self._named = {ours: theirs for ours, theirs in (names or {}).items() if theirs}
         if unknown := [ours for ours in self._named if ours not in _NAMEABLE]:

@@ -105,7 +105,7 @@ def unused_fields(record: object) -> list[str]:
 def identifying(example: Mapping[str, Any]) -> Mapping[str, Any]:
     """What an example is known by. Devices store digests of this, so it must never change for a line that is read.
 
-    It leaves out the notes that an application may keep in its turns, and a `system` beside the older shapes.
+    It leaves out the notes that an application may keep in its turns.
     """
 
     def only(fields: tuple[str, ...], part: Any) -> Any:
@@ -116,8 +116,6 @@ def identifying(example: Mapping[str, Any]) -> Mapping[str, Any]:
             kept["tool_calls"] = [only(_CALL_FIELDS, call) for call in calls]
         return kept
 
-    if "system" in example and "is_request" not in example:
-        example = {name: value for name, value in example.items() if name != "system"}
     if "messages" not in example:
         return example
     return {**example, "messages": [only(_TURN_FIELDS, turn) for turn in example["messages"]]}

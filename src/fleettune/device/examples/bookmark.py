@@ -4,6 +4,7 @@ A disk that is empty, old or cloned learns from it what was trained meanwhile. I
 has, so a server cannot test a guess at an example against it.
 """
 
+import secrets
 import struct
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
@@ -14,6 +15,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from fleettune.device.examples.database import CHAIN_BYTES
 from fleettune.errors import UserError
+from fleettune.wire.bookmark_label import labelled, unlabelled
 
 FORMAT = 1
 MOST_SPANS = 24
@@ -136,14 +138,15 @@ class Bookmark:
         batches, openings = divmod(int.from_bytes(data[at:]), 2**FILTER_BITS)
         return cls(spans, forgotten_through, marks, Older._make([*older, openings]), batches)
 
-    def encrypt(self, key: bytes) -> bytes:
-        return AESSIV(key).encrypt(self.to_bytes(), _PURPOSE)
+    def encrypt(self, key: bytes, proof: bytes | None = None) -> bytes:
+        """A coordinator gives it to a newcomer of the same depot that shows that `proof`."""
+        return labelled(AESSIV(key).encrypt(self.to_bytes(), _PURPOSE), proof or secrets.token_bytes())
 
     @classmethod
     def decrypt(cls, data: bytes, key: bytes) -> Self | None:
         """None if it was not made with this key by this release or a later one."""
         try:
-            plain = AESSIV(key).decrypt(data, _PURPOSE)
+            plain = AESSIV(key).decrypt(unlabelled(data), _PURPOSE)
             if plain[0] != FORMAT:
                 raise UserError("This device has trained with a later release, and nothing was changed: upgrade it.")
             return cls.from_bytes(plain)

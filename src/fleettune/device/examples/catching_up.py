@@ -7,8 +7,8 @@ import sqlite3
 from dataclasses import replace
 
 from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
-from fleettune.device.examples.database import OF_FILES, OF_PRESENT_FILES, Kind, Row, one
-from fleettune.device.examples.following import Files, settle_alike
+from fleettune.device.examples.database import OF_FILES, OF_PRESENT_FILES, Files, Kind, Row, one
+from fleettune.device.examples.following import settle_alike
 from fleettune.device.examples.saving import GAPS, commit_leg, name_of, outside, queues_with
 
 UNTRAINED = f"+state < {Row.SKIPPED}"

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from enum import IntEnum
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 from fleettune.errors import UserError
 
@@ -21,6 +21,10 @@ UNKNOWN_PATH = ""
 """That of a file which release 0.1.0 had read, until the folder is read again."""
 BUSY_S = 300.0
 """How long a writer waits for another, such as one that adds a million examples."""
+
+
+Files = Literal["append", "replace", "unique"]
+"""What the application does with its followed files."""
 
 
 class Kind(IntEnum):
@@ -77,7 +81,10 @@ CREATE TABLE queues (
     is_open INTEGER NOT NULL DEFAULT 0,  -- whether the file is there, or the writer may add more
     open_in INTEGER NOT NULL DEFAULT 0,  -- the last round in which it was
     broken INTEGER NOT NULL DEFAULT 0,   -- a file's broken lines
-    reported INTEGER NOT NULL DEFAULT 0  -- how many of them the servers have been told of
+    reported INTEGER NOT NULL DEFAULT 0, -- how many of them the servers have been told of
+    holes BLOB NOT NULL DEFAULT x'',     -- where they are: the number of the row after each run of them, in 32 bits
+    fields TEXT,                         -- the `--field`s by which it was read. NULL if release 0.1.0 read it
+    heir INTEGER                         -- the queue of the same file, once it was mended or read by other fields
 );
 CREATE INDEX queues_by_name ON queues (name, kind);
 CREATE TABLE rows (
@@ -89,6 +96,7 @@ CREATE TABLE rows (
     state INTEGER NOT NULL DEFAULT 0,
     cluster TEXT NOT NULL DEFAULT '',
     round INTEGER,                       -- in which this disk trained it
+    leg INTEGER,                         -- likewise. -1 if a bookmark leaves open whether it was held back
     position INTEGER,                    -- the ledger's, from which its state holds
     since INTEGER,                       -- the device's, just before it came to that state
     origin INTEGER,                      -- the row that has its text, if it is retrained

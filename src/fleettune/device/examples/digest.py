@@ -7,8 +7,19 @@ from typing import Any
 
 from fleettune.model.shapes import identifying
 
+WITHOUT_SYSTEM = 2**40 - 1
+"""The bits that a line's `system` leaves alone. Release 0.1.0 did not read that field, so they match its digests."""
+_spelt = json.JSONEncoder(sort_keys=True, default=str).encode
+
 
 def digest_of(example: Mapping[str, Any]) -> int:
-    """Spacing, escapes and the order of keys make no difference."""
-    text = json.dumps(identifying(example), sort_keys=True, default=str)
-    return int.from_bytes(hashlib.blake2b(text.encode(), digest_size=8).digest())
+    """64 bits. Spacing, escapes and the order of keys make no difference."""
+    if "system" in example:
+        return (
+            digest_of({name: example[name] for name in example if name != "system"}) ^ _hash(example["system"], 3) << 40
+        )
+    return _hash(identifying(example), 8)
+
+
+def _hash(value: object, size: int) -> int:
+    return int.from_bytes(hashlib.blake2b(_spelt(value).encode(), digest_size=size).digest())

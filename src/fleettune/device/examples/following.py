@@ -1,14 +1,15 @@
 """Gives each line of a followed file its row, by exact rules. The files are never changed.
 
-- A file that begins with all that was read of a known file continues it. Any other file is new.
+- A file that begins with all that was read of a known file continues it, though its broken lines are mended or
+  it is read by other fields. Any other file is new.
 - Where a new file has the path of one that has gone, its lines that equal the saved ones of that path are unsure.
 - With `replace`, a changed file is wholly new, however it begins. With `unique`, equal lines are one example.
 """
 
 import logging
 import sqlite3
+from array import array
 from collections.abc import Callable, Iterator, Sequence
-from typing import Literal
 
 from fleettune.device.examples.database import (
     CHAIN_MASK,
@@ -16,6 +17,7 @@ from fleettune.device.examples.database import (
     OF_PRESENT_FILES,
     UNKNOWN_PATH,
     Database,
+    Files,
     Kind,
     Row,
     chained,
@@ -24,17 +26,16 @@ from fleettune.device.examples.database import (
     signed,
     transaction,
 )
-from fleettune.device.examples.digest import digest_of
+from fleettune.device.examples.digest import WITHOUT_SYSTEM, digest_of
 from fleettune.device.examples.files import why_unreadable
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.realigning import realign
+from fleettune.device.examples.saving import settle_twins
 from fleettune.device.examples.sources import Source
 from fleettune.model.shapes import Broken, parse_example
 
 log = logging.getLogger(__name__)
 
-Files = Literal["append", "replace", "unique"]
-"""What the application does with its files."""
 MOST_READINGS = 3
 """Of files that keep moving as they are read. The last is trained as it is."""
 
@@ -67,12 +68,12 @@ class Followed:
         return bool(self.sources) and not self.unread
 
     def _follow(self, db: sqlite3.Connection, source: Source) -> None:
-        broken = Findings()
+        broken, holes = Findings(), array("I")
         try:
             with db:
                 db.execute("BEGIN")
                 db.execute("DELETE FROM scan")
-                length = db.executemany("INSERT INTO scan VALUES (?, ?, ?)", _lines(source, broken)).rowcount
+                length = db.executemany("INSERT INTO scan VALUES (?, ?, ?)", _lines(source, broken, holes)).rowcount
         except OSError as error:
             log.warning("%s: mend that, and it is trained in a later round.", why_unreadable(source.name, error))
             self.unread += 1
@@ -82,8 +83,8 @@ class Followed:
         if length > 0:
             with transaction(db):
                 self.sources[queue := self._queue_for(db, source, length)] = source
-                db.execute("UPDATE queues SET task = ?, broken = ? WHERE id = ?", [source.task, broken.total(), queue])
-                reported = one(db, "SELECT reported FROM queues WHERE id = ?", queue)
+                note = "UPDATE queues SET task = ?, broken = ?, holes = ?, fields = ? WHERE id = ? RETURNING reported"
+                reported = one(db, note, source.task, broken.total(), holes.tobytes(), source.fields.as_json, queue)
         if broken.total() > reported:
             self.broken += broken.total() - reported
             for words in broken.in_words("left out as broken, because"):
@@ -126,11 +127,10 @@ class Followed:
             [queue, salt, start],
         )
         db.execute("INSERT INTO ends VALUES (?, ?, ?)", [queue, length, chain])
-        if not known:
-            realign(db, queue, source, may_have_grown=self.files != "replace")
         return int(queue)
 
     def _note_presence(self, db: sqlite3.Connection) -> None:
+        realign(db, self.sources, may_have_grown=self.files != "replace")
         present = ", ".join(map(str, self.sources))
         db.execute(f"UPDATE queues SET is_open = id IN ({present}) WHERE kind = {Kind.FILE}")
         db.execute(
@@ -167,50 +167,30 @@ def _compare(db: sqlite3.Connection, files: Files) -> None:
 def settle_alike(db: sqlite3.Connection, files: Files) -> None:
     """Takes out the waiting lines that are, or may be, the same as others. Call whenever more are found saved."""
     settle_twins(db, files)
-    if files == "append":
+    doubts = {"append": (Row.REWRITTEN, Row.PARKED), "unique": (Row.PARKED,), "replace": ()}
+    for doubt in doubts[files]:
+        path, bits = ("present.name", -1) if doubt == Row.REWRITTEN else (f"'{UNKNOWN_PATH}'", WITHOUT_SYSTEM)
         db.execute(
-            f"""UPDATE rows SET state = earlier.doubt, position = earlier.position FROM (
-                SELECT present.id AS queue, digest, max(position) AS position,
-                    iif(max(gone.name = present.name), {Row.REWRITTEN}, {Row.PARKED}) AS doubt
-                FROM queues AS present
-                CROSS JOIN queues AS gone ON gone.name IN (present.name, '{UNKNOWN_PATH}')
+            f"""UPDATE rows SET state = {doubt}, position = earlier.position FROM (
+                SELECT present.id AS queue, digest & {bits} AS digest, max(position) AS position FROM queues AS present
+                CROSS JOIN queues AS gone ON gone.name = {path} AND gone.heir IS NOT present.id
                 CROSS JOIN rows ON queue = gone.id
                 WHERE present.kind = {Kind.FILE} AND present.id IN (SELECT queue FROM rows WHERE state = {Row.WAITING})
                 AND gone.kind = {Kind.FILE} AND NOT gone.is_open AND +state >= {Row.REWRITTEN} GROUP BY 1, 2
             ) AS earlier
-            WHERE rows.state = {Row.WAITING} AND rows.queue = earlier.queue AND rows.digest = earlier.digest"""
+            WHERE rows.state = {Row.WAITING} AND rows.queue = earlier.queue AND rows.digest & {bits} = earlier.digest"""
         )
 
 
-def settle_twins(db: sqlite3.Connection, files: Files) -> None:
-    """Of the rows that are one example, only the first waits, and none once any is trained or unsure."""
-    if files == "unique":
-        same, among = "digest", f"kind = {Kind.FILE}"
-    else:
-        same = "(chain + (SELECT family FROM queues WHERE id = queue))"
-        among = "family IN (SELECT family FROM queues GROUP BY family HAVING count(*) > 1)"
-    of_those, is_open = f"queue IN (SELECT id FROM queues WHERE {among})", f"state IN ({Row.WAITING}, {Row.TWIN})"
-    db.execute(
-        f"""UPDATE rows SET position = alike.position, state = CASE
-            WHEN furthest > {Row.DROPPED} THEN {Row.COPY}
-            WHEN furthest > {Row.SKIPPED} THEN furthest ELSE {Row.TWIN} END
-        FROM (
-            SELECT {same} AS example, max(state) AS furthest, min(id) FILTER (WHERE {is_open}) AS first,
-                max(position) FILTER (WHERE state > {Row.SKIPPED}) AS position
-            FROM rows WHERE {of_those} AND {same} IN (SELECT {same} FROM rows WHERE {is_open} AND {of_those})
-            GROUP BY 1 HAVING count(*) > 1
-        ) AS alike
-        WHERE {is_open} AND {of_those} AND {same} = example AND (furthest > {Row.SKIPPED} OR id != first)"""
-    )
-
-
-def _lines(source: Source, broken: Findings) -> Iterator[tuple[int, int, int]]:
+def _lines(source: Source, broken: Findings, holes: array) -> Iterator[tuple[int, int, int]]:
     seq = chain = 0
     for number, record in source.numbered():
         try:
             digest = signed(digest_of(parse_example(record)))
         except Broken as why:
             broken.add(str(why), source.name, number)
+            if seq not in holes[-1:]:
+                holes.append(seq)
             continue
         yield seq, digest, (chain := chained(chain, digest))
         seq += 1

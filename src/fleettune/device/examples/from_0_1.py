@@ -27,13 +27,14 @@ from fleettune.device.examples.database import (
     unknown_format,
 )
 from fleettune.device.examples.held_back import hold
+from fleettune.wire.bookmark_label import unlabelled
 from fleettune.wire.files import erase_file
 
 INVENTORY, HELD_BACK, SKETCHES = "inventory", "held-back.json", "sketches"
 _LINE = np.dtype([("digest", "<i8"), ("position", "<u4"), ("status", "u1")])
 _QUEUED, _SAVED, _HELD_BACK = 2, 3, 6
 _STATES = [Row.AWAY] * 3 + [Row.SAVED, Row.SAVED, Row.PARKED, Row.HELD_BACK, Row.HELD_BACK]
-_LABEL_BYTES, _HEADER, _SPAN = 12, struct.Struct("<BBIIH"), struct.Struct("<5I")
+_HEADER, _SPAN = struct.Struct("<BBIIH"), struct.Struct("<5I")
 _MIXERS = np.array([1, 0x9E3779B1, 0x85EBCA6B, 0xC2B2AE35], np.uint32)
 
 
@@ -136,8 +137,8 @@ def catch_up(db: sqlite3.Connection, position: int, data: bytes, key: bytes) -> 
     If any of its sums is not found, the followed lines that are left are parked.
     """
     try:
-        plain = AESSIV(key).decrypt(data[_LABEL_BYTES:], None)
-        count, samples, older_newest, older_total, _ = _HEADER.unpack_from(plain)
+        plain = AESSIV(key).decrypt(unlabelled(data), None)
+        count, samples, older_newest, older_total, ever_held_back = _HEADER.unpack_from(plain)
         end = _HEADER.size + count * _SPAN.size
         spans, has_older = list(_SPAN.iter_unpack(plain[_HEADER.size : end])), len(plain) > end + 4 * samples
     except (InvalidTag, ValueError, struct.error):
@@ -173,8 +174,13 @@ def catch_up(db: sqlite3.Connection, position: int, data: bytes, key: bytes) -> 
             mark(queue, 0, before_spans[queue], older_newest, with_skipped=False)
         is_accounted_for &= bool(len(verified))
     found = f"FROM rows WHERE state = {Row.SAVED} AND position > {since}"
-    held_back = max(0, one(db, f"SELECT count(*) {found}") - (position - since))  # its sums had them among the saved
-    db.execute(f"UPDATE rows SET state = {Row.HELD_BACK} WHERE id IN (SELECT id {found} LIMIT {held_back})")
+    # Its sums have the held-back lines among the saved, and it counts them over all files, those that have gone too.
+    held_back = one(db, f"SELECT count(*) {found}") - (position - since)
+    known = one(db, f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK}")
+    if held_back >= 0 and (known + held_back) % 2**16 == ever_held_back:
+        db.execute(f"UPDATE rows SET state = {Row.HELD_BACK} WHERE id IN (SELECT id {found} LIMIT {held_back})")
+    elif ever_held_back:
+        db.execute(f"UPDATE rows SET leg = -1 WHERE id IN (SELECT id {found})")
     if not is_accounted_for:
         settle(db, f"{OF_PRESENT_FILES} AND state <= {Row.SKIPPED}", Row.PARKED, position, since)
     saving.commit_leg(db, None)

@@ -1,51 +1,93 @@
-"""Finds a file that release 0.1.0 had read, though the two releases accept different lines of it.
+"""Finds a known file whose lines now give other rows: its broken ones were mended, or it is read in another way.
 
-That release noted a checksum of each line that it refused, so the two lists of lines can be laid side by side exactly.
+The file is read again as it was then. It is the same if it begins with all of those sound lines, in their order, with
+other lines only where broken ones were.
 """
 
+import json
 import sqlite3
 import zlib
+from collections.abc import Iterator, Mapping
+from functools import cache, partial
+from itertools import pairwise
 
-from fleettune.device.examples.database import UNKNOWN_PATH, Kind, Row, one, signed
+import numpy as np
+
+from fleettune.device.examples.database import Kind, Row, one, signed
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import spelt
+from fleettune.device.examples.saving import move_spans
 from fleettune.device.examples.sources import Source
+from fleettune.model.fields import Fields
 from fleettune.model.shapes import Broken, example_of
 
-
-def realign(db: sqlite3.Connection, queue: int, source: Source, may_have_grown: bool) -> None:
-    """If this new queue's file begins with all of such a file, its rows take over what had become of those lines."""
-    for (former,) in db.execute(
-        f"""SELECT id FROM queues WHERE kind = {Kind.FILE} AND name = '{UNKNOWN_PATH}' AND EXISTS
-        (SELECT 1 FROM rows WHERE queue = queues.id AND digest IN (SELECT digest FROM rows WHERE queue = ?))
-        ORDER BY length DESC""",
-        [queue],
-    ).fetchall():
-        if pairs := _pairs(db, former, source, may_have_grown):
-            db.executemany(
-                f"""UPDATE rows SET state = its.state, position = its.position, since = its.since FROM rows AS its
-                WHERE its.id = ? AND rows.queue = {queue} AND rows.seq = ? AND rows.digest = its.digest
-                AND its.state > {Row.SKIPPED}""",
-                pairs,
-            )
-            db.execute("UPDATE queues SET name = NULL WHERE id = ?", [former])
-            db.execute("UPDATE device SET bookmark = NULL")  # so that it is made anew, from these rows
-            return
+_LINE = np.dtype([("digest", "i8"), ("seq", "i8")])
+_NO_ROW, _UNKNOWN = -1, 0
 
 
-def _pairs(db: sqlite3.Connection, former: int, source: Source, may_have_grown: bool) -> list[tuple[int, int]]:
-    """Each former row with its place among the sound lines. Empty unless the file begins with all of that one."""
-    rows = db.execute("SELECT id, digest FROM rows WHERE queue = ? ORDER BY seq DESC", [former]).fetchall()
-    pairs, seq = list[tuple[int, int]](), 0
-    for record in source.read():
-        if not rows and may_have_grown:
-            break
-        example, checksum = example_of(record), zlib.crc32(spelt(record))
-        if example and rows and signed(digest_of(example)) == rows[-1][1]:
-            pairs.append((rows.pop()[0], seq))
-        elif not (isinstance(record, Broken) or one(db, "SELECT 1 FROM refused WHERE checksum = ?", checksum)):
-            if example or not rows:
-                return []
-            rows.pop()  # it was accepted then, and is refused now
-        seq += bool(example)
-    return [] if rows else pairs
+def realign(db: sqlite3.Connection, present: Mapping[int, Source], may_have_grown: bool) -> None:
+    """Gives the rows of each file that was not there at the last reading what had become of the same lines before."""
+    vanished = f"(SELECT id FROM queues WHERE is_open AND id NOT IN ({(numbers := ','.join(map(str, present)))}))"
+    for queue, own in db.execute(f"SELECT id, fields FROM queues WHERE id IN ({numbers}) AND NOT is_open").fetchall():
+        db.execute("UPDATE queues SET heir = NULL WHERE id = ?", [queue])
+        lines_by = cache(partial(_lines_by, db, queue, present[queue]))
+        for former, fields, holes in db.execute(
+            f"""SELECT id, fields, iif(has_vanished, holes, x'')
+            FROM (SELECT *, coalesce(heir, id) IN {vanished} AS has_vanished FROM queues)
+            WHERE kind = {Kind.FILE} AND id NOT IN ({numbers})
+            AND iif(fields IS ?, has_vanished AND holes != x'', has_vanished OR ?)""",
+            [own, may_have_grown],
+        ).fetchall():
+            lines, places = lines_by(fields), np.frombuffer(holes, np.uint32).tolist()
+            if (seqs := _align(_rows(db, former)["digest"], places, lines, may_have_grown)) is not None:
+                _take_over(db, former, queue, seqs)
+
+
+def _rows(db: sqlite3.Connection, queue: int) -> np.ndarray:
+    return np.fromiter(db.execute("SELECT digest, seq FROM rows WHERE queue = ? ORDER BY seq", [queue]), _LINE)
+
+
+def _lines_by(db: sqlite3.Connection, queue: int, source: Source, fields: str | None) -> np.ndarray:
+    """The lines that are sound by those fields, or for release 0.1.0, each with its digest then and its row now."""
+
+    def read() -> Iterator[tuple[int, int]]:
+        seq, former = 0, Fields(json.loads(fields or "{}"))
+        for _, record in source.numbered(Fields()):
+            then, now = example_of(former.apply(record)), example_of(source.fields.apply(record))
+            if fields is None:  # that release read no `system`, and noted each line that it refused
+                is_refused = one(db, "SELECT 1 FROM refused WHERE checksum = ?", zlib.crc32(spelt(record)))
+                then = then and {name: value for name, value in then.items() if name != "system"}
+            if then if fields else not (is_refused or isinstance(record, Broken)):
+                yield signed(digest_of(then)) if then else _UNKNOWN, seq if now else _NO_ROW
+            seq += bool(now)
+
+    return _rows(db, queue) if fields == source.fields.as_json else np.fromiter(read(), _LINE)
+
+
+def _align(former: np.ndarray, holes: list[int], lines: np.ndarray, may_have_grown: bool) -> np.ndarray | None:
+    """The new row of each of the former digests. After a hole, the earliest place that fits is never the wrong one."""
+    digests, seqs, at = lines["digest"].copy(), np.empty_like(former), 0
+    unknown = np.flatnonzero(digests[: len(former)] == _UNKNOWN)
+    digests[unknown] = former[unknown]
+    text = digests.tobytes()
+    for start, stop in pairwise([0, *holes, len(former)]):
+        found, offset = divmod(text.find(former[start:stop].tobytes(), 8 * at), 8)
+        if offset or (found and not start and holes[:1] != [0]):
+            return None
+        seqs[start:stop] = lines["seq"][found : (at := found + stop - start)]
+    return seqs if may_have_grown or at == len(lines) or holes[-1:] == [len(former)] else None
+
+
+def _take_over(db: sqlite3.Connection, former: int, queue: int, seqs: np.ndarray) -> None:
+    db.executemany(
+        f"""UPDATE rows SET state = its.state, position = its.position, since = its.since, cluster = its.cluster,
+        round = coalesce(its.round, rows.round), leg = coalesce(its.leg, rows.leg) FROM rows AS its
+        WHERE its.queue = {former} AND its.seq = ? AND rows.queue = {queue} AND rows.seq = ?
+        AND +its.state >= max(rows.state, {Row.REWRITTEN})""",
+        enumerate(map(int, seqs)),
+    )
+    moved = zip(map(int, np.flatnonzero(seqs != _NO_ROW)))
+    db.executemany(f"UPDATE rows SET round = NULL, leg = NULL WHERE queue = {former} AND seq = ?", moved)
+    db.execute("UPDATE queues SET heir = ? WHERE id = ?", [queue, former])
+    db.execute("UPDATE queues SET name = NULL WHERE id = ? AND fields IS NULL", [former])
+    move_spans(db, former, queue)

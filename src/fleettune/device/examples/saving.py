@@ -8,8 +8,7 @@ from itertools import groupby
 from typing import NamedTuple
 
 from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
-from fleettune.device.examples.database import Kind, Row, hashed, one
-from fleettune.device.examples.following import Files, settle_twins
+from fleettune.device.examples.database import Files, Kind, Row, hashed, one
 
 KEPT_LEGS = 32
 """The latest unfinished ones. A replica may have the first rows of any of them."""
@@ -64,9 +63,9 @@ def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:
     position, mark, stored = db.execute("SELECT position + ?, mark, bookmark FROM device", [examples]).fetchone()
     for state, rows in (Row.SAVED, leg.rows[:examples]), (Row.HELD_BACK, leg.held_back):
         db.execute(
-            "UPDATE rows SET state = ?, cluster = ?, round = ?, position = ?, since = ? "
+            "UPDATE rows SET state = ?, cluster = ?, round = ?, leg = ?, position = ?, since = ? "
             "WHERE id IN (SELECT value FROM json_each(?))",
-            [state, leg.cluster, leg.night, position, position - examples, json.dumps(rows)],
+            [state, leg.cluster, leg.night, leg.number, position, position - examples, json.dumps(rows)],
         )
     if one(db, f"SELECT 1 FROM rows WHERE state = {Row.TWIN}"):
         settle_twins(db, leg.files)
@@ -80,14 +79,33 @@ def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:
     db.execute("UPDATE device SET position = ?, bookmark = ?, leg = NULL", [position, bookmark.to_bytes()])
 
 
-def bookmark_after(db: sqlite3.Connection, leg: LegRows, examples: int) -> Bookmark:
-    """What the update of so many of the leg's examples is to carry. Nothing is changed."""
-    db.execute("SAVEPOINT trial")
-    save(db, leg, examples)
+def settle_twins(db: sqlite3.Connection, files: Files) -> None:
+    """Of the rows that are one example, only the first waits, and none once any is trained or unsure."""
+    if files == "unique":
+        same, among = "digest", f"kind = {Kind.FILE}"
+    else:
+        same = "(chain + (SELECT family FROM queues WHERE id = queue))"
+        among = "family IN (SELECT family FROM queues GROUP BY family HAVING count(*) > 1)"
+    of_those, is_open = f"queue IN (SELECT id FROM queues WHERE {among})", f"state IN ({Row.WAITING}, {Row.TWIN})"
+    db.execute(
+        f"""UPDATE rows SET position = alike.position, state = CASE
+            WHEN furthest > {Row.DROPPED} THEN {Row.COPY}
+            WHEN furthest > {Row.SKIPPED} THEN furthest ELSE {Row.TWIN} END
+        FROM (
+            SELECT {same} AS example, max(state) AS furthest, min(id) FILTER (WHERE {is_open}) AS first,
+                max(position) FILTER (WHERE state > {Row.SKIPPED}) AS position
+            FROM rows WHERE {of_those} AND {same} IN (SELECT {same} FROM rows WHERE {is_open} AND {of_those})
+            GROUP BY 1 HAVING count(*) > 1
+        ) AS alike
+        WHERE {is_open} AND {of_those} AND {same} = example AND (furthest > {Row.SKIPPED} OR id != first)"""
+    )
+
+
+def whole_bookmark(db: sqlite3.Connection) -> Bookmark:
+    """As the ledger is to keep it: with the sum of the older files."""
     bookmark, sought = map(Bookmark.from_bytes, db.execute("SELECT bookmark, sought FROM device").fetchone())
     if bookmark.forgotten_through:
         bookmark = replace(bookmark, older=_older(db, bookmark.spans).plus(sought.older))
-    db.execute("ROLLBACK TO trial")
     return bookmark
 
 
@@ -98,7 +116,9 @@ def rewind(db: sqlite3.Connection, position: int) -> None:
     sought = Bookmark.from_bytes(one(db, "SELECT sought FROM device"))
     if max([sought.forgotten_through, *(span.position for span in sought.spans)]) > position:
         since, sought = 0, Bookmark()
-    db.execute(f"UPDATE rows SET state = {Row.WAITING}, round = NULL, position = NULL, since = NULL WHERE {undone}")
+    db.execute(
+        f"UPDATE rows SET state = {Row.WAITING}, round = NULL, leg = NULL, position = NULL, since = NULL WHERE {undone}"
+    )
     db.execute("UPDATE device SET position = ?", [position])
     commit_leg(db, None)
     # A bookmark does not say which of its rows were saved before that position, so they are all looked up again.
@@ -110,12 +130,22 @@ def rewind(db: sqlite3.Connection, position: int) -> None:
 
 def bookmark_of_rows(db: sqlite3.Connection, position: int) -> Bookmark:
     """One that tells of all the saved rows, for a disk that has had none in this format."""
-    spans = list[Span]()
-    for queue, length in db.execute("SELECT id, length FROM queues ORDER BY is_open, id").fetchall():
-        newest = one(db, f"SELECT max(position) FROM rows WHERE queue = ? AND +state > {Row.DROPPED}", queue)
-        if newest is not None:
-            spans += (span for span, _ in _spans(db, queue, 0, length, max(1, newest), reading=0))
+    queues = db.execute("SELECT id FROM queues ORDER BY is_open, id").fetchall()
+    spans = [span for (queue,) in queues for span in _saved_spans(db, queue)]
     return Bookmark(marks=one(db, "SELECT mark FROM device") if position else 0).with_spans(spans)
+
+
+def move_spans(db: sqlite3.Connection, former: int, heir: int) -> None:
+    """Has the bookmark tell of a file's saved lines by their new rows."""
+    if stored := one(db, "SELECT bookmark FROM device"):
+        bookmark = Bookmark.from_bytes(stored)
+        kept = (old for old in bookmark.spans if old.tail not in (_chain(db, x, old.stop - 1) for x in (former, heir)))
+        bookmark = replace(bookmark, spans=tuple(kept)).with_spans(_saved_spans(db, heir))
+        db.execute("UPDATE device SET bookmark = ?", [bookmark.to_bytes()])
+
+
+def _saved_spans(db: sqlite3.Connection, queue: int) -> list[Span]:
+    return [span._replace(position=newest) for span, newest in _spans(db, queue, 0, 2**32, 0, reading=0) if newest]
 
 
 def name_of(kind: int, name: str | None, salt: int = 0) -> int:

@@ -36,15 +36,22 @@ class Source:
     """Whether its lines may have gone to another name since it was listed, as in a rotation."""
     read_numbered: Callable[[], Numbered] | None = None
     """As `read`, with each record's line, if those are not simply 1, 2, 3 and so on."""
+    fields: Fields = NO_FIELDS
 
-    def numbered(self) -> Numbered:
-        return self.read_numbered() if self.read_numbered else enumerate(self.read(), 1)
+    def numbered(self, fields: Fields | None = None) -> Numbered:
+        """The records in our names, by its own fields unless others are given."""
+        records = self.read_numbered() if self.read_numbered else enumerate(self.read(), 1)
+        return ((number, (fields or self.fields).apply(record)) for number, record in records)
 
 
 def jsonl_source(path: Path, name: str = "", fields: Fields = NO_FIELDS) -> Source:
-    numbered = partial(_read, path, fields)
+    numbered = partial(_read, path)
     return Source(
-        name or path.name, lambda: (record for _, record in numbered()), has_moved=_watch(path), read_numbered=numbered
+        name or path.name,
+        lambda: (record for _, record in numbered()),
+        has_moved=_watch(path),
+        read_numbered=numbered,
+        fields=fields,
     )
 
 
@@ -128,7 +135,7 @@ def _watch(path: Path) -> Callable[[], bool]:
     return has_moved
 
 
-def _read(path: Path, fields: Fields) -> Numbered:
+def _read(path: Path) -> Numbered:
     if is_table(path):
         raise OSError("a table in a data folder is not followed, so give it to `fleettune add`")
-    return read_file(path, fields)
+    return read_file(path)

@@ -1,0 +1,56 @@
+"""How a depot's device that has lost every note of its name finds what it saved from its followed files.
+
+Each bookmark is labelled with a proof: a keyed hash of the state folder's path, and of a run of lines up to the last
+that was saved. A coordinator gives it to a newcomer that has the same.
+"""
+
+import hashlib
+import hmac
+import os
+import sqlite3
+import struct
+from collections import deque
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from fleettune.device.examples.database import OF_PRESENT_FILES, Row, one
+from fleettune.device.examples.saving import bookmark_of_rows
+
+RUN_LINES = 16
+"""Fewer, or so many of which most are alike, could be a neighbour's by chance, or be guessed by one."""
+_DIGESTS = f"SELECT digest FROM rows WHERE {OF_PRESENT_FILES}"
+
+
+def latest_proof(db: sqlite3.Connection, key: bytes, folder: Path) -> bytes | None:
+    saved = f"SELECT queue, max(seq, {RUN_LINES - 1}) FROM rows WHERE {OF_PRESENT_FILES} AND +state = {Row.SAVED}"
+    if not (last := db.execute(f"{saved} ORDER BY queue DESC, seq DESC LIMIT 1").fetchone()):
+        return None
+    before = f"{_DIGESTS} AND (queue, seq) <= (?, ?) ORDER BY queue DESC, seq DESC LIMIT {RUN_LINES}"
+    if len(run := db.execute(before, last).fetchall()[::-1]) < RUN_LINES:
+        run = db.execute(f"{_DIGESTS} ORDER BY queue, seq LIMIT {RUN_LINES}").fetchall()
+    return next(_proofs(run, key, folder), None) if 2 * len(set(run)) >= RUN_LINES else None
+
+
+def all_proofs(db: sqlite3.Connection, key: bytes, folder: Path) -> Iterator[bytes]:
+    return _proofs(db.execute(f"{_DIGESTS} ORDER BY queue, seq"), key, folder)
+
+
+def inherit(db: sqlite3.Connection) -> None:
+    """Call after catching up with a former name. What it saved then lies before all of this name's positions.
+
+    Any device of the depot could have made that bookmark, so it casts no doubt on files later than those it has proved.
+    """
+    proved = one(db, f"SELECT coalesce(max(queue), 0) FROM rows WHERE {OF_PRESENT_FILES} AND +state = {Row.SAVED}")
+    later = f"state = {Row.PARKED} AND (queue > ? OR queue IN (SELECT id FROM queues WHERE name IS NULL))"
+    db.execute(f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE {later}", [proved])
+    db.execute(f"UPDATE rows SET position = 1, since = 0 WHERE state > {Row.SKIPPED} AND position > 0")
+    db.execute("UPDATE device SET position = 0, sought = x'', bookmark = ?", [bookmark_of_rows(db, 0).to_bytes()])
+
+
+def _proofs(digests: Iterable[tuple[int]], key: bytes, folder: Path) -> Iterator[bytes]:
+    key = hmac.digest(key, b"proof " + os.fsencode(os.path.abspath(folder)), "sha256")  # noqa: PTH100
+    run = deque[int](maxlen=RUN_LINES)
+    for (digest,) in digests:
+        run.append(digest)
+        if len(run) == RUN_LINES:
+            yield hashlib.blake2b(struct.pack(f"<{RUN_LINES}q", *run), key=key, digest_size=16).digest()
