@@ -99,6 +99,17 @@ async def test_a_device_that_missed_the_last_round_is_not_waited_for():
     assert FleetCensus.of(coordinator.state).usual["c1"].is_settled
 
 
+async def test_a_new_fleet_that_calls_slowly_is_not_held_to_the_least_allowance():
+    totals = {f"d{number}": 3000 for number in range(5)}
+    coordinator = Coordinator(silent=totals, **totals)
+    coordinator.state.round.window_s = Settings.window_s
+    for name in "d0", "d1", "d2":
+        coordinator.state.time = coordinator.now = max(coordinator.now + 5, 30)
+        coordinator.report_backlog(name, 3000)
+        await coordinator.planned_batch(name)
+    assert coordinator.state.clusters["c1"].allowance == 12_000
+
+
 async def test_a_device_with_little_gets_its_first_leg_before_a_large_one_gets_its_second():
     coordinator = Coordinator(large=12_000, larger=13_000, late=12_500, small=100)
     for name in "large", "larger":

@@ -61,6 +61,14 @@ def test_a_first_caller_waits_only_so_long_and_is_then_a_shift_of_its_own():
     assert night.admit("d0", LONGEST_S) == Admission(1, lacks_company=True)
 
 
+def test_nobody_waits_for_the_company_of_devices_that_missed_the_last_round_unless_all_did():
+    night = Night(6)
+    for number, admission in (1, None), (2, Admission(1)):
+        night.write(r.CloseRound(number, "its window is ending")), night.write(r.OpenRound(number + 1, 1000))
+        night.call("d0")
+        assert night.admit("d0") == admission
+
+
 def test_a_first_shift_waits_only_once_and_is_not_refused_before_others_could_rehearse_for_it():
     (night := Night(6)).call("d0")
     night.assign("d0", lacks_company=True)
@@ -106,7 +114,7 @@ def test_a_late_device_trains_once_finished_ones_rehearse():
 def test_a_late_device_that_finds_no_company_is_refused_and_trains_alone_in_its_next_round(absent, waits_s, reason):
     night = Night(6)
     for number, is_refused in (1, True), (2, False), (3, True):
-        night.finish(*night.names[1 + absent :])
+        night.finish(*(name for name in night.names[1:] if not (absent and name == f"d{number}")))
         night.call("d0")
         assert night.admit("d0", waits_s - 1) is None
         if is_refused:
@@ -177,6 +185,38 @@ def test_rehearsal_fills_a_step_and_leaves_slots_for_new_work():
     assert night.company.wants_rehearsal(slots=24) and not night.company.wants_rehearsal(slots=8)
     night.rehearse(*night.names[7:16])
     assert not night.company.wants_rehearsal(slots=24)
+
+
+@pytest.mark.parametrize(
+    ("most", "server", "is_taken"),
+    [((3, 3), "s0", True), ((2, 3), "s1", False), ((3, 2), "s0", False), ((3, 2), "s1", True)],
+)
+def test_the_rules_take_no_more_rehearsals_than_a_cluster_wants_or_a_server_can_spare(most, server, is_taken):
+    (night := Night(4)).finish("d0", "d1", "d2")
+    night.rehearse("d1", "d2")
+    terms = {"is_rehearsal": True, "most_rehearsals": most}
+    record = r.Assignment("d0", 1, "c1", 100, 0, PLAN, server, 1, "k", night.state.sequence, **terms)
+    assert isinstance(rules.apply(night.state, 99, 0.0, r.Envelope(record, 0, 0.0)), rules.Rejected) != is_taken
+
+
+def test_of_two_devices_that_wait_for_each_other_in_two_clusters_only_the_later_clusters_waits_on():
+    night = Night(2)
+    for name, done, due in ("d0", "c2", "c1"), ("d1", "c1", "c2"):
+        night.report_backlog(name, 200, done)
+        night.hand_in(night.assign(name, done), at=0, examples=100)
+        night.report_backlog(name, 200, due)
+    assert [each.elsewhere for each in FleetCensus.of(night.state).companies.values()] == [1, 1]
+    night.write(r.Waiting("d0", 1, "c1")), night.write(r.Waiting("d1", 1, "c2"))
+    assert [each.elsewhere for each in FleetCensus.of(night.state).companies.values()] == [0, 1]
+    night.write(r.Waiting("d1", 1, "c2", begins_anew=True), at=20)
+    assert company.waited_s(night.state.devices["d1"], 25) == 5
+
+
+def test_a_device_that_still_waits_for_company_when_the_round_closes_may_do_without_in_the_next():
+    (night := Night(6)).call("d0")
+    for record in r.Waiting("d0", 1, "c1"), r.CloseRound(1, "its window is ending"), r.OpenRound(2, 1000):
+        night.write(record)
+    assert night.state.devices["d0"].was_left_out
 
 
 def test_a_rehearsal_acknowledges_nothing_and_is_no_lost_leg():

@@ -98,6 +98,30 @@ async def test_a_device_that_comes_after_the_fleet_has_gone_is_refused_and_train
         assert state.devices["late"].position == 48
 
 
+async def test_steps_keep_their_quorum_and_nothing_is_lost_though_servers_die_on_time_and_under_a_latecomer(
+    tmp_path, steps
+):
+    settings = {"held_back": 8, "discover_tasks": False, "quorum": 3, "idle_call_s": 0.2}
+    async with running_servers(tmp_path) as servers:
+        standbys = (servers.start("aggregator", name) for name in ("second", "third"))
+        await asyncio.gather(
+            servers.start_all(**settings), servers.start("coordinator", "spare", **settings), *standbys
+        )
+        await servers.open_round([*(fleet := (*FLEET, "dan")), "late"], window_s=36_000)
+        state = servers.ledger.state
+        nights = [start(servers, name, notes(COMMON, 300, seed)) for seed, name in enumerate(fleet)]
+        await servers.until(lambda: state.devices["ann"].pull)
+        [cluster] = state.clusters.values()
+        servers.tasks[cluster.owner].cancel()
+        await servers.until(lambda: all(state.devices[each].done for each in fleet))
+        nights.append(start(servers, "late", notes(COMMON | OWN, 300, 7)))
+        await servers.until(lambda: state.devices["late"].pull)
+        servers.tasks[cluster.owner].cancel(), servers.tasks["coordinator"].cancel()
+        await asyncio.gather(*nights)
+    assert {device.position for device in state.devices.values()} == {292} and cluster.term >= 3
+    assert min(map(len, steps)) >= 3
+
+
 async def test_each_epoch_is_trained_and_an_example_is_acknowledged_and_counted_once(tmp_path, monkeypatch):
     passed, move = Counter(), Stepper._move
 

@@ -87,6 +87,16 @@ class Legs:
         It returns when the round closes, when it is not needed, or when half of its byte cap is spent. Unless the
         request says that it `stays`, it also returns once nobody else is at work, or when it is told to pause.
         """
+        self._rehearse_while_needed(request, base)
+        self._repertoire = Repertoire()
+
+    def rehearse_meanwhile(self, own: pb.CheckInRequest, base: BaseModel) -> None:
+        """While the device waits for company in one cluster, rehearses for those that wait for it in another."""
+        if self._repertoire.kept.keys() - {own.cluster}:
+            request = pb.CheckInRequest(round=own.round, kind=own.kind, memory_bytes=own.memory_bytes)
+            self._rehearse_while_needed(request, base)
+
+    def _rehearse_while_needed(self, request: pb.CheckInRequest, base: BaseModel) -> None:
         if self._repertoire.kept:
             request.rehearses.extend(self._repertoire.kept)
             request.backlog.CopyFrom(self._repertoire.summary(self._disk.position))
@@ -99,7 +109,6 @@ class Legs:
                 self._rehearse(request.round, base, reply, time.monotonic() - started)
             else:
                 break
-        self._repertoire = Repertoire()
 
     def _rehearse(self, night: int, base: BaseModel, reply: pb.CheckInReply, waited_s: float) -> None:
         leg, limits = Leg(self._link, base, reply.ticket), self._limits

@@ -388,6 +388,8 @@ class Device:
                 if reply.why and reply.why != said:
                     log.info("Round %d: waiting, since %s.", self._night, said := reply.why)
                     self._disk.record(self._night, "waiting", why=said)
+                if reply.why:
+                    self._legs.rehearse_meanwhile(request, self._base)
                 self._servers.rest(reply.call_again_s)
                 self._limits.require(request.ByteSize())
         finally:

@@ -1,16 +1,20 @@
 """What the ledger keeps so that no device trains alone: who waits for company, who went without, and who rehearses."""
 
+import math
+
 from fleettune.ledger.records import Assignment, SetEpochs, Waiting
 from fleettune.ledger.state import Cluster, Device, State
 from fleettune.wire.refusals import Reason
 
 HERE_S = 30.0
 """A device with no leg counts as present for so long after the ledger has heard of it."""
+HERE_IN_A_LEG_S = 90.0
+"""A device with a leg counts as present for so long after a version has named it."""
 
 
-def hear(state: State, device: Device) -> None:
-    """A wait for company begins anew after an absence, since nobody rehearses for a device that is away."""
-    if state.time > device.heard_at + HERE_S:
+def hear(state: State, device: Device, cluster: str | None) -> None:
+    """A wait for company begins anew in another cluster, or after an absence, when nobody rehearsed for it."""
+    if state.time > device.heard_at + HERE_S or cluster not in (None, device.cluster):
         device.waiting_since = None
     device.heard_at = state.time
 
@@ -18,25 +22,29 @@ def hear(state: State, device: Device) -> None:
 def begin_round(device: Device) -> None:
     """Called before the last round's facts are cleared. A round that it missed changes nothing."""
     if device.backlog_report:
-        device.was_left_out = device.excuse in (Reason.NO_COMPANY, Reason.TOO_LATE)
+        was_waiting = device.waiting_since is not None and device.remaining > 0
+        device.was_left_out = was_waiting or device.excuse in (Reason.NO_COMPANY, Reason.TOO_LATE)
     if device.backlog:
         device.earlier_backlog, device.earlier_clusters = device.backlog, tuple(device.pulls)
     device.waiting_since, device.lacks_company, device.is_late, device.rehearsed = None, False, False, 0
 
 
 def close_round(state: State) -> None:
-    for device in state.devices.values():
-        device.was_absent = device.backlog_report is None
+    """A round in which nobody called says nothing of any device."""
+    if any(device.backlog_report for device in state.devices.values()):
+        for device in state.devices.values():
+            device.was_absent = device.backlog_report is None
 
 
 def note_waiting(state: State, record: Waiting) -> str | None:
     if not state.round.open or record.round != state.round.number or record.device not in state.devices:
         return f"the device has no part in round {record.round}"
     end_rehearsal(state, device := state.devices[record.device])
-    hear(state, device)
+    hear(state, device, record.cluster)
     if record.cluster in state.centres:
         device.cluster = record.cluster
-        device.waiting_since = state.time if device.waiting_since is None else device.waiting_since
+        if device.waiting_since is None or record.begins_anew:
+            device.waiting_since = state.time
     return None
 
 
@@ -48,6 +56,19 @@ def note_assignment(state: State, device: Device, record: Assignment) -> None:
 def may_rehearse(state: State, cluster: Cluster) -> bool:
     """False once a rollback has set any of this round's work aside, since rehearsal would bring it back."""
     return not any(each.why_set_aside and each.round == state.round.number for each in cluster.stints)
+
+
+def why_not_rehearse(state: State, record: Assignment) -> str | None:
+    if not may_rehearse(state, state.clusters[record.cluster]):
+        return "the round's work has been set aside"
+    live = (leg.assignment for leg in state.legs.values() if state.time < leg.heard_at + HERE_IN_A_LEG_S)
+    others = [each for each in live if each.is_rehearsal and each.device != record.device]
+    in_cluster, at_server = record.most_rehearsals or (math.inf, math.inf)
+    if sum(each.cluster == record.cluster for each in others) >= in_cluster:
+        return "enough devices rehearse"
+    if sum((each.server, each.server_boot) == (record.server, record.server_boot) for each in others) >= at_server:
+        return "the server's other slots are for new work"
+    return None
 
 
 def end_rehearsal(state: State, device: Device) -> None:

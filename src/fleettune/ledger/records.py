@@ -225,6 +225,8 @@ class Assignment(Record, frozen=True):
     """Whether its examples are in the replica already, and unsaved: see `replay.py`."""
     is_late: bool = False
     """Whether its device had most of its examples left when most of its cluster had finished."""
+    most_rehearsals: tuple[int, int] | None = None
+    """In its cluster, and at its server. Coordinators that summon at once could otherwise take every slot."""
 
     @property
     def replica_weight(self) -> float:
@@ -245,6 +247,8 @@ class Waiting(Record, frozen=True):
     round: int
     cluster: str | None = None
     """The one in which it waits for company."""
+    begins_anew: bool = False
+    """Whether its wait so far does not count, since its company is at work in another cluster."""
 
 
 class SetEpochs(Record, frozen=True):

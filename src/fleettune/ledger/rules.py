@@ -211,7 +211,7 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
     if (device := state.devices.get(record.device)) is None or device.revoked:
         return Rejected("the device is not enrolled")
     device.backlog_report, device.backlog = record, max(device.backlog, record.total - device.position)
-    company.hear(state, device)
+    company.hear(state, device, record.cluster)
     if record.mean_answer >= 1:
         device.mean_answer = record.mean_answer
     if device.excuse in (None, *OWN_LIMITS):
@@ -237,8 +237,8 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
         return Rejected("the device has been given another slot since")
     if cluster.head.number < max(device.highest_version, record.floor, state.highest_release):
         return BEHIND
-    if record.is_rehearsal and not company.may_rehearse(state, cluster):
-        return Rejected("the round's work has been set aside")
+    if record.is_rehearsal and (why := company.why_not_rehearse(state, record)):
+        return Rejected(why)
     if why := allowance.why_not_assign(device, cluster, record) or replay.why_not_assign(state, device, record):
         return Rejected(why)
 

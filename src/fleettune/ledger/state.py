@@ -195,6 +195,11 @@ class Device(Struct, gc=False):
         return self.revoked or key in self.keys[:-1]
 
     @property
+    def is_expected(self) -> bool:
+        """False if it missed the last round, and has not called in this one. No other device then waits for it."""
+        return self.backlog_report is not None or not self.was_absent
+
+    @property
     def pull(self) -> float:
         return sum(self.pulls.values())
 

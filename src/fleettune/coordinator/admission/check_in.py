@@ -193,6 +193,8 @@ class CheckInService:
             try:
                 admission = await self._companions.admit(waiting.name, waiting.cluster)
             except Refused as refusal:
+                if waiting.request.can_put_off:
+                    return pb.CheckInReply(put_off=True)
                 return await self._refuse(waiting.name, device, waiting.request, refusal)
             if admission is None:
                 return pb.CheckInReply(call_again_s=0.0, why=WAITS_FOR_COMPANY)

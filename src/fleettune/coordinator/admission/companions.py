@@ -14,6 +14,7 @@ from fleettune.coordinator.rounds.timing import LONGEST_WAIT_SHARE
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.company import HERE_S, may_rehearse
 from fleettune.ledger.records import Waiting
+from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
 
@@ -40,7 +41,7 @@ class Companions:
                 if admission := company.admit(counted, device, most, waited_s, longest_s):
                     return admission
                 if device.waiting_since is None or now > device.heard_at + SAY_EVERY_S:
-                    await self._record_waiting(name, cluster)
+                    await self._record_waiting(name, cluster, bool(counted.elsewhere) and not device.was_left_out)
             await asyncio.sleep(LOOK_EVERY_S)
         return None
 
@@ -66,24 +67,30 @@ class Companions:
         return pb.CheckInReply(call_again_s=0.0)
 
     def _may_rehearse(self, name: str, request: pb.CheckInRequest) -> dict[str, company.Company]:
-        """The clusters for which the device stands by."""
+        """The clusters for which the device stands by. One that waits for company itself helps only an earlier
+        cluster that lacks a quorum."""
         state, device = self._ledger.state, self._ledger.state.devices[name]
-        if not state.round.open or device.remaining or device.excuse or device.is_slow:
+        if not state.round.open or device.excuse or device.is_slow:
             return {}
         return {
             cluster: counted
             for cluster in device.pulls.keys() & request.rehearses
             if (counted := self._view.company(cluster))
+            and (not device.remaining or self._needs_meanwhile(cluster, counted, device))
             and may_rehearse(state, state.clusters[cluster])
             and company.is_in_reserve(name, counted, state.round.secret)
             and legs.rehearsal_share(device, cluster, self._view.allowance(cluster)).most_examples
         }
 
+    def _needs_meanwhile(self, cluster: str, counted: company.Company, device: Device) -> bool:
+        is_short = 0 < counted.working < self._settings.quorum and counted.wants_rehearsal(self._slots)
+        return is_short and company.comes_before(cluster, device.cluster)
+
     @property
     def _slots(self) -> int:
         return sum(server.slots for server in self._view.servers)
 
-    async def _record_waiting(self, name: str, cluster: str | None = None) -> None:
+    async def _record_waiting(self, name: str, cluster: str | None = None, begins_anew: bool = False) -> None:
         if self._limiter.take(name, self._ledger.now()):
             with suppress(StoreUnavailable):
-                await self._ledger.propose(Waiting(name, self._ledger.state.round.number, cluster))
+                await self._ledger.propose(Waiting(name, self._ledger.state.round.number, cluster, begins_anew))

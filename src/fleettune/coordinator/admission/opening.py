@@ -28,9 +28,14 @@ class Opener:
         return bool(own.allowance)
 
     def _is_due(self, cluster: str, caller: Device) -> bool:
-        """Absent devices have until they should have heard of the round, and callers a little longer to choose."""
-        if self._view.usual(cluster).is_settled:
+        """Absent devices have until they should have heard of the round, and callers a little longer to choose.
+
+        A new fleet has models to download, so it is also waited for while more of it keeps calling.
+        """
+        if (usual := self._view.usual(cluster)).is_settled:
             return True
         state, census, now = self._ledger.state, self._view.census, self._ledger.now()
+        latest = state.round.opened_at + timing.LONGEST_WAIT_SHARE * state.round.window_s
+        is_growing = usual.is_outvoted and now < min(census.grew_at + self._settings.idle_call_s, latest)
         is_choosing = census.strays and now < caller.heard_at + LONGEST_STRAY_WAIT_S
-        return not (is_choosing or timing.awaits_callers(state, census, self._settings, now))
+        return not (is_growing or is_choosing or timing.awaits_callers(state, census, self._settings, now))

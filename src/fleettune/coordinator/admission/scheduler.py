@@ -13,6 +13,7 @@ from fleettune.coordinator.admission import legs
 from fleettune.coordinator.admission.vacancies import Vacancies
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.rounds.company import Company, slots_for_rehearsal
 from fleettune.ledger.allowance import LEAST_WEIGHT
 from fleettune.ledger.records import Assignment, Republish
 from fleettune.ledger.rules import BEHIND, Verdict
@@ -125,6 +126,7 @@ class Scheduler:
             epochs=epochs,
             is_replay=request.replays,
             is_late=waiting.late_weight is not None,
+            most_rehearsals=self._most_rehearsals(waiting.cluster, server) if request.rehearses else None,
         )
         verdict: Verdict = None
         with suppress(StoreUnavailable):
@@ -132,6 +134,10 @@ class Scheduler:
             if verdict == BEHIND:
                 await self._ledger.propose(Republish(waiting.cluster, state.clusters[waiting.cluster].head.number))
         waiting.answer(self._ticket(verdict, server) if isinstance(verdict, Leg) else ASK_AGAIN)
+
+    def _most_rehearsals(self, cluster: str, server: Member) -> tuple[int, int]:
+        company, slots = self._view.company(cluster) or Company(), sum(each.slots for each in self._view.servers)
+        return company.rehearsers_wanted(slots), max(1, slots_for_rehearsal(server.slots))
 
     def _ticket(self, leg: Leg, server: Member) -> pb.CheckInReply:
         assignment, plan, state = leg.assignment, leg.assignment.plan, self._ledger.state

@@ -22,6 +22,8 @@ class FleetCensus:
     round: int = 0
     enrolled: int = 0
     reported: int = 0
+    unexpected: int = 0
+    """The devices that missed the last round, and have not called in this one."""
     unfinished: int = 0
     examples: dict[str, float] = field(default_factory=dict)
     """Each cluster's examples in this round, trained or not."""
@@ -42,7 +44,7 @@ class FleetCensus:
 
     @classmethod
     def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
-        enrolled = unfinished = unable = strays = 0
+        enrolled = unexpected = unfinished = unable = strays = 0
         claims: dict[str | None, list[int]] = defaultdict(list)
         legs: dict[str | None, list[int]] = defaultdict(list)
         for device in state.devices.values():
@@ -50,6 +52,7 @@ class FleetCensus:
                 enrolled += 1
                 if device.backlog_report is None:
                     unfinished += 1
+                    unexpected += device.was_absent
                     continue
                 claims[device.cluster].append(left := device.remaining)
                 legs[device.cluster].append(device.legs)
@@ -71,6 +74,7 @@ class FleetCensus:
             round=number,
             enrolled=enrolled,
             reported=reported,
+            unexpected=unexpected,
             unfinished=unfinished,
             examples=examples,
             unable=unable,
@@ -100,10 +104,11 @@ def _by_cluster(state: State) -> tuple[dict[str, Usual], dict[str, Company], dic
             for name in device.pulls if device.done else {*device.pulls, device.cluster}:
                 members[name].append(device)
     unplaced, usual, companies = members[None], {}, {}
+    may_come = sum(each.is_expected for each in unplaced)
     invited = [Device(was_absent=True)] * count_invited(state)
     for name in state.centres:
         usual[name] = usual_of(members[name], unplaced + invited)
-        companies[name] = Company.of(state, name, members[name], len(unplaced))
+        companies[name] = Company.of(state, name, (each for each in members[name] if each.is_expected), may_come)
     return usual, companies, {name: max((each.backlog for each in own), default=0) for name, own in members.items()}
 
 

@@ -9,14 +9,12 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from fleettune.ledger.company import HERE_S
+from fleettune.ledger.company import HERE_IN_A_LEG_S, HERE_S
 from fleettune.ledger.release_state import lot
 from fleettune.ledger.state import Device, State
 from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.wire.refusals import Reason, Refused
 
-HERE_IN_A_LEG_S = 90.0
-"""A device with a leg counts as present for so long after a version has named it."""
 SUMMONS_S = 30.0
 """How long a device waits for finished ones to rehearse."""
 RESERVE = 64
@@ -45,6 +43,8 @@ class Company:
     rehearsing: int = 0
     awaited: int = 0
     """Not present, and may yet come: silent, paused, or at work in another cluster."""
+    elsewhere: int = 0
+    """Those of them that get on in another cluster, and will then be back to train or to rehearse."""
     gone: int = 0
     """They have trained, and are neither working nor rehearsing."""
 
@@ -54,11 +54,15 @@ class Company:
         count = cls(members=unplaced, awaited=unplaced)
         for device in devices:
             leg, has_trained = state.legs.get(device.leg or 0), bool(device.pulls.get(cluster))
-            is_in_leg = bool(leg and leg.assignment.cluster == cluster and state.time < leg.heard_at + HERE_IN_A_LEG_S)
+            has_leg = bool(leg and state.time < leg.heard_at + HERE_IN_A_LEG_S)
+            is_in_leg = bool(leg and has_leg and leg.assignment.cluster == cluster)
             is_rehearsing = bool(leg and is_in_leg and leg.assignment.is_rehearsal)
             is_unfinished = device.cluster == cluster and device.remaining > 0
             is_paused = bool(device.backlog_report and device.backlog_report.pause)
-            is_working = is_unfinished and not is_paused and (is_in_leg or state.time < device.heard_at + HERE_S)
+            is_here = not is_paused and (has_leg or state.time < device.heard_at + HERE_S)
+            is_working = is_unfinished and is_here and has_leg == is_in_leg
+            is_elsewhere = is_here and device.remaining > 0 and not (is_working or is_rehearsing)
+            is_stuck = is_elsewhere and device.waiting_since is not None and comes_before(cluster, device.cluster)
             count.members += not device.is_slow
             count.trained += has_trained
             count.unfinished += is_unfinished
@@ -67,7 +71,8 @@ class Company:
             count.behind += is_working and not device.is_late and _is_behind(device) and not (leg and leg.stored_steps)
             count.finished += has_trained and not is_unfinished
             count.rehearsing += is_rehearsing
-            count.awaited += not (is_working or device.done)
+            count.awaited += not (is_working or is_rehearsing or is_stuck or device.done)
+            count.elsewhere += is_elsewhere and not is_stuck
             count.gone += has_trained and not (is_working or is_rehearsing)
         return count
 
@@ -91,10 +96,22 @@ class Company:
     def is_late(self, device: Device) -> bool:
         return self.is_ending and not device.is_slow and (device.is_late or _is_behind(device))
 
+    def rehearsers_wanted(self, slots: int) -> int:
+        wanted = max(MIXED_DEVICES - self.working, REHEARSERS_EACH * self.latecomers) if self.working else 0
+        return min(wanted, slots_for_rehearsal(slots))
+
     def wants_rehearsal(self, slots: int) -> bool:
-        """Whether its steps are short of devices. A quarter of the `slots` is always left for new work."""
-        wanted = max(MIXED_DEVICES - self.working, REHEARSERS_EACH * self.latecomers)
-        return self.working > 0 and self.rehearsing < min(wanted, 3 * slots // 4)
+        return self.rehearsing < self.rehearsers_wanted(slots)
+
+
+def slots_for_rehearsal(slots: int) -> int:
+    """A quarter is always left for new work."""
+    return 3 * slots // 4
+
+
+def comes_before(cluster: str | None, other: str | None) -> bool:
+    """In the order of their founding. Where devices wait for one another in two clusters, the earlier goes first."""
+    return bool(cluster and other and (len(cluster), cluster) < (len(other), other))
 
 
 def _is_behind(device: Device) -> bool:

@@ -78,7 +78,7 @@ def idle_call_s(settings: Settings, local: datetime.datetime) -> float:
 def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: float) -> bool:
     """Whether the census may lack a device that is switched on, and has not yet heard that the round is open."""
     this, call_s = state.round, settings.idle_call_s
-    if census.round == this.number and census.reported == census.enrolled:
+    if census.round == this.number and census.reported + census.unexpected == census.enrolled:
         return False
     spread_s = SPREAD_S if settings.opens_at else min(call_s, SPREAD_S)
     return now < this.opened_at + min(call_s + spread_s, LONGEST_WAIT_SHARE * this.window_s)

@@ -17,21 +17,23 @@ class Usual(NamedTuple):
     """The scored tokens in one example. The length of a step goes by it."""
     is_settled: bool = False
     """Whether the devices that have yet to call or to choose can no longer move the median device's examples much."""
+    is_outvoted: bool = False
+    """Whether a roll call now might give it less than its own devices' due, since so many others have no cluster."""
 
 
 UNKNOWN = Usual()
 
 
 def usual_of(devices: Sequence[Device], unplaced: Sequence[Device]) -> Usual:
-    """`unplaced` devices may be the cluster's too, so that its first caller is not its own measure.
-
-    A device that missed the last round is not expected in this one.
-    """
+    """`unplaced` devices may be the cluster's too, so that its first caller is not its own measure."""
     if not devices:
         return UNKNOWN
     answers = [each.mean_answer or UNKNOWN.answer_tokens for each in (*devices, *unplaced[:MOST_UNPLACED])]
     sizes = [max(each.backlog, FEWEST_USUAL) for each in devices if each.backlog_report]
-    missing = sum(not (each.backlog_report or each.was_absent) for each in devices)
-    missing += sum(bool(each.backlog_report) or not each.was_absent for each in unplaced)
+    missing = sum(each.is_expected for each in (*devices, *unplaced)) - len(sizes)
     least, most = (median_low([*sizes, *[size] * missing] or [size]) for size in (FEWEST_USUAL, math.inf))
-    return Usual(median_low(answers), most <= SETTLED_TIMES * least and len(sizes) > missing)
+    return Usual(
+        answer_tokens=median_low(answers),
+        is_settled=most <= SETTLED_TIMES * least and len(sizes) > missing,
+        is_outvoted=len(devices) <= min(len(unplaced), MOST_UNPLACED) and median_low(sizes or [0]) > FEWEST_USUAL,
+    )
