@@ -2,8 +2,9 @@
 
     python -m benchmarks.robustness.thieves FOLDER [--case NAME]... [-- OPTIONS OF fleettune workload]
 
-A case is a theft, or `honest`, which leaves those devices' data out. With `+restart`, the owner is killed near the
-end. It exits with 1 unless each task is released within 0.05 of its honest loss. A night in FOLDER is not run again.
+A case is a theft, or `honest`, which leaves those devices' data out, or `late`, in which they are honest and come
+last. With `+restart`, the owner is killed near the end. It exits with 1 unless each task is released within 0.05 of
+its honest loss. A night in FOLDER is not run again.
 """
 
 import json
@@ -26,6 +27,7 @@ FLEET = "--devices=100", "--examples=100", "--tasks=damage=1", "--declare", "--h
 STEADY = "--drift=0", "--silent=0", "--broken=0", "--slow=0", "--no-links"
 SERVERS = "--split-servers=1", "--slots=24"
 """As in a large fleet, few devices train at once, so thieves are a large part of a step."""
+LATE_S = 90
 RESTART = '\n[[faults]]\nnight = 1\nat = 0.97\nrole = "aggregator"\naction = "kill"\nfor_s = 1\n'
 
 
@@ -56,6 +58,8 @@ def night(clean: Path, folder: Path, case: str, one_in: int) -> dict:
             for row in rows[:: SQUATTERS_ONE_IN if theft == "squatting" else one_in]:
                 if theft in THEFTS:
                     row |= {"behaviour": theft, "slowdown": 1, "rtt_ms": 0, "mbit_s": 0}
+                elif theft == "late":
+                    row["join_s"] = LATE_S
                 else:
                     (workload / "data" / row["id"] / "night-1.jsonl").unlink()
         with (workload / "workload.toml").open("a") as header:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from fleettune.aggregator.quorum import is_mixed
 from fleettune.coordinator.admission import legs
 from fleettune.coordinator.admission.pacing import Load, late_pass_examples, pass_examples, rehearsal_pass_examples
 from fleettune.coordinator.rounds import company
@@ -42,7 +43,7 @@ class Night(Script):
             self.assign(name, is_rehearsal=True)
 
     def admit(self, name: str, waited_s: float = 0.0, most: int = 3) -> Admission | None:
-        return company.admit(self.company, self.state.devices[name], most, waited_s, LONGEST_S)
+        return company.admit(self.company, self.state.devices[name], most, waited_s, LONGEST_S, slots=24)
 
 
 @pytest.mark.parametrize(("devices", "quorum"), [(1, 1), (2, 1), (3, 2), (4, 2), (5, 3), (400, 3)])
@@ -105,7 +106,19 @@ def test_a_late_device_trains_once_finished_ones_rehearse():
     night.call("d0")
     assert night.admit("d0") is None and night.company.wants_rehearsal(slots=24)
     night.rehearse("d1", "d2")
+    assert night.admit("d0") == Admission(3, least_rehearsers=1)
+
+
+def test_latecomers_that_are_company_for_each_other_do_not_outlast_the_rehearsal():
+    (night := Night(40)).finish(*night.names[4:])
+    night.call(*night.names[:4])
     assert night.admit("d0") == Admission(3)
+    for name in night.names[10:]:
+        night.state.devices[name].rehearsed = 200
+    with pytest.raises(Refused, match="too_late"):
+        night.admit("d0", SUMMONS_S)
+    night.rehearse(*night.names[4:10])
+    assert night.admit("d0") == Admission(3, least_rehearsers=6)
 
 
 @pytest.mark.parametrize(
@@ -126,19 +139,26 @@ def test_a_late_device_that_finds_no_company_is_refused_and_trains_alone_in_its_
         night.write(r.CloseRound(number, "done")), night.write(r.OpenRound(number + 1, 1000))
 
 
+def test_a_latecomers_step_needs_its_rehearsers_however_many_others_are_in_it():
+    night = Night(5)
+    late = [night.assign(name, quorum=3, least_rehearsers=2).assignment for name in night.names[:3]]
+    rehearsing = [night.assign(name, is_rehearsal=True).assignment for name in night.names[3:]]
+    assert is_mixed(late + rehearsing) and not is_mixed(late + rehearsing[:1])
+
+
 def test_the_last_few_of_a_large_cluster_are_no_company_for_each_other_and_train_among_many():
     (night := Night(400)).finish(*night.names[4:])
     night.call(*night.names[:4])
     assert night.admit("d0") is None
     night.rehearse("d10", "d11")
-    assert night.admit("d0") == Admission(3)
+    assert night.admit("d0").quorum == 3
 
 
 def test_the_last_few_do_not_wait_for_those_of_them_that_hold_a_leg_and_are_silent():
     (night := Night(400)).finish(*night.names[4:])
     night.call(*night.names[:4]), night.rehearse("d10", "d11")
     night.assign("d1"), night.assign("d2")
-    assert night.admit("d0") == Admission(3)
+    assert night.admit("d0").quorum == 3
 
 
 def test_a_device_that_begins_after_the_fleet_stays_late_and_one_that_only_finishes_last_is_not():

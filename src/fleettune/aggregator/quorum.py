@@ -18,5 +18,8 @@ def is_mixed(own: Collection[Assignment], beside: Collection[Assignment] = ()) -
     if not own:  # replays move nothing, so they need no company, and are none
         return True
     devices = {each.device for each in chain(own, beside)}
+    rehearsers = {each.device for each in chain(own, beside) if each.is_rehearsal}
     has_new_work = not all(each.is_rehearsal for each in chain(own, beside))
-    return has_new_work and all(len(devices) >= each.quorum for each in own)
+    return has_new_work and all(
+        len(devices) >= each.quorum and len(rehearsers) >= each.least_rehearsers for each in own
+    )

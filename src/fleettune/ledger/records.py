@@ -225,6 +225,8 @@ class Assignment(Record, frozen=True):
     """Whether its examples are in the replica already, and unsaved: see `replay.py`."""
     is_late: bool = False
     """Whether its device had most of its examples left when most of its cluster had finished."""
+    least_rehearsers: int = 0
+    """The fewest devices that rehearse in a step that holds one of its passes."""
     most_rehearsals: tuple[int, int] | None = None
     """In its cluster, and at its server. Coordinators that summon at once could otherwise take every slot."""
 

@@ -38,7 +38,9 @@ class Companions:
                 now, longest_s = self._ledger.now(), LONGEST_WAIT_SHARE * state.round.window_s
                 waited_s = company.waited_s(device, now)
                 most = min(self._settings.quorum, self._slots or self._settings.quorum)
-                if admission := company.admit(counted, device, most, waited_s, longest_s):
+                if admission := company.admit(
+                    counted, device, most=most, waited_s=waited_s, longest_s=longest_s, slots=self._slots
+                ):
                     return admission
                 if device.waiting_since is None or now > device.heard_at + SAY_EVERY_S:
                     await self._record_waiting(name, cluster, bool(counted.elsewhere) and not device.was_left_out)

@@ -121,6 +121,7 @@ class Scheduler:
             examples=min(examples, share.most_examples),
             allowance=share.allowance,
             quorum=waiting.admission.quorum,
+            least_rehearsers=waiting.admission.least_rehearsers,
             lacks_company=waiting.admission.lacks_company,
             is_rehearsal=bool(request.rehearses),
             epochs=epochs,

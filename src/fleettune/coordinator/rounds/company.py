@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from fleettune.coordinator.admission.pacing import rehearsal_left
 from fleettune.ledger.company import HERE_IN_A_LEG_S, HERE_S
 from fleettune.ledger.release_state import lot
 from fleettune.ledger.state import Device, State
@@ -41,6 +42,8 @@ class Company:
     behind: int = 0
     """The others of them that are not slow, and have most of their examples left and none stored."""
     rehearsing: int = 0
+    spent: int = 0
+    """They have rehearsed nearly all that they may."""
     awaited: int = 0
     """Not present, and may yet come: silent, paused, or at work in another cluster."""
     elsewhere: int = 0
@@ -71,6 +74,7 @@ class Company:
             count.behind += is_working and not device.is_late and _is_behind(device) and not (leg and leg.stored_steps)
             count.finished += has_trained and not is_unfinished
             count.rehearsing += is_rehearsing
+            count.spent += not is_rehearsing and rehearsal_left(device.backlog, device.rehearsed) < device.rehearsed / 8
             count.awaited += not (is_working or is_rehearsing or is_stuck or device.done)
             count.elsewhere += is_elsewhere and not is_stuck
             count.gone += has_trained and not (is_working or is_rehearsing)
@@ -123,6 +127,7 @@ class Admission(NamedTuple):
     """The fewest devices in each step of its leg."""
     lacks_company: bool = False
     """Whether that is fewer than its cluster should have."""
+    least_rehearsers: int = 0
 
 
 def waited_s(device: Device, now: float) -> float:
@@ -130,19 +135,24 @@ def waited_s(device: Device, now: float) -> float:
     return 0.0 if device.waiting_since is None or now > device.heard_at + HERE_S else now - device.waiting_since
 
 
-def admit(company: Company, device: Device, most: int, waited_s: float, longest_s: float) -> Admission | None:
+def admit(
+    company: Company, device: Device, most: int, waited_s: float, longest_s: float, slots: int
+) -> Admission | None:
     """None if the device must wait. Raises `Refused` if it has waited for company long enough, and may not do without.
 
     The quorum is half of the cluster's members, up to `most`. It waits `longest_s` for members that are absent.
+    A latecomer also needs half of the rehearsers that it can expect, so that it cannot simply outlast them.
     """
     quorum = max(1, min(most, math.ceil(company.members / 2)))
     present = company.rehearsing + (1 if company.has_last_few else max(company.working, 1))
-    if present >= quorum:
-        return Admission(quorum)
+    expected = min(company.rehearsing + company.spent, company.rehearsers_wanted(slots))
+    rehearsers = expected // 2 if quorum > 1 and company.is_late(device) else 0
+    if present >= quorum and company.rehearsing >= rehearsers:
+        return Admission(quorum, least_rehearsers=rehearsers)
     may_do_without = device.was_left_out or not company.gone
     has_waited = waited_s >= max(SUMMONS_S, longest_s if company.awaited else 0)
     if may_do_without and (has_waited or device.lacks_company):
-        return Admission(present, lacks_company=True)
+        return Admission(min(present, quorum), lacks_company=True)
     if not has_waited:
         return None
     keeps = f"it keeps {device.remaining:,} examples for the next round"
