@@ -7,9 +7,10 @@ set length before it joins the sum.
 
 import math
 from collections.abc import Sequence
+from copy import copy
 from functools import lru_cache
 from itertools import accumulate, pairwise
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 import numpy as np
 
@@ -56,7 +57,9 @@ class Activations(NamedTuple):
 
 
 class ServerHalf:
-    """A worker's copy of a replica's weights, and the sum of the gradients that it has computed at them."""
+    """A replica's weights as one engine computes with them, and the sum of the gradients that it has found there."""
+
+    _prepared_LP: Floats
 
     def __init__(self, base: BaseModel, version: Adapter, cut: int, exact: bool = True) -> None:
         if not 1 <= cut < base.config.layers:
@@ -66,7 +69,10 @@ class ServerHalf:
         version = {key: factors for key, factors in version.items() if key[0] in layers}
         self._longest_row = longest_row(base.head)
         self._cut, self._rank = cut, len(version[cut, "q"].a_RI)
-        self._stack = Stack(Start(base, version, self._rank, is_steady=True), layers, self._run)
+        self._start = Start(base, version, self._rank, is_steady=True)
+        self._stack = Stack(self._start, layers, self._run)
+        self.prepared_floats = len(self._stack.parameters) // len(layers)
+        """The size of one layer's weights, once they are prepared."""
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
         self._sum: Floats | None = None
         self.group_positions = min(max(int(_GROUP_FLOPS / server_flops(base.config, cut, self._rank, 0.2)), 128), 1024)
@@ -76,6 +82,30 @@ class ServerHalf:
     def load(self, parameters: bytes) -> None:
         """Sets the weights from `encode_flat`'s bytes. No forward call may still be waiting for its backward one."""
         self._stack.write(decode_flat(parameters, self._exact))
+
+    def prepare(self, layer: int, parameters_N: Floats, prepared_P: Floats) -> None:
+        """Writes one layer's weights in the form in which halves like this one compute with them."""
+        prepared_P[:] = parameters_N
+
+    def at(self, prepared_LP: Floats) -> Self:
+        """A half like this one, whose weights are the prepared layers in that memory. `refresh` it before use."""
+        twin = copy(self)
+        twin._prepared_LP, twin._sum = prepared_LP, None
+        twin._stack = Stack(self._start, range(self._cut, self._base.config.layers), self._run)
+        return twin
+
+    def refresh(self) -> None:
+        """Its prepared weights have changed."""
+        self._stack.write(self._prepared_LP.ravel())
+
+    def begin_sum(self, total: Floats) -> None:
+        """After each later `backward`, that memory holds the sum of the gradients from now on, as `plain` reads it."""
+        self._sum = total
+        total.fill(0)
+
+    def plain(self, total: Floats) -> Floats:
+        """Turns whole layers of a sum, or of several added up, into the weights' own layout. It may work in place."""
+        return self._run.rotate_back(total)
 
     def take_sum(self) -> Floats | None:
         """The gradients added since this was last called, laid out as the weights are."""

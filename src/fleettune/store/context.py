@@ -66,6 +66,10 @@ class Context:
     peer_address: str = ""
     """Where other servers reach a split server: directly, never through a proxy."""
     peer_listen: str = ""
+    machine: str = ""
+    """A deployment's split servers share one worker if they run on one computer and have the same word here."""
+    cores: int = 1
+    """The cores or GPUs that a split server brings to its worker."""
     routes: Mapping[str, str] = field(default_factory=dict)
     vitals: Vitals = field(default_factory=Vitals)
     boot: int = field(default_factory=lambda: secrets.randbits(63))

@@ -56,8 +56,12 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     finds_store_full: bool = False
     """From an aggregator: the store has lately had no room for a version."""
 
+    worker: int = 0
+    """From a split server: the boot of the worker that computes for it, and for the others on its machine."""
+    cores: int = 1
+    """The cores or GPUs that it has brought to that worker. Its `busy_s` is the mean of the worker's."""
     wants: int = 0
-    """From a split server: how many more legs it could use."""
+    """How many more legs it could use."""
     opened: list[int] = []
     """The legs that have lately begun there."""
     slots: int = 0

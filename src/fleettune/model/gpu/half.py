@@ -4,9 +4,10 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from copy import copy
 from functools import partial
 from itertools import accumulate
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, Self, TypeVar
 
 import numpy as np
 import torch
@@ -78,6 +79,21 @@ class GpuHalf(ServerHalf):
     def load(self, parameters: bytes) -> None:
         self._write(decode_flat(parameters, self._exact))
 
+    def at(self, prepared_LP: Floats) -> Self:
+        twin = copy(self)
+        twin._prepared_LP, twin._sum, twin._sum_LN = prepared_LP, None, None
+        return twin
+
+    def refresh(self) -> None:
+        self._write(self._prepared_LP.ravel())
+
+    def begin_sum(self, total: Floats) -> None:
+        super().begin_sum(total)
+        self._sum_LN = None
+
+    def plain(self, total: Floats) -> Floats:
+        return total
+
     def take_sum(self) -> Floats | None:
         taken, self._sum_LN = self._sum_LN, None
         return None if taken is None else taken.flatten().numpy(force=True)
@@ -133,6 +149,8 @@ class GpuHalf(ServerHalf):
                 own = _in_parts_that_fit(partial(self._backward, product, gradients, weights), range(len(given)))
                 for index, gradient, reply in zip(product.indices, given, own, strict=True):
                     replies[index] = None if gradient is None else reply
+        if self._sum is not None and self._sum_LN is not None:
+            torch.from_numpy(self._sum).copy_(self._sum_LN.flatten())
         return replies
 
     def _backward(
