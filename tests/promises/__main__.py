@@ -13,7 +13,7 @@ from tests.promises.calls import adapters, examples, stalls
 from tests.promises.calls.run import Files, Run
 from tests.promises.checker import Verdict, judge
 from tests.promises.record import Record
-from tests.promises.rig import network, nights
+from tests.promises.rig import network, nights, stores
 from tests.promises.rig.options import Options
 
 FOLDER = click.Path(exists=True, file_okay=False, path_type=Path, resolve_path=True)
@@ -39,9 +39,12 @@ def main() -> None:
 )
 @click.option("--set", "settings", multiple=True, metavar="SECTION.KEY=VALUE", help="For `fleettune init`.")
 @click.option("--feeds", default=FEEDS, show_default=True, help="How devices get examples. 0.1.0 has only files.")
+@click.option(
+    "--blobs", type=click.Choice(list(stores.KINDS)), default="nodes", help="A bucket needs SeaweedFS's `weed`."
+)
 @click.option("--links/--no-links", "has_links", default=True, help="Delay devices' calls, and make 15% of them slow.")
 @click.option("--judge/--no-judge", "is_judged", default=True)
-def run(folder, seed, kinds, devices, usual, model, old_python, settings, feeds, has_links, is_judged) -> None:
+def run(folder, seed, kinds, devices, usual, model, old_python, settings, feeds, blobs, has_links, is_judged) -> None:
     """Take a real deployment through nights of seeded faults in a new FOLDER, and judge what its devices saw."""
     kinds = tuple(kinds.split(","))
     if unknown := set(kinds) - nights.KINDS.keys():
@@ -59,6 +62,7 @@ def run(folder, seed, kinds, devices, usual, model, old_python, settings, feeds,
         old_python=old_python and Path(old_python).absolute(),
         feeds=("files",) if old_python else tuple(feeds.split(",")),
         has_links=has_links,
+        blobs=blobs,
         settings=settings,
     )
     network.isolate()

@@ -53,27 +53,32 @@ def write_credentials(folder: Path, secret: str = SECRET) -> None:
     (folder / "s3.toml").write_text(f'access_key_id = "{ACCESS_KEY}"\nsecret_access_key = "{secret}"\n')
 
 
+def weed_command(folder: Path, host: str, ports: dict[str, int]) -> list[str]:
+    """The server's command line. It writes the keys into `folder`. Each part also takes the port above its own."""
+    identity = {"name": "tester", "credentials": [{"accessKey": ACCESS_KEY, "secretKey": SECRET}], "actions": ["Admin"]}
+    (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    return [
+        *("weed", "server"),
+        *(f"-{part}.port={port}" for part, port in ports.items()),
+        *(f"-{part}.port.grpc={port + 1}" for part, port in ports.items()),
+        *(f"-{part}.localSocket={folder / part}.sock" for part in ("filer", "s3")),
+        *(f"-ip={host}", f"-ip.bind={host}", "-master.telemetry=false", "-s3.port.iceberg=0"),
+        *("-s3", f"-s3.config={folder / 's3.json'}", f"-dir={folder}", "-volume.max=100"),
+        *("-master.volumeSizeLimitMB=256", "-master.peers=none", "-volume.minFreeSpace=0"),
+    ]
+
+
 @contextmanager
 def running_s3(folder: Path) -> Iterator[S3]:
     skip_if_quick()
-    if not (weed := shutil.which("weed")):
+    if not shutil.which("weed"):
         pytest.skip("SeaweedFS is not installed: see .ci/run")
-    identity = {"name": "tester", "credentials": [{"accessKey": ACCESS_KEY, "secretKey": SECRET}], "actions": ["Admin"]}
-    (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
     with ExitStack() as stack:
         ports = {part: reserve_ports(stack) for part in ("master", "volume", "filer", "s3")}
-        options = [
-            *(f"-{part}.port={port}" for part, port in ports.items()),
-            *(f"-{part}.port.grpc={port + 1}" for part, port in ports.items()),
-            *(f"-{part}.localSocket={folder / part}.sock" for part in ("filer", "s3")),
-            *("-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0"),
-            *("-s3", f"-s3.config={folder / 's3.json'}", f"-dir={folder}", "-volume.max=100"),
-            *("-master.volumeSizeLimitMB=256", "-master.peers=none", "-volume.minFreeSpace=0"),
-        ]
         log = stack.enter_context((folder / "weed.log").open("wb"))
         orphan_guard = partial(die_with, os.getpid())
         process = subprocess.Popen(
-            [weed, "server", *options], cwd=folder, stdout=log, stderr=log, preexec_fn=orphan_guard
+            weed_command(folder, "127.0.0.1", ports), cwd=folder, stdout=log, stderr=log, preexec_fn=orphan_guard
         )
         stack.callback(process.wait)
         stack.callback(process.kill)

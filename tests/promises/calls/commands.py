@@ -8,6 +8,7 @@ from math import inf
 from tests.promises.calls.run import Cases, Run, describe, unless
 from tests.promises.calls.stalls import SERVER_FAULT_S, TOO_OLD
 
+FULL = ("store_full", "all_full", "folder_full")
 AUDITED = {"U1", "U2", "U4", "U6", "U7", "U8", "V1", "V2", "V3", "V4", "G1", "G2"}
 """The rows whose breach the product's audit must see."""
 
@@ -37,7 +38,7 @@ def status_is_true(run: Run) -> Cases:
 
 def status_names_a_full_store(run: Run) -> Cases:
     """F10."""
-    fulls = (f for f in run.strikes if f["fault"] in ("store_full", "all_full") and f["t"] - f["t0"] > 12)
+    fulls = (f for f in run.strikes if f["fault"] in FULL and f["t"] - f["t0"] > 12)
     for fault in fulls:
         for each in run.commands["status"]:
             if fault["t0"] + 5 < each["t0"] < fault["t"] - 3 and len(run.during(each["t0"], each["t"])) == 1:

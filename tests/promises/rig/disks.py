@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from tests.promises.rig.network import HUBS, sh
+from tests.promises.rig.network import sh
 
 ROLES = ("store", "coordinator", "aggregator", "split")
 SIZE = "size=8g"
@@ -16,15 +16,6 @@ OLD = Path("old")
 LOG = "server.log"
 """It is evidence, so it outlives its disk."""
 PAGE = 4096
-
-
-def of_machine(host: str) -> list[Path]:
-    """The store node's comes first."""
-    return [Path("servers", f"{host}-{role}-1") for role in (ROLES if host in HUBS else ["split"])]
-
-
-def of_store(host: str) -> Path:
-    return of_machine(host)[0]
 
 
 def of_device(name: str) -> Path:

@@ -37,21 +37,24 @@ def strike(fleet: Fleet, fault: Fault, seed: float, seconds: float = 0, host: st
     role = role or dice.choice(disks.ROLES)
     host = host or dice.choice(HOSTS if role == "split" else HUBS)
     target = dice.choice(fleet.enrolled) if fault in OF_ONE_DEVICE else host
-    needs = [target] * (fault in (*OF_ONE_DEVICE, power, store_disk)) + ["a store disk"] * (fault in OF_A_STORE_DISK)
+    needs = [fleet.store.node(host)[0]] if fault is store_disk else [target] * (fault in (*OF_ONE_DEVICE, power))
+    needs += ["a store disk"] * (fault in OF_A_STORE_DISK)
+    has_the_store = fleet.options.blobs == "folder" and target == HUBS[0] and fault in OF_A_WHOLE_MACHINE
+    needs += [target] * (has_the_store and fault is freeze)  # its end would wake `up` in the middle of a swap
     with fleet.processes.claim(*needs) as is_free:
         if is_free:
-            began = time.time()
+            began, on = time.time(), HUBS if has_the_store else [target]
             facts = fault(fleet, Blow(target=target, role=role, seconds=seconds or dice.choice(LENGTHS_S), dice=dice))
-            fleet.operator.note(**{"fault": fault.__name__, "on": [target], "t0": began} | (facts or {}))
+            fleet.operator.note(**{"fault": fault.__name__, "on": on, "t0": began} | (facts or {}))
 
 
 def kill(fleet: Fleet, blow: Blow) -> dict:
-    send(fleet.processes.of(blow.target, blow.role), signal.SIGKILL)
+    send(fleet.server(blow.target, blow.role), signal.SIGKILL)
     return {"role": blow.role}
 
 
 def pause(fleet: Fleet, blow: Blow) -> dict:
-    with paused(fleet.processes.of(blow.target, blow.role)):
+    with paused(fleet.server(blow.target, blow.role)):
         time.sleep(blow.seconds)
     return {"role": blow.role}
 
@@ -117,11 +120,11 @@ def slow_disk(fleet: Fleet, blow: Blow) -> dict:
 
 
 def store_full(fleet: Fleet, blow: Blow) -> None:
-    _fill(fleet, blow.dice.choice([disks.of_machine(blow.target), [disks.of_store(blow.target)]]), blow.seconds)
+    fill(fleet, blow.dice.choice([fleet.disks_of(blow.target), [fleet.store.disk(blow.target)]]), blow.seconds)
 
 
 def all_full(fleet: Fleet, blow: Blow) -> dict:
-    _fill(fleet, [disks.of_store(host) for host in HUBS], blow.seconds)
+    fill(fleet, [fleet.store.disk(host) for host in HUBS], blow.seconds)
     return {"on": HUBS}
 
 
@@ -137,7 +140,7 @@ def empty_disk(fleet: Fleet, blow: Blow) -> dict:
 
 def store_damage(fleet: Fleet, blow: Blow) -> dict:
     """Under the running node."""
-    return {"damage": disks.damage(disks.of_store(blow.target), blow.dice)}
+    return {"damage": disks.damage(fleet.store.disk(blow.target), blow.dice)}
 
 
 def device_kill(fleet: Fleet, blow: Blow) -> dict:
@@ -184,7 +187,7 @@ def _ways(dice: random.Random) -> tuple[bool, bool]:
     return dice.choice([(True, True), (True, False), (False, True)])
 
 
-def _fill(fleet: Fleet, full: list[Path], seconds: float) -> None:
+def fill(fleet: Fleet, full: list[Path], seconds: float) -> None:
     """The operator looks at `status` half way."""
     (looking := threading.Timer(seconds / 2, fleet.operator.status)).start()
     disks.fill(full, seconds)
@@ -192,14 +195,22 @@ def _fill(fleet: Fleet, full: list[Path], seconds: float) -> None:
 
 
 def _swap_store_disk(fleet: Fleet, host: str, disk: str) -> dict:
-    fleet.processes.kill(host)
-    disks.replace(disks.of_store(host), disk)
-    fleet.power_on(host)
+    """Where the nodes share a machine, only that node ends, and `fleettune up` starts it again."""
+    if fleet.options.blobs == "folder":
+        with paused(fleet.processes.of(HUBS[0])[:1]):
+            send(fleet.server(host, "store"), signal.SIGKILL)
+            time.sleep(0.5)
+            disks.replace(fleet.store.disk(host), disk)
+    else:
+        fleet.processes.kill(host)
+        disks.replace(fleet.store.disk(host), disk)
+        fleet.power_on(host)
     return {"disk": disk}
 
 
 OF_ONE_DEVICE = (device_kill, device_pause, device_stop, device_full, rotate)
 OF_A_STORE_DISK = (store_disk, store_full, store_damage)
+OF_A_WHOLE_MACHINE = (power, freeze, cut, cut_port, store_full, slow_disk, wrong_clock)
 OF_SERVERS = (kill, kill, pause, pause, power, freeze, cut, cut, cut_port, cut_port)
 OF_DEVICES = (device_kill, device_kill, device_pause, device_stop, device_full, rotate, cut_depot)
 """These two are drawn from, so a fault that is listed twice comes twice as often."""

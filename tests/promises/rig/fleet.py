@@ -9,7 +9,9 @@ from contextlib import suppress
 from importlib.resources import files
 from pathlib import Path
 
-from tests.promises.rig import clocks, disks
+import psutil
+
+from tests.promises.rig import clocks, disks, stores
 from tests.promises.rig.data import CANARY, Data
 from tests.promises.rig.network import DEPOTS, FIRST_PORT, HOSTS, HUBS, Lan
 from tests.promises.rig.options import Options
@@ -45,6 +47,7 @@ class Fleet:
             Path(folder).mkdir()
         self.lan, self.operator = Lan(), Operator(options.old_python)
         self.processes = Processes(self.lan)
+        self.store = stores.KINDS[options.blobs](self.processes)
         self._init()
         self.data = Data(self.operator, options, self.names, self.slow, options.model or SMALL_MODEL)
 
@@ -71,6 +74,14 @@ class Fleet:
         slowable = [sys.executable, "-m", "fleettune.lab.emulator.faults.slow_disk", self.sync_file(host)]
         command = [*slowable * ("machines" in self.options.nights), *self.operator.fleettune, "up", "--machine", host]
         self.processes.start(host, host, [*command, *options], clocks.environment(self.skews_s[host]))
+
+    def server(self, host: str, role: str) -> list[psutil.Process]:
+        """All the processes of one server."""
+        return self.processes.of(*self.store.node(host) if role == "store" else (host, f"{host}-{role}-1"))
+
+    def disks_of(self, host: str) -> list[Path]:
+        others = [Path("servers", f"{host}-{role}-1") for role in (disks.ROLES[1:] if host in HUBS else ["split"])]
+        return [self.store.disk(hub) for hub in HUBS if self.store.node(hub)[0] == host] + others
 
     def sync_file(self, host: str) -> Path:
         """It says how many seconds each of that machine's syncs takes."""
@@ -119,17 +130,20 @@ class Fleet:
 
     def keep_old_disks(self) -> None:
         for host in HUBS:
-            with paused(self.processes.of(host, "store")):
-                disks.keep_copy(disks.of_store(host))
+            with paused(self.server(host, "store")):
+                disks.keep_copy(self.store.disk(host))
         for name in self.names:
             with paused(self.processes.of(name)):
                 disks.keep_copy(disks.of_device(name))
 
     def _init(self) -> None:
-        words = [*(f"--host={host}" for host in HOSTS), *(f"--set={each}" for each in self.options.settings)]
+        settings = (*self.store.settings, *self.options.settings)
+        words = [*(f"--host={host}" for host in HOSTS), *(f"--set={each}" for each in settings)]
         words += [f"--model={self.options.model}"] if self.options.model else []
         assert self.operator.run("init", *words, "--port", FIRST_PORT, "--cores", 2), "see events.jsonl"
-        for disk in [*(d for host in HOSTS for d in disks.of_machine(host)), *map(disks.of_device, self.names)]:
+        self.store.prepare()
+        assert self.operator.run("keys") is not None, "see events.jsonl"
+        for disk in [*(d for host in HOSTS for d in self.disks_of(host)), *map(disks.of_device, self.names)]:
             disks.mount(disk)
 
     def _joining(self, name: str) -> list[str]:

@@ -4,6 +4,7 @@ import random
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import cycle
 
 from tests.promises.rig import faults, morning
 from tests.promises.rig.faults import Fault
@@ -23,7 +24,7 @@ class Night:
         self.finished_before = [name for name in fleet.enrolled if fleet.has_finished(name)]
         self.operator.night += 1
         self.dice = random.Random(f"{fleet.options.seed} faults {self.operator.night}")
-        self._threads, self._is_morning = [], False
+        self._threads, self._is_morning, self._bad_disk = [], False, HUBS[0]
         fleet.keep_old_disks()
         self.operator.note(begins=kind)
 
@@ -49,7 +50,12 @@ class Night:
 
     def storm(self, decks: Sequence[Sequence[Fault]], pace: float = 1) -> None:
         """From now on a fault comes every few seconds, none waiting for another. Only one store disk goes bad."""
-        self._threads.append(beside(self._storm, decks, pace, random.Random(self.dice.random())))
+        self._bad_disk = (dice := random.Random(self.dice.random())).choice(HUBS)
+        self._threads.append(beside(self._storm, decks, pace, dice))
+
+    def strike_in_pairs(self, firsts: Sequence[Fault], seconds: Sequence[Fault]) -> None:
+        """From now on, each of `firsts` in turn, with one of `seconds` at the store node whose disk may go bad."""
+        self._threads.append(beside(self._pairs, firsts, seconds, random.Random(self.dice.random())))
 
     def strike(self, fault: Fault, seconds: float = 0, **where: str) -> None:
         faults.strike(self.fleet, fault, self.dice.random(), seconds, **where)
@@ -76,11 +82,20 @@ class Night:
         if wait(lambda: is_due() or self._is_morning, 900) and not self._is_morning:
             faults.strike(self.fleet, random.Random(seed).choice(faults.OF_SERVERS), seed)
 
+    def _pairs(self, firsts: Sequence[Fault], seconds: Sequence[Fault], dice: random.Random) -> None:
+        strike = partial(faults.strike, self.fleet, host=self._bad_disk, role="store")
+        for first in cycle(dice.sample(firsts, len(firsts))):
+            if wait(lambda: self._is_morning, dice.uniform(10, 30)):
+                return
+            other = beside(strike, dice.choice(seconds), dice.random())
+            strike(first, dice.random())
+            other.join()
+
     def _storm(self, decks: Sequence[Sequence[Fault]], pace: float, dice: random.Random) -> None:
-        bad, threads, until = dice.choice(HUBS), [], time.monotonic() + STORM_S
+        threads, until = [], time.monotonic() + STORM_S
         while time.monotonic() < until and not self.fleet.has_finished():
             fault = dice.choice(dice.choice(decks))
-            host = bad if fault in faults.OF_A_STORE_DISK else ""
+            host = self._bad_disk if fault in faults.OF_A_STORE_DISK else ""
             threads.append(beside(faults.strike, self.fleet, fault, dice.random(), host=host))
             time.sleep(dice.uniform(0.5, 5) / pace)
         for thread in threads:

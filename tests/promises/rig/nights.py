@@ -6,7 +6,7 @@ from pathlib import Path
 
 from tests.promises.calls.releases import SHUFFLED
 from tests.promises.calls.run import Files, grouped
-from tests.promises.rig import disks, faults, in_turn, morning
+from tests.promises.rig import blob_faults, disks, faults, in_turn, morning
 from tests.promises.rig.fleet import Fleet
 from tests.promises.rig.network import HOSTS, HUBS, address_set
 from tests.promises.rig.night import OF_A_STORM, Night
@@ -145,6 +145,13 @@ def damage(night: Night) -> None:
     night.open_in_a_storm(decks=(*OF_A_STORM, [faults.store_damage]))
 
 
+def blobs(night: Night) -> None:
+    """A storm, and until the verdicts one fault of the blobs after another, each with one of a ledger's node."""
+    night.write_data(times=2)
+    night.open_in_a_storm()
+    night.strike_in_pairs(blob_faults.OF[night.fleet.options.blobs], (faults.kill, faults.pause, faults.store_disk))
+
+
 def examined(night: Night) -> None:
     """After another night. Each cluster gets an evaluation set, and split servers fail while it is marked."""
     for cluster, legs in grouped(_legs_so_far(), lambda leg: leg["cluster"]).items():
@@ -214,7 +221,7 @@ def restore(night: Night) -> None:
         for host in HOSTS:
             fleet.processes.kill(host)
         for host in HUBS:
-            disks.replace(disks.of_store(host), "empty")
+            disks.replace(fleet.store.disk(host), "empty")
             fleet.power_on(host, "--only", "store")
         said = json.loads(night.operator.run("restore", backup, "--json", tries=5))
         for host in HUBS:
@@ -256,6 +263,6 @@ def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
 
 
 WITHOUT_FAULTS = (calm, early, last)
-STORMS = (storm, closed, window, retire, operator, retrain, wrong, damage, late, epochs, devices)
+STORMS = (storm, closed, window, retire, operator, retrain, wrong, damage, blobs, late, epochs, devices)
 DIRECTED = (single, census, examined, marooned, blackout, rolling, machines, clock, restore, upgrade)
 KINDS = {kind.__name__: kind for kind in (*WITHOUT_FAULTS, *STORMS, *DIRECTED)}

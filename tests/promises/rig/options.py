@@ -20,5 +20,7 @@ class Options:
     """Of `feeds.KINDS`. The devices take them in turn."""
     has_links: bool
     """Whether calls to split servers are delayed, and some devices' ten times as much."""
+    blobs: str
+    """Of `stores.KINDS`."""
     settings: tuple[str, ...]
     """For `fleettune init --set`."""

@@ -48,14 +48,14 @@ class Processes:
             line = [*self._lan.inside(address), *map(str, command)]
             self._started[name] = subprocess.Popen(line, stdout=log, stderr=log, env=os.environ | environment)
 
-    def of(self, name: str, role: str | None = None) -> list[psutil.Process]:
+    def of(self, name: str, server: str | None = None) -> list[psutil.Process]:
         """All of a device's or a machine's, or those of that machine's one server."""
         found = []
         with suppress(psutil.Error):
             top = psutil.Process(self._started[name].pid)
-            for process in top.children(recursive=True) if role else [top]:
+            for process in top.children(recursive=True) if server else [top]:
                 with suppress(psutil.Error):
-                    if not role or process.cmdline()[-1:] == [f"{name}-{role}-1"]:
+                    if not server or process.cmdline()[-1:] == [server]:
                         found += [process, *process.children(recursive=True)]
         return found
 

@@ -30,14 +30,14 @@ def upgrade_in_mid_round(night: Night) -> None:
         for host in HOSTS:
             fleet.processes.kill(host)
         operator.python = sys.executable
-        folders = {host: _folder_of_its_own(host) for host in HUBS}
+        folders = {host: _folder_of_its_own(fleet, host) for host in HUBS}
         _interrupt(fleet, folders, after_s=night.dice.uniform(2, 25))
         tries = [beside(_upgrade, fleet, host, folder) for host, folder in folders.items()]
         operator.run("upgrade", "--no-servers", "--archive", "archive", limit_s=300)
         for thread in tries:
             thread.join()
         for host, folder in folders.items():
-            disks.replace(disk := disks.of_store(host), "empty")
+            disks.replace(disk := fleet.store.disk(host), "empty")
             shutil.copytree(folder / disk, disk, dirs_exist_ok=True)
             disks.keep_copy(disk)
         for host in HOSTS:
@@ -63,10 +63,10 @@ def _exports(fleet: Fleet, releases: dict[str, int], when: str) -> dict[str, str
     return hashes
 
 
-def _folder_of_its_own(host: str) -> Path:
+def _folder_of_its_own(fleet: Fleet, host: str) -> Path:
     """The rig's machines otherwise share one, and an upgrade rearranges it."""
     folder = Path("machines", host)
-    for part in (Path("keys", host), disks.of_store(host)):
+    for part in (Path("keys", host), fleet.store.disk(host)):
         shutil.copytree(part, folder / part)
     shutil.copy("cluster.toml", folder)
     return folder
