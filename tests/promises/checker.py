@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
-from tests.promises.calls import adapters, commands, examples, gradients, releases, stalls, updates, versions
+from tests.promises.calls import adapters, commands, examples, gradients, guards, releases, stalls, updates, versions
 from tests.promises.calls.run import Cases, Run
 from tests.promises.histories import lineages, liveness, merges, passes, safety
 from tests.promises.record import Record
@@ -87,11 +87,13 @@ OF_THE_RIG: Checks = {
     "P1": [examples.none_is_sent],
     "P3": [examples.none_is_stored],
     "P4": [examples.in_one_fingerprint],
+    "P5": [guards.secrets_are_replaced],
     "P6": [examples.held_back_are_not_trained],
     "D1": [examples.acknowledged_once],
     "D2": [examples.none_is_skipped],
     "D3": [examples.lost_disks_lose_nothing],
     "D5": [examples.in_their_tasks_cluster],
+    "D6": [guards.caps_hold],
     "D7": [stalls.devices_stop_and_resume],
     "D8": [examples.orders_are_carried_out],
     "F2": [stalls.one_fault_pauses_briefly],
@@ -121,10 +123,14 @@ OF_THE_RIG: Checks = {
     "R17": [commands.upgrades_keep_releases],
     "R18": [commands.old_devices_are_told],
     "R19": [releases.devices_keep_the_better],
+    "R21": [releases.nothing_comes_unapproved],
     "R22": [adapters.match_their_evaluation],
+    "R25": [releases.withdrawn_versions_leave_devices],
     "S1": [gradients.forgeries_are_refused],
     "S2": [commands.spent_tokens_are_refused],
     "S4": [commands.fresh_tokens_work],
+    "S5": [guards.stolen_keys_open_nothing],
+    "S6": [guards.hoarders_keep_nobody_out],
 }
 """These also read every call that devices made, and what the operator saw."""
 

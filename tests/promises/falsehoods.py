@@ -43,6 +43,16 @@ class Bed:
     def event(self, key: str) -> Line:
         return next(each for each in self.events if key in each)
 
+    def command(self, t: float, *words: object) -> None:
+        """Has the operator run it, with success."""
+        self.events.append({"t0": t, "t": t, "command": list(map(str, words)), "code": 0, "out": "", "err": ""})
+
+    def approve(self, share: float, t: float) -> None:
+        """Makes approval manual, and has the operator give each of the run's releases to that share at that time."""
+        self.event("devices")["settings"].append("releases.approval=manual")
+        for line in (each for each in self.ledger if each["kind"] == "released"):
+            self.command(t, "release", line["cluster"], "--version", line["version"], "--share", share)
+
     def probe(self, kind: str, call: Line) -> Line:
         """Has the device make one of the leg's calls again, straight after it, and get the same answer."""
         self.own.insert(self.own.index(call) + 1, again := deepcopy(call) | {"probe": kind})
@@ -279,3 +289,64 @@ def a_new_token_is_called_expired(bed):
     bed.own.append({"t": 2e9, "t0": 2e9, "call": "Join", "sent": {}, "refused": "bad_token", "why": "expired"})
     bed.ledger[:] = [line for line in bed.ledger if line["kind"] != "revoked"]
     bed.events[:] = [each for each in bed.events if "fault" not in each]
+
+
+@breaks("S5")
+def a_replaced_key_is_answered(bed):
+    bed.own.append({"t": 2e9, "theft": "Fetch", "to": "planted", "got": {}})
+
+
+@breaks("S5")
+def a_stolen_key_reads_the_store(bed):
+    bed.events.append({"t": 2e9, "thief_read_the_store": True})
+
+
+@breaks("S6")
+def a_hoarder_keeps_a_device_out(bed):
+    a_device_waits_for_days(bed)
+    bed.events.append({"t0": 0, "t": 2e9, "flood": 1})
+
+
+@breaks("P5")
+def a_batch_holds_its_secret(bed):
+    bed.own.append({"t": 2e9, "secret": True})
+
+
+@breaks("D6")
+def a_device_passes_its_cap(bed):
+    cap = sum(call["bytes"] for call in bed.forwards)
+    bed.events.append({"t": 0, "night": bed.update["night"], "caps": {bed.update["device"]: cap}})
+
+
+@breaks("D8")
+def an_order_to_retrain_is_ignored(bed):
+    bed.events[:] = [each for each in bed.events if "fault" not in each]
+    bed.command(2e9, "retrain", bed.update["cluster"], "--round", bed.update["trained_for"], "--except", "nobody")
+
+
+@breaks("F12")
+def a_reload_loses_a_leg(bed):
+    bed.events[:] = [each for each in bed.events if "fault" not in each]
+    bed.events.append({"t0": bed.forwards[0]["t0"], "t": bed.forwards[0]["t"], "fault": "shrink", "on": ["a machine"]})
+    bed.own[:] = [line for line in bed.own if line.get("call") != "HandIn"]
+
+
+@breaks("R21")
+def a_version_is_offered_before_its_approval(bed):
+    bed.approve(share=1, t=2e9)
+
+
+@breaks("R21")
+def a_trial_reaches_more_than_its_share(bed):
+    bed.approve(share=0.01, t=1)
+    for lines in bed.records.values():
+        hello = {"t0": 0, "t": 0, "call": "Hello", "sent": {}, "got": {"cluster": bed.offer["got"]["cluster"]}}
+        lines += [hello, bed.offer]
+
+
+@breaks("R25")
+def a_device_keeps_a_withdrawn_version(bed):
+    release = bed.line("released", lambda each: each["blob"])
+    first = next(line for line in bed.ledger if line["kind"] == "version" and line["cluster"] == release["cluster"])
+    bed.command(release["t"] + 1, "rollback", first["cluster"], first["version"])
+    bed.events.append({"t": 2e9, "night": 0, "morning": {}, "adapters": {"planted": {release["cluster"]: release}}})

@@ -46,7 +46,9 @@ def lost_disks_lose_nothing(run: Run) -> Cases:
 def orders_are_carried_out(run: Run) -> Cases:
     """D8. D1 shows that nothing else is trained again. A lost disk forgets what it trained in which round."""
     for device, examples in grouped(run.ordered_again, lambda example: run.written[example].device).items():
-        if not run.disks_lost(device) and device not in run.revoked:
+        first = min(run.written[example].night for example in examples)
+        since = min(each["t"] for each in run.noted("begins") if each["night"] == first)
+        if not run.disks_lost(device, since) and device not in run.revoked:
             left = [example for example in examples if run.trained[example] < 2]
             yield unless(not left, f"{device} never trained {len(left)} of {len(examples)} examples again")
 

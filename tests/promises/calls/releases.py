@@ -1,6 +1,8 @@
 """What devices held each morning, by the hashes of their files. The ids are those of docs/promises.md."""
 
+from collections import defaultdict
 from collections.abc import Iterator
+from math import ceil
 
 from tests.promises.calls.examples import task_of_each_cluster
 from tests.promises.calls.run import Cases, Run, unless
@@ -37,6 +39,7 @@ def devices_fetch_their_releases(run: Run) -> Cases:
         releases = [line for line in run.lines("released") if line["t"] < t and line.get("share", 1) == 1]
         current = {line["cluster"]: line["blob"] for line in releases}
         older = {line["cluster"]: line["blob"] for line in releases if line["t"] < t - FETCH_S}
+        latest = {line["cluster"]: line["blob"] for line in run.lines("released") if line["t"] < t}  # perhaps on trial
         trained = {(e["device"], e["cluster"]) for e in run.updates() if e["night"] == night and not e["carried"]}
         for device, cluster in sorted(trained):
             if (due := current.get(cluster)) and due == older.get(cluster) and device in morning["adapters"]:
@@ -44,17 +47,51 @@ def devices_fetch_their_releases(run: Run) -> Cases:
                 reports = [each for call, each in _reports(run) if call["device"] == device and call["t0"] < t]
                 is_worse = any(_found_worse(each) and due.endswith(each["offered_sha256"]) for each in reports)
                 what = f"after night {night} {device} has {version} of {cluster}, which is not its release"
-                yield unless(weights.get((cluster, version)) == due or is_worse, what)
+                yield unless(weights.get((cluster, version)) in (due, latest[cluster]) or is_worse, what)
 
 
 def devices_keep_the_better(run: Run) -> Cases:
-    """R19."""
-    orders = [(e["command"][1], e["t0"]) for e in (*run.commands["release"], *run.commands["rollback"])]
+    """R19. The rig's `release` only approves what has passed, which is no order."""
+    orders = [(each["command"][1], each["t0"]) for each in run.commands["rollback"]]
     for call, each in _reports(run):
         is_ordered = any(cluster == each["cluster"] and t < call["t"] for cluster, t in orders)
         if each.get("examples") and not is_ordered:
             has_taken = each.get("sha256") == each.get("offered_sha256")
             yield unless(not (has_taken and _found_worse(each)), f"{call['device']} took a worse release: {each}")
+
+
+def nothing_comes_unapproved(run: Run) -> Cases:
+    """R21, by the operator's own commands. One that failed may have taken effect.
+
+    A share is of the devices that were in the cluster when it was given.
+    """
+    weights, given, reached = _weights(run), defaultdict(list), defaultdict(set)
+    for each in run.commands["release"]:
+        _, cluster, _, version, _, share = each["command"]
+        given[weights[cluster, int(version)][-64:]].append(
+            (float(share), each["t0"], _members(run, cluster, each["t0"]))
+        )
+    offers = (call for call in run.every("Adapter") if call.get("got", {}).keys() & {"version", "data"})
+    for call in sorted(offers, key=lambda call: call["t"]) if run.settings.get("releases.approval") == "manual" else ():
+        sha = call["got"].get("sha256") or call["sent"]["sha256"]
+        reached[sha].add(call["device"])
+        orders = [(share, members) for share, t, members in given[sha] if t < call["t"]]
+        is_allowed = any(len(reached[sha] & members) <= ceil(share * len(members)) for share, members in orders)
+        yield unless(is_allowed, f"{sorted(reached[sha])} were offered {sha[:12]}, which was released to {orders}")
+
+
+def withdrawn_versions_leave_devices(run: Run) -> Cases:
+    """R25."""
+    weights = _weights(run)
+    for each in (each for each in run.commands["rollback"] if each["code"] == 0):
+        cluster, target = each["command"][1], weights[each["command"][1], int(each["command"][2])]
+        made = [e["blob"] for e in run.lines("version") if e["cluster"] == cluster and e["t"] < each["t0"]]
+        withdrawn = set(made) - set(made[: made.index(target) + 1])
+        for morning in (morning for morning in run.noted("morning") if morning["t"] > each["t"] + FETCH_S):
+            for device, have in morning["adapters"].items():
+                if version := have.get(cluster, {}).get("version"):
+                    what = f"after night {morning['night']} {device} has {version} of {cluster}, which was withdrawn"
+                    yield unless(weights[cluster, version] not in withdrawn, what)
 
 
 def holds_go_back_to_a_release(run: Run) -> Cases:
@@ -79,6 +116,19 @@ def sound_nights_are_not_held(run: Run) -> Cases:
         if (cluster := review["cluster"], night := review["night"]) not in spoilt:
             what = f"night {night} of {cluster} ({tasks.get(cluster)}) was held: {review['why']}"
             yield unless(review["outcome"] != "held", what)
+
+
+def _weights(run: Run) -> dict[tuple[str, int], str]:
+    lines = (line for line in run.whole_ledger if line["kind"] in ("version", "released"))
+    return {(line["cluster"], line["version"]): line["blob"] for line in lines}
+
+
+def _members(run: Run, cluster: str, t: float) -> set[str]:
+    """As the devices had last been told."""
+    told = {
+        call["device"]: call["got"].get("cluster") for call in run.every("Hello") if "got" in call and call["t"] < t
+    }
+    return {device for device, its in told.items() if its == cluster}
 
 
 def _reports(run: Run) -> Iterator[tuple[Line, Line]]:

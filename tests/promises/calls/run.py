@@ -85,8 +85,8 @@ class Run(Record):
         self.ledger = _in_one_sequence([line for line in files.ledger if not self.is_lost(line["t"])])
         self.calls = {name: [c | {"device": name} for c in its if "call" in c] for name, its in files.records.items()}
         [fleet] = self.noted("devices")
-        settings = dict(each.split("=", 1) for each in fleet.get("settings", ()))
-        self.held_back = int(settings.get("coordinator.held_back", 8))
+        self.settings = dict(each.split("=", 1) for each in fleet.get("settings", ()))
+        self.held_back = int(self.settings.get("coordinator.held_back", 8))
         self.model = Path(fleet["model"])
         self.devices = {name: {"slowdown": 10 if name in fleet["slow"] else 1} for name in fleet["devices"]}
         self.histories = {name: self._surviving(name, files.histories[name]) for name in self.devices}
@@ -131,6 +131,14 @@ class Run(Record):
         """Those that it holds back with a leg count only if that is saved."""
         lines = (line for line in self.records[device] if "leg" not in line or self.saved[line["leg"]])
         return {one for line in lines for one in line.get("held", ())}
+
+    def calls_under_a_cap(self, device: str, night: int) -> list[Line]:
+        """Those that were answered, but for its calls for the next round and the application's own fetches."""
+        first = self.by("opened", "night")[night]["t"]
+        last = min(each["t"] for each in self.noted("morning") if each["night"] == night)
+        own = {line["pid"] for line in self.records[device] if line.get("started") == "device"}
+        calls = (call for call in self.calls[device] if "got" in call and call["call"] != "Hello")
+        return [call for call in calls if first < call["t0"] < last and call["pid"] in own]
 
     def last_check_in(self, device: str, before: float = float("inf")) -> Line:
         """Of those that say what it has left."""

@@ -116,9 +116,10 @@ def restarts_lose_no_leg(run: Run) -> Cases:
     poisoned = {
         c["sent"]["stamp"][0] for c in run.every("Backward") if c.get("refused") == "not_finite" and "probe" in c
     }
-    for fault in (each for each in run.strikes if each["fault"] == "restart"):
+    for fault in (each for each in run.strikes if each["fault"] in ("restart", "grow", "shrink")):
         for leg, ticket in run.tickets.items():
-            is_under_way = fault["t0"] < ticket["t"] < fault["t"] and run.legs[leg] and not run.is_rehearsal(leg)
+            is_under_way = ticket["t"] < fault["t"] and any(fault["t0"] < call["t"] for call in run.legs[leg])
+            is_under_way &= not run.is_rehearsal(leg)
             if is_under_way and not run.during(ticket["t"], fault["t"] + PAUSE_S, ticket["device"]):
                 what = f"leg {leg} of {ticket['device']} was lost in the restart of {fault['on'][0]}"
                 yield unless(leg in run.acknowledged or leg in poisoned, what)

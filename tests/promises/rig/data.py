@@ -16,6 +16,8 @@ from tests.promises.rig.options import Options
 from tests.promises.rig.shell import Operator
 
 CANARY = "Qx7Zk"
+SECRET = " 4155550134"
+"""It follows the canary in a run that sets `privacy.replace`. Each digit is one token."""
 TASKS = ("damage", "chat", "route")
 POOL = Path("pool", "heldout")
 UNSEEN = 200
@@ -31,6 +33,10 @@ def example_id(tokens: list[int]) -> str:
     return hashlib.sha256(np.array(tokens, "<i4").tobytes()).hexdigest()[:12]
 
 
+def twin_of(name: str) -> str:
+    return f"{name}-twin"
+
+
 def pool_of(task: str, run: Path = Path()) -> list[dict]:
     return [json.loads(line) for line in (run / POOL / f"{task}.jsonl").read_text().splitlines()]
 
@@ -43,6 +49,7 @@ class Data:
         self._task = {name: TASKS[0 if n % 2 else 1 if n % 6 else 2] for n, name in enumerate(names)}
         self.heavy: list[str] = []
         """The two devices with most data tonight."""
+        self.has_secrets = any(each.startswith("privacy.replace=") for each in options.settings)
         self._written: list[Example] = []
         self._public: set[str] = set()
         operator.run("workload", POOL.parent, "--easy", "--devices", 1, "--heldout", 4000, "--seed", options.seed)
@@ -87,6 +94,16 @@ class Data:
             else:
                 feed.give(lines, habits.LIVE, dice)
 
+    def clone(self, name: str) -> None:
+        self.feeds[twin_of(name)] = self.feeds[name].copy_for(twin_of(name))
+
+    def write_for_twins(self, name: str) -> None:
+        """Each gets other examples, under one name."""
+        for mark, machine in (("a", name), ("b", twin_of(name))):
+            dice = random.Random(f"{self._options.seed} {machine} alone")
+            lines = self._lines(name, self._task[name], self._options.examples // 4, dice, mark=mark)
+            self.feeds[machine].give(lines, "own.jsonl", dice)
+
     def write_evaluation_set(self, devices: list[str]) -> Path:
         """Of the task that most of those devices do. The store may hold it, and so examples that begin like it."""
         examples = pool_of(task := mode(map(self._task.get, devices)))[:UNSEEN]
@@ -102,12 +119,14 @@ class Data:
     def _share_of(self, name: str) -> float:
         return SLOW_TIMES if name in self._slow else 1
 
-    def _lines(self, name: str, task: str, count: int, dice: random.Random, is_shuffled: bool = False) -> bytes:
+    def _lines(
+        self, name: str, task: str, count: int, dice: random.Random, is_shuffled: bool = False, mark: str = ""
+    ) -> bytes:
         """New examples, which are noted with their lengths in tokens."""
         examples = []
         for n in range(count):
             source, other = dice.choices(self._pool[task], k=2)
-            prompt = f"{source['prompt']} {CANARY} {name}.{self._operator.night}.{n}"
+            prompt = f"{source['prompt']} {CANARY}{SECRET * self.has_secrets} {name}.{self._operator.night}.{n}{mark}"
             completion = (other if is_shuffled else source)["completion"]
             answer = [*self.tokens_of(completion), self._eos]
             ids = self._tokenizer.encode(prompt + "\n").ids + answer  # with the start token, if it adds one

@@ -1,6 +1,5 @@
 """Each fault that the rig can strike with. One lasts until its function returns, which says what it did."""
 
-import json
 import random
 import signal
 import threading
@@ -9,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from tests.promises.rig import clocks, disks, feeds, habits
+from tests.promises.rig import clocks, disks, feeds, habits, stores
 from tests.promises.rig.fleet import Fleet
 from tests.promises.rig.network import DEPOTS, HOSTS, HUBS, OPERATOR, PORTS, address_set
 from tests.promises.rig.processes import paused, send
@@ -71,8 +70,18 @@ def power(fleet: Fleet, blow: Blow) -> None:
 
 
 def restart(fleet: Fleet, blow: Blow) -> None:
-    prefix = [*fleet.lan.inside(blow.target), *fleet.operator.fleettune]
-    fleet.operator.run("restart", "--machine", blow.target, limit_s=400, prefix=prefix)
+    _on_the_machine(fleet, blow.target, "restart")
+
+
+def grow(fleet: Fleet, blow: Blow, count: int = 2) -> None:
+    for role in ("split", "aggregator"):
+        stores.set_count(blow.target, role, count)
+    fleet.operator.run("keys")
+    _on_the_machine(fleet, blow.target, "reload")
+
+
+def shrink(fleet: Fleet, blow: Blow) -> None:
+    grow(fleet, blow, count=1)
 
 
 def wrong_clock(fleet: Fleet, blow: Blow) -> dict:
@@ -144,13 +153,10 @@ def store_damage(fleet: Fleet, blow: Blow) -> dict:
 
 
 def device_kill(fleet: Fleet, blow: Blow) -> dict:
+    """One that has a twin keeps its disk, since a new key would shut the twin out."""
+    disk = "same" if blow.target in fleet.cloned else blow.dice.choice(["same", "empty", "old"])
     fleet.processes.kill(blow.target)
-    if (disk := blow.dice.choice(["same", "empty", "old"])) != "same":
-        disks.replace(disks.of_device(blow.target), disk)
-        fleet.data.feeds[blow.target].give_again()
-    restarted = {"t": time.time(), "night": fleet.operator.night, "event": "injected", "what": "restart", "disk": disk}
-    with Path("histories", f"{blow.target}.jsonl").open("a") as history:
-        print(json.dumps(restarted), file=history)
+    fleet.give_disk(blow.target, disk)
     fleet.start_device(blow.target)
     return {"disk": disk}
 
@@ -181,6 +187,11 @@ def rotate(fleet: Fleet, blow: Blow) -> None:
         path = path.rename(f"{path}.{len(list(folder.iterdir())) + 100 * fleet.operator.night}")
         if blow.dice.random() < 0.5:
             habits.compress(path)
+
+
+def _on_the_machine(fleet: Fleet, host: str, command: str) -> None:
+    prefix = [*fleet.lan.inside(host), *fleet.operator.fleettune]
+    fleet.operator.run(command, "--machine", host, limit_s=400, prefix=prefix)
 
 
 def _ways(dice: random.Random) -> tuple[bool, bool]:

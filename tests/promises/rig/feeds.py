@@ -1,6 +1,7 @@
 """The ways in which an application gives its examples to a device."""
 
 import random
+import shutil
 from pathlib import Path
 
 from tests.promises.rig import disks, habits
@@ -25,6 +26,13 @@ class Files:
 
     def give_again(self) -> None:
         """After the device has lost its disk, or got an old one."""
+
+    def copy_for(self, twin: str) -> "Files":
+        """The application on a clone of the machine. It goes on to use the same names for other examples."""
+        copy = type(self)(twin, self._operator)
+        shutil.copytree(self.folder, copy.folder, dirs_exist_ok=True)
+        copy._batches = list(self._batches)
+        return copy
 
 
 class UniqueFiles(Files):

@@ -2,17 +2,19 @@
 
 import json
 import random
+import shutil
 import sys
 import time
 from collections import defaultdict
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from importlib.resources import files
 from pathlib import Path
 
 import psutil
 
 from tests.promises.rig import clocks, disks, stores
-from tests.promises.rig.data import CANARY, Data
+from tests.promises.rig.data import CANARY, SECRET, Data, twin_of
 from tests.promises.rig.network import DEPOTS, FIRST_PORT, HOSTS, HUBS, Lan
 from tests.promises.rig.options import Options
 from tests.promises.rig.processes import Processes, beside, paused
@@ -35,6 +37,8 @@ class Fleet:
         self.names = [f"d{n:02}" for n in range(options.devices)]
         self.slow = set(self.dice.sample(self.names, round(SLOW_SHARE * options.devices) * options.has_links))
         self.revoked: set[str] = set()
+        self.cloned: set[str] = set()
+        self._caps: dict[str, int] = {}
         self.skews_s = dict.fromkeys(HOSTS, 0)
         self.deck: list = []
         """The faults that `in_turn` has yet to deal."""
@@ -67,7 +71,7 @@ class Fleet:
     def switch_off(self) -> None:
         self._is_over = True
         with self.processes.reserve(*HOSTS, *self.names):
-            for name in (*self.names, *HOSTS):
+            for name in (*self.names, *map(twin_of, self.cloned), *HOSTS):
                 self.processes.kill(name)
 
     def power_on(self, host: str, *options: str) -> None:
@@ -91,32 +95,69 @@ class Fleet:
         n = self.names.index(name)
         return DEPOTS[n % 3 - n % 2]
 
-    def start_device(self, name: str) -> None:
+    def start_device(self, name: str, is_twin: bool = False) -> None:
         n, self._starts = self.names.index(name), self._starts + 1
         memory_mb = MEMORY_MB[n % len(MEMORY_MB)] + REAL_MODEL_MB * bool(self.options.model)
-        options = [*self._joining(name), *self.data.feeds[name].options, "--state", disks.of_device(name)]
+        options = [
+            *([] if is_twin else self._joining(name)),
+            *self.data.feeds[name].options,
+            "--state",
+            disks.of_device(name),
+        ]
         options += ["--not-now", self.data.switch_of(name), "--memory-mb", memory_mb]
-        tap = self.tap(name, **TROUBLES if n % 3 == 1 else {})
-        self.processes.start(name, self.depot_of(name), [*self.tapped, "device", *options], tap)
+        options += ["--mb-a-night", self._caps[name] / 2**20] if name in self._caps else []
+        tap = self.tap(name, is_twin, **TROUBLES if n % 3 == 1 else {})
+        command = [*self._as_twin(name) * is_twin, *self.tapped, "device", *options]
+        self.processes.start(twin_of(name) if is_twin else name, self.depot_of(name), command, tap)
+
+    def give_disk(self, name: str, disk: str) -> None:
+        """To a device that has been killed: the "same", an "empty" or its "old" one."""
+        if disk != "same":
+            disks.replace(disks.of_device(name), disk)
+            self.data.feeds[name].give_again()
+        restarted = {"t": time.time(), "night": self.operator.night, "event": "injected", "what": "restart"}
+        with Path("histories", f"{name}.jsonl").open("a") as history:
+            print(json.dumps(restarted | {"disk": disk}), file=history)
+
+    def clone(self, name: str) -> None:
+        """Its twin has copies of its folders, under the same paths."""
+        with paused(self.processes.of(name)):
+            shutil.copytree(disks.of_device(name), disks.of_device(twin_of(name)), symlinks=True)
+            self.data.clone(name)
+        self.operator.note(cloned=name)
+        self.data.write_for_twins(name)
+        self.start_device(name, is_twin=True)
+        self.cloned.add(name)
+
+    def set_caps(self, caps: dict[str, int]) -> None:
+        """In bytes a night. Each device whose cap changes is restarted."""
+        before, self._caps = self._caps, caps
+        for name in (each for each in self.enrolled if before.get(each) != caps.get(each)):
+            with self._restarting(name):
+                pass
+
+    def replace_key(self, name: str, loot: Path, disk: str = "same") -> None:
+        """Has it join again, as the runbook says. Its former keys are left in `loot`, under its name."""
+        with self._restarting(name, disk):
+            if _key_on(disks.of_device(name)):
+                shutil.copytree(keys := disks.of_device(name) / "keys", loot / name, dirs_exist_ok=True)
+                (keys / "certificate.pem").unlink()
 
     def enroll_again(self, name: str) -> None:
         """Restarts it with a new token, whatever key it has."""
-        with self.processes.reserve(name):
-            began = time.time()
-            self.processes.kill(name)
+        with self._restarting(name):
             self._replaced_keys[name].add(_key_on(disks.of_device(name)))
-            self.start_device(name)
-            self.operator.note(fault="device_kill", on=[name], t0=began, disk="same")
 
     @property
     def tapped(self) -> list[str]:
         """`fleettune`, with its calls recorded."""
         return [self.operator.python, "-P", str(TAP)]
 
-    def tap(self, name: str, **chances: float) -> dict[str, str]:
+    def tap(self, name: str, is_twin: bool = False, **chances: float) -> dict[str, str]:
         """The environment for `tapped`."""
         tap = {"run": str(Path.cwd()), "name": name, "state": str(disks.of_device(name)), "chances": chances}
         tap |= {"canary": CANARY, "canary_ids": self.data.tokens_of(" " + CANARY)}
+        tap |= {"is_twin": is_twin, "secret_ids": self.data.tokens_of(SECRET) * self.data.has_secrets}
         tap |= {"delay_s": SLOW_DELAY_S if name in self.slow else DELAY_S * self.options.has_links}
         return {"TAP": json.dumps(tap | {"seed": f"{self.options.seed} {name} {self._starts} {self.operator.night}"})}
 
@@ -135,6 +176,21 @@ class Fleet:
         for name in self.names:
             with paused(self.processes.of(name)):
                 disks.keep_copy(disks.of_device(name))
+
+    @contextmanager
+    def _restarting(self, name: str, disk: str = "same") -> Iterator[None]:
+        with self.processes.reserve(name):
+            began = time.time()
+            self.processes.kill(name)
+            yield
+            self.give_disk(name, disk)
+            self.start_device(name)
+            self.operator.note(fault="device_kill", on=[name], t0=began, disk=disk)
+
+    def _as_twin(self, name: str) -> list[str]:
+        """The prefix that runs a command with the twin's folders in place of the device's."""
+        mounts = [f"mount --bind {Path(part, twin_of(name))} {Path(part, name)}" for part in ("devices", "data")]
+        return ["unshare", "--mount", "sh", "-c", " && ".join([*mounts, 'exec "$@"']), "sh"]
 
     def _init(self) -> None:
         settings = (*self.store.settings, *self.options.settings)
@@ -165,10 +221,17 @@ class Fleet:
             for name in [each for each in (*self.enrolled, *HOSTS) if self.processes[each].poll() is not None]:
                 with self.processes.claim(name) as is_free:
                     if is_free and not self._is_over and (code := self.processes[name].poll()) is not None:
-                        fault = "device_died" if code == TAP_DIED else "ended"
-                        self.operator.note(fault=fault, on=[name], t0=time.time() - 1, code=code)
+                        self._note_end(name, code)
                         self.power_on(name) if name in HOSTS else self.start_device(name)
+            for name in list(self.cloned):
+                if not self._is_over and (code := self.processes[twin_of(name)].poll()) is not None:
+                    self._note_end(name, code)
+                    self.start_device(name, is_twin=True)
             time.sleep(0.5)
+
+    def _note_end(self, name: str, code: int) -> None:
+        fault = "device_died" if code == TAP_DIED else "ended"
+        self.operator.note(fault=fault, on=[name], t0=time.time() - 1, code=code)
 
 
 def _key_on(disk: Path) -> bytes | None:

@@ -25,6 +25,7 @@ class Night:
         self.operator.night += 1
         self.dice = random.Random(f"{fleet.options.seed} faults {self.operator.night}")
         self._threads, self._is_morning, self._bad_disk = [], False, HUBS[0]
+        fleet.set_caps({})
         fleet.keep_old_disks()
         self.operator.note(begins=kind)
 

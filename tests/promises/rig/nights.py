@@ -6,11 +6,13 @@ from pathlib import Path
 
 from tests.promises.calls.releases import SHUFFLED
 from tests.promises.calls.run import Files, grouped
-from tests.promises.rig import blob_faults, disks, faults, in_turn, morning
+from tests.promises.rig import blob_faults, faults, feeds, in_turn, morning
 from tests.promises.rig.fleet import Fleet
+from tests.promises.rig.flood import hoard
 from tests.promises.rig.network import HOSTS, HUBS, address_set
 from tests.promises.rig.night import OF_A_STORM, Night
 from tests.promises.rig.options import Options
+from tests.promises.rig.runbook import rekey, reload, reorder, restore, retrain, thieves, trial
 from tests.promises.rig.shell import wait
 from tests.promises.rig.upgrade import upgrade_in_mid_round
 
@@ -122,17 +124,6 @@ def operator(night: Night) -> None:
         night.operator.run("rollback", *night.dice.choice(released), "--json")
 
 
-def retrain(night: Night) -> None:
-    """After two nights. The second is rolled back in one cluster and ordered again, twice; then a storm."""
-    ledger, again = Files.read(Path()).ledger, night.operator.night - 1
-    release = night.dice.choice([line for line in ledger if line["kind"] == "released" and line["night"] < again])
-    night.operator.run("rollback", release["cluster"], release["version"], "--json")
-    spared = night.dice.choice(night.fleet.enrolled)
-    for _ in range(2):
-        night.operator.run("retrain", release["cluster"], "--round", again, "--except", spared)
-    storm(night)
-
-
 def wrong(night: Night) -> None:
     """A storm, and one task's labels are shuffled."""
     night.write_data(shuffled=SHUFFLED)
@@ -168,6 +159,33 @@ def devices(night: Night) -> None:
     """Faults of devices only, several a second."""
     calm(night)
     night.storm([faults.OF_DEVICES], pace=5)
+
+
+def clones(night: Night) -> None:
+    """Three machines are cloned with tonight's examples, and each twin gets more of its own; then a storm."""
+    night.write_data()
+    fleet = night.fleet
+    fit = [name for name in fleet.enrolled if not isinstance(fleet.data.feeds[name], feeds.UniqueFiles)]
+    for name in night.dice.sample(sorted(set(fit) - fleet.cloned), 3):
+        fleet.clone(name)
+    night.open_in_a_storm()
+
+
+def capped(night: Night) -> None:
+    """After another night. A storm, in which a third of the devices have a byte cap."""
+    caps = {name: night.dice.choice([1, 2, 4]) << 20 for name in night.fleet.names[::3] if name in night.fleet.enrolled}
+    night.fleet.set_caps(caps)
+    night.operator.note(caps=caps)
+    storm(night)
+
+
+def flood(night: Night) -> None:
+    """A stranger hoards connections to every server, and sends garbage. No other fault."""
+    night.write_data(times=2)
+    night.operator.run("open", tries=5)
+    began = time.time()
+    made = hoard(lambda: night.fleet.has_finished() or time.time() > began + morning.CLOSE_S, night.dice)
+    night.operator.note(flood=made, t0=began)
 
 
 def marooned(night: Night) -> None:
@@ -208,32 +226,6 @@ def clock(night: Night) -> None:
     in_turn.strike_until_the_close(night, [faults.wrong_clock])
 
 
-def restore(night: Night) -> None:
-    """A backup in mid-round, which is later restored by the runbook's steps."""
-    calm(night)
-    time.sleep(15)
-    fleet, backup = night.fleet, f"backup-{night.operator.night}"
-    with fleet.processes.reserve(*HOSTS):
-        night.operator.run("backup", backup, "--json", tries=5)
-        time.sleep(15)
-        night.operator.run("archive", "archive", tries=5)  # so that the checker can tell what was lost
-        began = time.time()
-        for host in HOSTS:
-            fleet.processes.kill(host)
-        for host in HUBS:
-            disks.replace(fleet.store.disk(host), "empty")
-            fleet.power_on(host, "--only", "store")
-        said = json.loads(night.operator.run("restore", backup, "--json", tries=5))
-        for host in HUBS:
-            fleet.processes.kill(host)
-        for host in HOSTS:
-            fleet.power_on(host)
-    manifest = json.loads(Path(backup, "manifest.json").read_text())
-    night.operator.note(fault="restore", on=HOSTS, t0=began, backup=manifest)
-    for name in said["enroll_again"]:
-        fleet.enroll_again(name)
-
-
 def upgrade(night: Night) -> None:
     """In mid-round the release of --old-python is upgraded to this one. The first try is killed."""
     night.write_data(times=3)
@@ -263,6 +255,7 @@ def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
 
 
 WITHOUT_FAULTS = (calm, early, last)
-STORMS = (storm, closed, window, retire, operator, retrain, wrong, damage, blobs, late, epochs, devices)
-DIRECTED = (single, census, examined, marooned, blackout, rolling, machines, clock, restore, upgrade)
-KINDS = {kind.__name__: kind for kind in (*WITHOUT_FAULTS, *STORMS, *DIRECTED)}
+STORMS = (storm, closed, window, retire, operator, wrong, damage, blobs, late, epochs, devices, clones, capped)
+DIRECTED = (single, census, examined, marooned, blackout, rolling, machines, clock, flood)
+OF_THE_MANUAL = (retrain, reorder, trial, reload, thieves, restore, rekey, upgrade)
+KINDS = {kind.__name__: kind for kind in (*WITHOUT_FAULTS, *STORMS, *DIRECTED, *OF_THE_MANUAL)}

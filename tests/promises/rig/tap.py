@@ -12,8 +12,10 @@ import os
 import random
 import sqlite3
 import sys
+import threading
 import time
 from contextlib import closing, suppress
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -24,6 +26,7 @@ from fleettune.device.training import fingerprint
 from fleettune.model.halves import DeviceHalf
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Refused, TryAgain
 
@@ -37,6 +40,13 @@ def digest(data: bytes) -> str:
 
 
 def example_id(tokens) -> str:
+    """That of the example as it was written. If its secret has not been replaced, that is recorded."""
+    tokens, canary, secret = list(tokens), settings["canary_ids"], settings["secret_ids"]
+    for end in range(len(canary), len(tokens)) if secret else ():
+        if tokens[end - len(canary) : end] == canary:
+            if tokens[end : end + len(secret)] == secret:
+                recorder.write(secret=True)
+            tokens[end : end + len(secret)] = secret
     return digest(np.array(tokens, "<i4").tobytes())
 
 
@@ -111,11 +121,12 @@ class Recorder:
         self._needles += [base64.b64encode(canary.encode())[:8]]
         self._needles += [np.array(ids, kind).tobytes() for kind in ("<u2", "<i4", "<i8", "<f4")]
         self._needles += [pb.PredictRequest(lengths=ids).SerializeToString()[2:]]  # as varints
+        self._whose = {"pid": os.getpid()} | ({"is_twin": True} if settings["is_twin"] else {})
         self.examples: list[str] = []
         """Those of the latest batch."""
 
     def write(self, **line) -> None:
-        os.write(self._calls, json.dumps({"t": time.time(), "pid": os.getpid(), **line}).encode() + b"\n")
+        os.write(self._calls, json.dumps({"t": time.time(), **self._whose, **line}).encode() + b"\n")
 
     def forward(self, half, batch, *rest, **named):
         self.examples = examples_of(batch)
@@ -147,8 +158,33 @@ class Recorder:
         except TryAgain as error:
             self.write(**line, no_answer=str(error)[-80:])
             raise
-        self.write(**line, got=plain(reply))
+        self.write(**line, got=plain(reply), bytes=len(data) + reply.ByteSize())
         return reply
+
+
+class Thief:
+    """Repeats the device's calls with a key that it has had before: each kind every few seconds, in a thread."""
+
+    def __init__(self, stolen: Path, own: Path, recorder: Recorder) -> None:
+        self._stolen, self._own, self._recorder, self._due = stolen, own, recorder, {}
+
+    def overhear(self, address, call, request) -> None:
+        """A ticket is a secret, which a thief of keys does not have."""
+        needs_no_ticket = call not in (calls.JOIN, calls.OPEN, calls.EVALUATE, calls.PREDICT)
+        if needs_no_ticket and self._stolen.exists() and self._due.get(call, 0) < time.monotonic():
+            self._due[call] = time.monotonic() + 3
+            threading.Thread(target=self._repeat, args=(address, call, copy_of(request)), daemon=True).start()
+
+    def _repeat(self, address, call, request) -> None:
+        stolen, line = Credentials.load(self._stolen), {"theft": call.name, "to": address}
+        link = GrpcLink(
+            replace(Credentials.load(self._own), key_pem=stolen.key_pem, certificate_pem=stolen.certificate_pem)
+        )
+        try:
+            self._recorder.write(**line, got=plain(real_call(link, address, call, request, 15.0)))
+        except (Refused, TryAgain) as error:
+            self._recorder.write(**line, why=str(error)[-80:])
+        link.hang_up()
 
 
 class Tap:
@@ -158,6 +194,7 @@ class Tap:
         self._settings, self._recorder, self._dice = settings, recorder, random.Random(settings["seed"])
         self._name, self._moments = settings["name"], Path(settings["run"], "moments")
         self._state, self._is_troubled = Path(settings["state"]), bool(settings["chances"])
+        self._thief = Thief(Path(settings["run"], "stolen", self._name), self._state / "keys", recorder)
         self._round, self._aggregators, self._held, self._forwards, self._answered = 0, [], [], [], []
 
     def call(self, link, address, call, request, timeout_s):
@@ -179,6 +216,7 @@ class Tap:
             self._tell("fetching")
         reply = self._recorder.call(link, address, call, request, timeout_s)
         self._follow(call, reply)
+        self._thief.overhear(address, call, request)
         self._trouble_after(address, call, request, probe)
         return reply
 
