@@ -136,12 +136,13 @@ class Fleet:
             with self._restarting(name):
                 pass
 
-    def replace_key(self, name: str, loot: Path, disk: str = "same") -> None:
-        """Has it join again, as the runbook says. Its former keys are left in `loot`, under its name."""
+    def replace_key(self, name: str, loot: Path, *removed: str, disk: str = "same") -> None:
+        """Has it join again, without those files of its keys. Its former keys are left in `loot`, under its name."""
         with self._restarting(name, disk):
             if _key_on(disks.of_device(name)):
                 shutil.copytree(keys := disks.of_device(name) / "keys", loot / name, dirs_exist_ok=True)
-                (keys / "certificate.pem").unlink()
+                for file in removed:
+                    (keys / file).unlink()
 
     def enroll_again(self, name: str) -> None:
         """Restarts it with a new token, whatever key it has."""

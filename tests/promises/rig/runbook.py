@@ -70,7 +70,7 @@ def thieves(night: Night) -> None:
     night.open_in_a_storm()
     for name in [*night.fleet.data.heavy, night.dice.choice(night.fleet.enrolled)]:
         night.sleep(2, 10)
-        night.fleet.replace_key(name, STOLEN)
+        night.fleet.replace_key(name, STOLEN, "key.pem", "certificate.pem")
 
 
 def restore(night: Night) -> None:
@@ -87,7 +87,7 @@ def rekey(night: Night) -> None:
     assert night.operator.run(*look, tries=5), "the thief's command must work until the keys are replaced"
     _back_up_and_restore(night, meanwhile=lambda: night.operator.run("rekey", "--yes"))
     for name in fleet.enrolled:
-        fleet.replace_key(name, STOLEN, disk=night.dice.choice(["same", "same", "empty"]))
+        fleet.replace_key(name, STOLEN, "certificate.pem", disk=night.dice.choice(["same", "same", "empty"]))
     shutil.copy(Path("authority", "operator", "servers-ca.pem"), loot / "authority" / "operator")
     night.operator.note(thief_read_the_store=bool(night.operator.run(*look)))
 
