@@ -150,6 +150,19 @@ def the_ledger_counts_one_token_more(bed):
     bed.update["tokens"] += 1
 
 
+@breaks("U17")
+def two_legs_teach_the_same_examples(bed):
+    bed.events[:] = [each for each in bed.events if "fault" not in each]
+    for call in bed.calls:
+        call["examples"] = bed.forwards[0]["examples"]
+
+
+@breaks("U21")
+def a_replay_saves_examples_that_were_never_taught(bed):
+    bed.check_in["got"]["ticket"]["is_replay"] = True
+    bed.forwards[-1]["examples"] = bed.forwards[0]["examples"] = ["planted"]
+
+
 @breaks("U19")
 def a_recount_has_one_example_more(bed):
     recount, receipt = bed.probe("recount", bed.forwards[0]), bed.hand_in["sent"]["receipt"]

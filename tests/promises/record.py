@@ -61,6 +61,16 @@ class Record:
                 stored[part["leg"]].append((update, part))
         return stored
 
+    def replays(self) -> dict[int, int]:
+        """Each replay, with the leg that it replays: its device's last that taught any examples, or else 0."""
+        stored, latest, replays = self.stored_steps(), {}, {}
+        for leg in self.lines("leg"):
+            if leg.get("is_replay"):
+                replays[leg["leg"]] = latest.get(leg["device"], 0)
+            elif not leg.get("is_rehearsal") and any(part["examples"] for _, part in stored[leg["leg"]]):
+                latest[leg["device"]] = leg["leg"]
+        return replays
+
     def stored_passes(self) -> dict[int, list[tuple[int, int]]]:
         """For each leg, the replica and the step of each of its passes that is in a version, in order."""
         passes = defaultdict(list)

@@ -6,6 +6,7 @@ from itertools import pairwise, takewhile
 from math import inf
 
 from tests.promises.calls.run import Cases, Run, grouped, unless
+from tests.promises.record import Line
 
 STRAYS = 16
 """A run of one task is told from the next only roughly, so a leg may have this many of another's examples."""
@@ -51,6 +52,24 @@ def orders_are_carried_out(run: Run) -> Cases:
         if not run.disks_lost(device, since) and device not in run.revoked:
             left = [example for example in examples if run.trained[example] < 2]
             yield unless(not left, f"{device} never trained {len(left)} of {len(examples)} examples again")
+
+
+def taught_once(run: Run) -> Cases:
+    """U17, by the very examples of each stored pass. A disk that is lost, old or cloned cannot tell which they were."""
+    cloned = {each["cloned"] for each in run.noted("cloned")}
+    for ticket, examples, taught in _lessons(run):
+        if not ticket.get("is_replay") and (device := ticket["device"]) not in cloned:
+            earlier = (taught[one] for one in examples if one in taught and one not in run.ordered_again)
+            twice = Counter(each["leg"] for each in earlier if not run.disks_lost(device, each["t"], ticket["t"]))
+            yield unless(not twice, f"leg {ticket['leg']} of {device} taught again {dict(twice)} (leg: examples)")
+
+
+def replayed_were_taught(run: Run) -> Cases:
+    """U21. A replay adds nothing to the replica, so it may save only what is there."""
+    for ticket, _, taught in _lessons(run):
+        for line in run.saved[ticket["leg"]] if ticket.get("is_replay") else ():
+            untaught = [one for one in run.examples_in(line) if taught.get(one, {}).get("cluster") != line["cluster"]]
+            yield unless(not untaught, f"{line['update']} of {line['device']} saves {len(untaught)} untaught examples")
 
 
 def repeats_are_as_ordered(run: Run) -> Cases:
@@ -148,6 +167,24 @@ def retired_work_is_merged(run: Run) -> Cases:
 def task_of_each_cluster(run: Run) -> dict[str, str]:
     """The one of which it trained most."""
     return {cluster: count.most_common(1)[0][0] for cluster, count in _tasks_in_each_cluster(run).items() if count}
+
+
+def _lessons(run: Run) -> Iterator[tuple[Line, list[str], dict[str, Line]]]:
+    """Each leg but a rehearsal, with its stored examples; and those that a replica then had, with their tickets."""
+    taught, ends = {}, grouped(_settings_aside(run), lambda each: each[0])
+    for leg, ticket in sorted(run.tickets.items()):
+        if not run.is_rehearsal(leg) and (steps := sum(len(part["steps"]) for _, part in run.stored[leg])):
+            examples = run.examples_in({"leg": leg, "steps": steps})
+            earlier = ((one, taught[one]) for one in examples if one in taught)
+            kept = {one: e for one, e in earlier if not any(e["t"] < t < ticket["t0"] for _, t in ends[e["cluster"]])}
+            yield ticket, examples, kept
+            taught |= dict.fromkeys(examples * (not ticket.get("is_replay")), ticket)
+
+
+def _settings_aside(run: Run) -> Iterator[tuple[str, float]]:
+    """Each time that a cluster lost its latest work."""
+    yield from ((line["cluster"], line["t"]) for line in run.lines("version") if line["cause"] in ("hold", "rollback"))
+    yield from ((cluster, line["t"]) for line in run.lines("regrouped") for cluster in line["ended"])
 
 
 def _tasks_in_each_leg(run: Run) -> dict[int, Counter[str]]:

@@ -97,7 +97,7 @@ def nobody_trains_alone(run: Run) -> Cases:
     first = {(e["night"], e["device"]): e["cluster"] for e in run.lines("backlog")[::-1] if e["cluster"]}
     legs = (leg for leg in run.lines("leg") if run.nights[leg["night"]] in ("calm", "early") and "quorum" in leg)
     for its in grouped(legs, lambda leg: (leg["night"], leg["cluster"])).values():
-        saved = [leg for leg in its if run.saved[leg["leg"]]]
+        saved = [leg for leg in its if run.saved[leg["leg"]] and not leg.get("is_replay")]
         for leg in saved:
             own = {
                 each["device"]

@@ -58,9 +58,10 @@ def in_one_version(run: Run) -> Cases:
 
 
 def have_weight(run: Run) -> Cases:
-    """U3."""
+    """U3. A replay's examples were taught at the weight of the leg that it replays."""
+    replays = run.replays()
     for each in merged(run):
-        weight = each.ticket.get("weight", 0)
+        weight = run.tickets.get(replays.get(each.line["leg"]), each.ticket).get("weight", 0)
         what = f"{each.name}, {each.receipt['examples']} examples in night {each.ticket['night']}, weighs {weight:.1e}"
         yield unless(each.is_muted or (each.weight and weight > NEXT_TO_NOTHING), what)
 
@@ -84,8 +85,9 @@ def passes_are_in_versions(run: Run) -> Cases:
         steps = sum(len(part["steps"]) for _, part in parts)
         is_once = all(len(run.named[update["update"]]) == 1 for update, _ in parts)
         yield unless(steps >= each.receipt["steps"] and is_once, f"{steps} steps of {each.name} are in one version")
+    teaching = run.acknowledged.keys() - run.replays().keys()
     for update in run.replica_updates():
-        if examples := sum(part["examples"] for part in update["legs"] if part["leg"] in run.acknowledged):
+        if examples := sum(part["examples"] for part in update["legs"] if part["leg"] in teaching):
             has_trace = set(update["probe"]) - set("A=")  # base64 of zeros
             yield unless(
                 has_trace, f"{update['update']} of night {update['night']} left no trace of {examples} examples"

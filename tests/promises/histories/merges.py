@@ -29,7 +29,7 @@ def sums_add_up(record: Record) -> Breaches:
 
 def updates_have_their_share(record: Record) -> Breaches:
     """U14: a weight of next to nothing would lose an update, and a large one would count it many times."""
-    saved, stored = record.by("update", "update"), record.stored_steps()
+    saved, stored = record.by("update", "update"), _steps_that_taught(record)
     for version in _merges(record):
         for update, weight in zip(version["updates"], version["weights"], strict=False):
             if (line := saved.get(update)) is None:
@@ -49,9 +49,11 @@ def updates_have_their_share(record: Record) -> Breaches:
 def versions_follow_their_updates(record: Record) -> Breaches:
     """U16."""
     changes = {line["update"]: _probe(line) for line in record.replica_updates()}
-    yield from (
-        f"{update} names steps, and does not move its replica" for update in changes if not changes[update].any()
-    )
+    replays = record.replays()
+    for line in record.replica_updates():
+        is_all_replays = line["legs"] and all(part["leg"] in replays for part in line["legs"])
+        if not changes[line["update"]].any() and not is_all_replays:
+            yield f"{line['update']} names steps, and does not move its replica"
     probes = {}
     for line in record.lines("version"):
         cluster, parent = line["cluster"], probes.get(tuple(line["origin"] or ()), 0.0)
@@ -108,7 +110,7 @@ def steps_enter_their_versions(record: Record) -> Breaches:
 
 def updates_move_their_versions(record: Record) -> Breaches:
     """U16. A tenth of the rate for each token, up to a limit. An example has a token, and half of the factors move."""
-    saved, stored = record.by("update", "update"), record.stored_steps()
+    saved, stored = record.by("update", "update"), _steps_that_taught(record)
     for version in _merges(record):
         pull, sums = 0.0, version["arithmetic"]
         for update, weight in zip(version["updates"], version["weights"], strict=False):
@@ -116,6 +118,12 @@ def updates_move_their_versions(record: Record) -> Breaches:
                 pull += line["examples"] * parts[0][1]["pull"] / parts[0][1]["examples"]
         if pull and not 2 * sums.get("distance", 0) >= min(0.1 * sums.get("rate", 0) * pull, 0.01) > 0:
             yield f"version {version['version']} moves less than its updates are worth"
+
+
+def _steps_that_taught(record: Record) -> dict[int, list[tuple[Line, Line]]]:
+    """By leg. A replay's update weighs as the leg that it replays would have."""
+    stored = record.stored_steps()
+    return stored | {replay: stored[leg] for replay, leg in record.replays().items()}
 
 
 def _merges(record: Record) -> list[Line]:

@@ -74,14 +74,27 @@ def retraining_is_bounded(record: Record) -> Breaches:
                 yield f"{leg['device']} moved the server half with the same examples again and again"
 
 
+def replays_add_nothing(record: Record) -> Breaches:
+    """U17: a replay pulls nothing, and saves only what its leg had stored in that cluster and not saved."""
+    stored, legs, saved = record.stored_steps(), record.by("leg", "leg"), Counter[int]()
+    saved.update({line["leg"]: line["examples"] for line in record.updates()})
+    for replay, leg in record.replays().items():
+        saved[leg] += saved[replay]
+        if any(part["pull"] for _, part in stored[replay]):
+            yield f"the replay {replay} moved its replica"
+        taught = sum(part["examples"] for update, part in stored[leg] if update["cluster"] == legs[replay]["cluster"])
+        if saved[replay] and saved[leg] > taught:
+            yield f"leg {leg} taught {taught} examples, and with the replay {replay} saves {saved[leg]}"
+
+
 def allowances(record: Record) -> dict[tuple[int, str], float]:
     """By night and cluster: four times the median of its devices' examples at its roll call, or less if that says so.
 
-    Its devices are those that had chosen it that night, and those that the roll call names and that had ever chosen it.
+    Its devices are those whose last choice it was, and those that the roll call names and that had ever chosen it.
     One that had yet to call counts as what it last had. Release 0.1.0, which had no roll call, went by the whole night.
     """
     chose, ever, former = defaultdict(dict), defaultdict(set), defaultdict(set)
-    sizes, last, allowed = Counter[tuple[str, int]](), Counter[str](), {}
+    sizes, last, latest, allowed = Counter[tuple[str, int]](), Counter[str](), {}, {}
     for line in record.ledger:
         night, cluster = key = line["night"], line.get("cluster")
         if line["kind"] == "backlog":
@@ -89,10 +102,13 @@ def allowances(record: Record) -> dict[tuple[int, str], float]:
             if size := line["total"] - line["position"]:
                 last[device] = sizes[device, night] = max(sizes[device, night], size)
                 chose[night][device] = cluster
+            latest[device] = night, chose[night].get(device)
         elif line["kind"] == "revoked":
             chose[night].pop(line["device"], None)
+            latest.pop(line["device"], None)
         elif line["kind"] == "roll_call":
             callers = {name for name, choice in chose[night].items() if choice == cluster}
+            callers |= {name for name, (then, choice) in latest.items() if then == night - 1 and choice == cluster}
             usual = median_low([last[each] for each in callers | line["examples"].keys() & ever[cluster]] or [0])
             allowed.setdefault(key, min(line["allowance"], ALLOWANCE_TIMES * max(usual, FEWEST_USUAL)))
         elif line["kind"] == "leg" and not line.get("allowance"):
@@ -104,10 +120,11 @@ def allowances(record: Record) -> dict[tuple[int, str], float]:
 
 
 def pull_is_bounded(record: Record) -> Breaches:
-    """G6. A part with no examples has only later epochs."""
+    """G6. A part with no examples has only later epochs. U17 shows that a replay pulls nothing."""
     pulls, allowed, fixed = Counter[tuple[str, int, str]](), allowances(record), {}
+    replays = record.replays()
     for update in record.replica_updates():
-        for part in update["legs"]:
+        for part in (each for each in update["legs"] if each["leg"] not in replays):
             pulls[part["device"], update["night"], update["cluster"]] += part["pull"]
             if not (0 < part["pull"] <= part["examples"] or part["pull"] == part["examples"] == 0):
                 yield f"leg {part['leg']} pulls {part['pull']} with {part['examples']} examples"
@@ -122,13 +139,13 @@ def pull_is_bounded(record: Record) -> Breaches:
 def steps_have_company(record: Record) -> Breaches:
     """U21. A step may take several turns. One that is short of its quorum counts the slow step that follows it.
 
-    What a slow step counts, no record shows.
+    What a slow step counts, no record shows. A replay is no company.
     """
-    legs, short = record.by("leg", "leg"), {}
+    legs, replays, short = record.by("leg", "leg"), record.replays(), {}
     for update in record.replica_updates():
         turns, slow = defaultdict(list), {each["step"] for each in update.get("slow_steps", [])}
         for part in update["legs"]:
-            for turn in part["steps"]:
+            for turn in part["steps"] if part["leg"] not in replays else ():
                 turns[turn].append(legs.get(part["leg"], part))
         for step in update.get("turns", []):
             its, replica = [leg for turn in step for leg in turns[turn]], (update["cluster"], update["replica"])
