@@ -10,6 +10,7 @@ from statistics import mode
 import numpy as np
 from tokenizers import Tokenizer
 
+from tests.promises.histories.safety import TEXT_BYTES
 from tests.promises.record import Example
 from tests.promises.rig import feeds, habits
 from tests.promises.rig.options import Options
@@ -113,8 +114,10 @@ class Data:
 
     @property
     def private(self) -> list[Example]:
-        """Those that no server may hold."""
-        return [e for e in self._written if self._public.isdisjoint([e.prompt[:OPENING], e.completion[:OPENING]])]
+        """Those whose start no server may hold, since it is in none of the operator's sets."""
+        sets = "".join(path.read_text() for path in Path().glob("*-set.jsonl"))
+        own = (e for e in self._written if self._public.isdisjoint([e.prompt[:OPENING], e.completion[:OPENING]]))
+        return [each for each in own if each.prompt[:TEXT_BYTES] not in sets]
 
     def _share_of(self, name: str) -> float:
         return SLOW_TIMES if name in self._slow else 1

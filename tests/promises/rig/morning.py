@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tests.promises.calls.releases import FETCH_S
+from tests.promises.calls.run import Files
 from tests.promises.histories.safety import raw_text_in
 from tests.promises.rig import disks
 from tests.promises.rig.data import CANARY
@@ -50,6 +51,10 @@ def look_around(fleet: Fleet, verdicts_at: float) -> None:
     for cluster in (each["name"] for each in status.get("clusters", []) if each["released"]):
         operator.run("export", cluster, f"adapters/export-{operator.night}-{cluster}", "--json")
     operator.run("archive", "archive", tries=5)
+    for line in Files.read(Path()).ledger:
+        if line["kind"] == "review" and line["outcome"] == "held" and line["night"] == operator.night:
+            cluster, version = line["cluster"], line["version"]
+            operator.run("export", cluster, f"adapters/held-{cluster}-{version}", "--version", version, "--json")
     operator.note(scrubbed=bool(operator.run("scrub", tries=15)))
 
 
