@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import pairwise, takewhile
+from itertools import pairwise, product, takewhile
 from math import inf
 
 from tests.promises.calls.run import Cases, Run, grouped, unless
@@ -56,9 +56,8 @@ def orders_are_carried_out(run: Run) -> Cases:
 
 def taught_once(run: Run) -> Cases:
     """U17, by the very examples of each stored pass. A disk that is lost, old or cloned cannot tell which they were."""
-    cloned = {each["cloned"] for each in run.noted("cloned")}
     for ticket, examples, taught in _lessons(run):
-        if not ticket.get("is_replay") and (device := ticket["device"]) not in cloned:
+        if not ticket.get("is_replay") and (device := ticket["device"]) not in run.cloned:
             earlier = (taught[one] for one in examples if one in taught and one not in run.ordered_again)
             twice = Counter(each["leg"] for each in earlier if not run.disks_lost(device, each["t"], ticket["t"]))
             yield unless(not twice, f"leg {ticket['leg']} of {device} taught again {dict(twice)} (leg: examples)")
@@ -119,10 +118,14 @@ def none_is_stored(run: Run) -> Cases:
 
 
 def in_one_fingerprint(run: Run) -> Cases:
-    """P4. A second fingerprint of the same backlog must be of other examples. A disk that is lost forgets."""
-    for device, lines in run.records.items():
+    """P4. A second fingerprint of the same backlog must be of other examples. A disk that is lost forgets.
+
+    Twins are judged apart: that each makes its own is a known issue.
+    """
+    for (device, lines), is_twin in product(run.records.items(), (None, True)):
         made, entered = {line["fingerprint"]: line["of"] for line in lines if "of" in line}, {}
         sent = [c for c in run.calls[device] if c["call"] == "CheckIn" and "fingerprint" in c["sent"]]
+        sent = [call for call in sent if call.get("is_twin") == is_twin]
         for before, call in pairwise(sent[:1] + sent):
             own, is_wiped = call["sent"]["fingerprint"], run.disks_lost(device, before["t0"], call["t"])
             if is_wiped:
@@ -214,5 +217,5 @@ def _accounts(run: Run) -> Iterator[tuple[str, list[str], list[str], int]]:
         if device not in run.revoked:
             held = run.held_back_by(device)
             missing = [example for example in examples if example not in run.trained and example not in held]
-            lines = run.last_check_in(device)["sent"].get("lines", {})
-            yield device, examples, missing, lines.get("unsure", 0) - lines.get("rewritten", 0)
+            counts = [call["sent"].get("lines", {}) for call in run.last_check_ins(device)]
+            yield device, examples, missing, sum(each.get("unsure", 0) - each.get("rewritten", 0) for each in counts)

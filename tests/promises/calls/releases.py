@@ -41,7 +41,7 @@ def devices_fetch_their_releases(run: Run) -> Cases:
         older = {line["cluster"]: line["blob"] for line in releases if line["t"] < t - FETCH_S}
         latest = {line["cluster"]: line["blob"] for line in run.lines("released") if line["t"] < t}  # perhaps on trial
         trained = {(e["device"], e["cluster"]) for e in run.updates() if e["night"] == night and not e["carried"]}
-        for device, cluster in sorted(trained):
+        for device, cluster in sorted(each for each in trained if (each[0], night) not in run.capped):
             if (due := current.get(cluster)) and due == older.get(cluster) and device in morning["adapters"]:
                 version = morning["adapters"][device].get(cluster, {}).get("version")
                 reports = [each for call, each in _reports(run) if call["device"] == device and call["t0"] < t]

@@ -140,10 +140,11 @@ class Run(Record):
         calls = (call for call in self.calls[device] if "got" in call and call["call"] != "Hello")
         return [call for call in calls if first < call["t0"] < last and call["pid"] in own]
 
-    def last_check_in(self, device: str, before: float = float("inf")) -> Line:
-        """Of those that say what it has left."""
+    def last_check_ins(self, device: str, before: float = float("inf")) -> list[Line]:
+        """Of those that say what it has left: its own last, and its twin's if it has one."""
         calls = (call for call in self.calls[device] if call["call"] == "CheckIn" and call["t0"] < before)
-        return [call for call in calls if call["sent"].keys().isdisjoint(["rehearses", "wants_bookmark"])][-1]
+        telling = (call for call in calls if call["sent"].keys().isdisjoint(["rehearses", "wants_bookmark"]))
+        return list({call.get("is_twin"): call for call in telling}.values())
 
     @cached_property
     def written(self) -> dict[str, Written]:
@@ -217,6 +218,15 @@ class Run(Record):
         }
 
     @cached_property
+    def cloned(self) -> set[str]:
+        return {each["cloned"] for each in self.noted("cloned")}
+
+    @cached_property
+    def capped(self) -> set[tuple[str, int]]:
+        """Each device that had a byte cap, with the night."""
+        return {(device, each["night"]) for each in self.noted("caps") for device in each["caps"]}
+
+    @cached_property
     def revoked(self) -> dict[str, float]:
         return {line["device"]: line["t"] for line in self.lines("revoked")}
 
@@ -228,7 +238,11 @@ class Run(Record):
         return {name: [e | {"t": true_time(e["t"], near)} for e in json_lines(log)] for name, log in logs.items()}
 
     def _surviving(self, device: str, history: list[Line]) -> list[Line]:
-        """Less what it says of legs that a restore undid, in whole or in part."""
+        """Less what it says of legs that a restore undid, in whole or in part.
+
+        Twins fetch their clusters' releases side by side, so only one's are here. V3 and V10 read both twins' calls.
+        """
+        history = [line for line in history if not (line.get("to_use") and line.get("is_twin"))]
         lost = [line for line in self.whole_ledger if self.is_lost(line["t"])]
         legs = {line["leg"] for line in lost if "leg" in line}
         legs |= {leg for leg, its in self.tickets.items() if self.is_lost(its["t"])}

@@ -126,11 +126,10 @@ def restarts_lose_no_leg(run: Run) -> Cases:
 
 
 def rounds_close_when_all_are_done(run: Run) -> Cases:
-    """F13."""
+    """F13. Twins are one device, which is done when either is."""
     for close, device, saved in _at_each_close(run):
-        said = run.last_check_in(device, before=close["t"])
-        is_done = saved >= said["sent"].get("backlog", {}).get("total", 0) or "refused" in said
-        is_kept = said["sent"]["round"] == close["night"] and is_done
+        said = [call for call in run.last_check_ins(device, close["t"]) if call["sent"]["round"] == close["night"]]
+        is_kept = any(saved >= call["sent"].get("backlog", {}).get("total", 0) or "refused" in call for call in said)
         yield unless(is_kept, f"night {close['night']} closed before {device} was done or refused")
 
 
@@ -140,9 +139,12 @@ def devices_are_merged_in_full(run: Run) -> Cases:
     written = grouped(run.written.values(), lambda each: each.device)
     for close, device, saved in _at_each_close(run):
         night, disks_lost = close["night"], run.disks_lost(device, last=close["t"])
+        if device in run.cloned or (device, night) in run.capped:  # faults of its own, which D2 judges
+            continue
         if not disks_lost or all(run.nights[each] in IN_TURN for each in range(1, night + 1)):
             had = sum(each.night <= night for each in written[device])
-            why = (said := run.last_check_in(device, before=close["t"])).get("refused", "not refused")
+            [said] = run.last_check_ins(device, before=close["t"])
+            why = said.get("refused", "not refused")
             what = f"{device} had {saved} of {had} saved when night {night} closed ({why})"
             turns = {(e["trained_for"], e["cluster"]) for e in run.updates() if e["device"] == device}
             more = len(turns := {each for each in turns if each[0] <= night}) - len({each[0] for each in turns})

@@ -133,7 +133,7 @@ class Recorder:
         return real_forward(half, batch, *rest, **named)
 
     def record(self, disk, night, event, **fields) -> None:
-        line = {"t": time.time(), "night": night, "event": event, **fields}
+        line = {"t": time.time(), "night": night, "event": event, **self._whose, **fields}
         os.write(self._history, json.dumps(line).encode() + b"\n")
         real_record(disk, night, event, **fields)
 
