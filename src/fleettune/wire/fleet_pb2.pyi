@@ -601,6 +601,7 @@ class AdapterReply(_message.Message):
     IS_BASE_FIELD_NUMBER: _builtins.int
     IS_KEPT_WITHDRAWN_FIELD_NUMBER: _builtins.int
     EXAMINED_FIELD_NUMBER: _builtins.int
+    IS_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     IS_RELEASED_FIELD_NUMBER: _builtins.int
     MODEL_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
@@ -623,6 +624,8 @@ class AdapterReply(_message.Message):
     """the base model stands in, for a new cluster with no release or by a rollback"""
     is_kept_withdrawn: _builtins.bool
     """the weights `kept_sha256` are not among the cluster's releases"""
+    is_unconfirmed: _builtins.bool
+    """it was found after the first releases, and may be spoilt work"""
     is_released: _builtins.bool
     """it has a release, though perhaps under too low a number"""
     model: _builtins.str
@@ -655,6 +658,7 @@ class AdapterReply(_message.Message):
         is_base: _builtins.bool = ...,
         is_kept_withdrawn: _builtins.bool = ...,
         examined: _abc.Iterable[_builtins.str] | None = ...,
+        is_unconfirmed: _builtins.bool = ...,
         is_released: _builtins.bool = ...,
         model: _builtins.str = ...,
         era: _builtins.int = ...,
@@ -665,7 +669,7 @@ class AdapterReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "counted", b"counted", "data", b"data", "era", b"era", "examined", b"examined", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "label", b"label", "model", b"model", "ordered_in", b"ordered_in", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "counted", b"counted", "data", b"data", "era", b"era", "examined", b"examined", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_unconfirmed", b"is_unconfirmed", "label", b"label", "model", b"model", "ordered_in", b"ordered_in", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
