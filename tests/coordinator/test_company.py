@@ -117,7 +117,7 @@ def test_latecomers_that_are_company_for_each_other_do_not_outlast_the_rehearsal
         night.state.devices[name].rehearsed = 200
     with pytest.raises(Refused, match="too_late"):
         night.admit("d0", SUMMONS_S)
-    night.rehearse(*night.names[4:10])
+    night.rehearse(*night.names[4:12])
     assert night.admit("d0") == Admission(3, least_rehearsers=6)
 
 

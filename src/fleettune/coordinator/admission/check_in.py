@@ -198,6 +198,7 @@ class CheckInService:
                 return await self._refuse(waiting.name, device, waiting.request, refusal)
             if admission is None:
                 return pb.CheckInReply(call_again_s=0.0, why=WAITS_FOR_COMPANY)
+            waiting = self._waiting(waiting.name, device, waiting.cluster, waiting.request)  # by the latest count
             waiting.admission = admission
             return await self._hold(waiting, CHECK_IN_HOLD_S - (self._ledger.now() - started))
         return await self._hold(waiting)

@@ -58,7 +58,7 @@ class Companions:
                 return pb.CheckInReply(finished="it is not needed")
             for cluster, counted in counts.items():
                 if counted.wants_rehearsal(self._slots):
-                    counted.rehearsing += 1  # until the next census, which others here may not wait for
+                    counted.summoned += 1
                     load, batch = self._view.load(cluster, self._planner.recipe), self._planner.recipe.batch
                     examples = pacing.rehearsal_pass_examples(device.backlog, load, batch)
                     plan = self._planner.plan(request.memory_bytes, request.backlog, examples, is_slow=False)

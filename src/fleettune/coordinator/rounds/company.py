@@ -42,6 +42,10 @@ class Company:
     behind: int = 0
     """The others of them that are not slow, and have most of their examples left and none stored."""
     rehearsing: int = 0
+    summoned: int = 0
+    """Called on to rehearse by this coordinator, since this count."""
+    needed: int = 0
+    """The most rehearsers that any leg's steps must have."""
     spent: int = 0
     """They have rehearsed nearly all that they may."""
     awaited: int = 0
@@ -74,6 +78,7 @@ class Company:
             count.behind += is_working and not device.is_late and _is_behind(device) and not (leg and leg.stored_steps)
             count.finished += has_trained and not is_unfinished
             count.rehearsing += is_rehearsing
+            count.needed = max(count.needed, leg.assignment.least_rehearsers if leg and is_in_leg else 0)
             count.spent += not is_rehearsing and rehearsal_left(device.backlog, device.rehearsed) < device.rehearsed / 8
             count.awaited += not (is_working or is_rehearsing or is_stuck or device.done)
             count.elsewhere += is_elsewhere and not is_stuck
@@ -101,11 +106,11 @@ class Company:
         return self.is_ending and not device.is_slow and (device.is_late or _is_behind(device))
 
     def rehearsers_wanted(self, slots: int) -> int:
-        wanted = max(MIXED_DEVICES - self.working, REHEARSERS_EACH * self.latecomers) if self.working else 0
-        return min(wanted, slots_for_rehearsal(slots))
+        wanted = max(MIXED_DEVICES - self.working, REHEARSERS_EACH * self.latecomers, 2 * self.needed)
+        return min(wanted, slots_for_rehearsal(slots)) if self.working else 0
 
     def wants_rehearsal(self, slots: int) -> bool:
-        return self.rehearsing < self.rehearsers_wanted(slots)
+        return self.rehearsing + self.summoned < self.rehearsers_wanted(slots)
 
 
 def slots_for_rehearsal(slots: int) -> int:
@@ -141,14 +146,15 @@ def admit(
     """None if the device must wait. Raises `Refused` if it has waited for company long enough, and may not do without.
 
     The quorum is half of the cluster's members, up to `most`. It waits `longest_s` for members that are absent.
-    A latecomer also needs half of the rehearsers that it can expect, so that it cannot simply outlast them.
+    A latecomer's steps also need half of the rehearsers that it can expect, so that it cannot simply outlast them.
+    Its leg begins only with more, since a few may fail to come.
     """
     quorum = max(1, min(most, math.ceil(company.members / 2)))
     present = company.rehearsing + (1 if company.has_last_few else max(company.working, 1))
     expected = min(company.rehearsing + company.spent, company.rehearsers_wanted(slots))
-    rehearsers = expected // 2 if quorum > 1 and company.is_late(device) else 0
-    if present >= quorum and company.rehearsing >= rehearsers:
-        return Admission(quorum, least_rehearsers=rehearsers)
+    expected *= quorum > 1 and company.is_late(device)
+    if present >= quorum and company.rehearsing >= 2 * expected // 3:
+        return Admission(quorum, least_rehearsers=expected // 2)
     may_do_without = device.was_left_out or not company.gone
     has_waited = waited_s >= max(SUMMONS_S, longest_s if company.awaited else 0)
     if may_do_without and (has_waited or device.lacks_company):
