@@ -1267,11 +1267,14 @@ class Sighting(_message.Message):
     EXAMPLES_FIELD_NUMBER: _builtins.int
     HAS_RARE_LABELS_FIELD_NUMBER: _builtins.int
     FITS_FIELD_NUMBER: _builtins.int
+    EVIDENCE_FIELD_NUMBER: _builtins.int
     nearest: _builtins.int
     examples: _builtins.int
     """how many it speaks for"""
     has_rare_labels: _builtins.bool
     """its answers are labels, and most of those beside its favourites occur once"""
+    evidence: _builtins.bytes
+    """for each centre, a signed byte: the log-odds that it is of their task, in quarters of a nat"""
     @_builtins.property
     def overlaps(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """if it favours a few answers: those that its other answers are like"""
@@ -1288,10 +1291,11 @@ class Sighting(_message.Message):
         examples: _builtins.int = ...,
         has_rare_labels: _builtins.bool = ...,
         fits: _abc.Iterable[_builtins.int] | None = ...,
+        evidence: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["examples", b"examples", "fits", b"fits", "has_rare_labels", b"has_rare_labels", "nearest", b"nearest", "overlaps", b"overlaps"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["evidence", b"evidence", "examples", b"examples", "fits", b"fits", "has_rare_labels", b"has_rare_labels", "nearest", b"nearest", "overlaps", b"overlaps"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
