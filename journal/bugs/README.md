@@ -299,3 +299,4 @@ The rest were found while those were mended, or were known limits. What is open 
 | 384 | [An upgrade to a mistyped bucket was stuck](384-an-upgrade-to-a-mistyped-bucket-was-stuck.md) | mended |
 | 385 | [A bad sector, a stray file or a moment without file handles was misread among the blobs](385-errors-of-the-blobs-folder-were-misread.md) | mended |
 | 386 | [A restore's mark came back, and stopped the store for good](386-a-restores-mark-came-back.md) | mended |
+| 400 | [A replaced key reached its successor's leg](400-a-replaced-key-reached-its-successors-leg.md) | mended |

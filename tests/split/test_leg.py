@@ -18,6 +18,8 @@ from fleettune.split import slot
 from fleettune.store.context import Context
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.caller import _key_in
+from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.seal import Seal
 from fleettune.wire.steps import LegProgress, Step, Worker
@@ -358,6 +360,35 @@ async def test_a_ticket_serves_one_device_on_one_server_once(bench: Bench):
     assert await bench.refusal("thief", calls.FORWARD, forward(leg)) == Reason.NO_SLOT
     await asyncio.to_thread(bench.leg("d").open)
     assert await bench.refusal("d", calls.OPEN, opening(leg.ticket)) == Reason.EXPIRED
+
+
+async def test_a_replaced_key_gets_nothing_of_its_successors_leg(bench: Bench):
+    stolen = bench.servers.trio.authority.issue("device", "robbed")
+    keys, thief, seal = [_key_in(stolen.certificate_pem)], GrpcLink(stolen), bench.servers.seal
+
+    async def is_refused(call, request) -> bool:
+        with pytest.raises(Refused) as refusal:
+            await asyncio.to_thread(thief.call, bench.split.address, call, request, 30)
+        return refusal.value.reason == Reason.NOT_YOURS
+
+    async with bench.owner().stepping(leg := await bench.opened("robbed", replaced_keys=keys)):
+        assert await is_refused(calls.OPEN, pb.OpenRequest(ticket=seal.sign(leg.ticket)))
+        assert await is_refused(calls.FORWARD, forward(leg))
+        reply = await bench.call("robbed", calls.FORWARD, forward(leg))
+        assert await is_refused(calls.BACKWARD, backward(reply))
+        await bench.call("robbed", calls.BACKWARD, backward(reply))
+        close = pb.CloseRequest(stamp=forward(leg, 1).stamp)
+        assert await is_refused(calls.CLOSE, close)
+        await bench.call("robbed", calls.CLOSE, close)
+        assert await is_refused(calls.CLOSE, close)
+    versions, until = [pb.FixedVersion(rank=leg.ticket.version_rank)], leg.ticket.expires_at
+    ticket = pb.EvaluationTicket(
+        device="robbed", versions=versions, server="split", expires_at=until, replaced_keys=keys
+    )
+    evaluate = pb.EvaluateRequest(ticket=seal.sign(ticket), examples=1)
+    assert await is_refused(calls.EVALUATE, evaluate)
+    await bench.call("robbed", calls.EVALUATE, evaluate)
+    assert await is_refused(calls.PREDICT, pb.PredictRequest())
 
 
 async def test_only_a_device_certificate_gets_in(bench: Bench):

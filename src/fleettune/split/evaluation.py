@@ -22,6 +22,7 @@ from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import Roster
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.caller import refuse_replaced
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
@@ -43,9 +44,8 @@ class EvaluationSession:
     """One device's evaluation in progress."""
 
     version: pb.FixedVersion
-    codec: Codec
+    ticket: pb.EvaluationTicket
     examples_left: int
-    revocations: int
     heard_at: float = 0.0
 
     @contextmanager
@@ -82,12 +82,15 @@ class Evaluator:
         self._used_at: dict[str, float] = {}
 
     def session_of(self, device: str) -> EvaluationSession:
-        if (session := self._sessions.get(device)) is None or session.revocations < self._coordinators.revocations():
+        session = self._sessions.get(device)
+        if session is None or session.ticket.revocations < self._coordinators.revocations():
             raise Refused(Reason.NO_SLOT, "this device is evaluating no version here")
+        refuse_replaced(session.ticket.replaced_keys)
         return session
 
     async def evaluate(self, device: str, request: pb.EvaluateRequest) -> pb.EvaluateReply:
         ticket = self._context.seal.verify(request.ticket, pb.EvaluationTicket, device)
+        refuse_replaced(ticket.replaced_keys)
         if (now := self._coordinators.ledger_time()) is None:
             raise TryAgain("no coordinator has been heard yet")
         has_expired = now > ticket.expires_at or ticket.revocations < self._coordinators.revocations()
@@ -99,7 +102,7 @@ class Evaluator:
         self._sessions.pop(device, None)
         if len(self._sessions) >= MOST_SESSIONS or not self._has_room_for(version):
             raise Crowded("too many devices are evaluating")
-        self._sessions[device] = EvaluationSession(version, Codec(ticket.codec), request.examples, ticket.revocations)
+        self._sessions[device] = EvaluationSession(version, ticket, request.examples)
         with self._sessions[device].being_answered():
             return pb.EvaluateReply(adapter=(await self._loaded(version)).first_layer)
 
@@ -116,7 +119,7 @@ class Evaluator:
         if not is_sound or layout.positions >= self._context.token_limit:
             raise Refused(Reason.MALFORMED, "the examples are over the token limit, or an answer does not fit in one")
         with refusing_bad_tensors():
-            hidden_TD = decode(request.hidden, (layout.positions, self._config.width), session.codec)
+            hidden_TD = decode(request.hidden, (layout.positions, self._config.width), Codec(session.ticket.codec))
         session.examples_left -= len(layout.lengths)
         if not session.examples_left:
             del self._sessions[device]

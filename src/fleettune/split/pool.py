@@ -32,6 +32,7 @@ class EndedLeg(NamedTuple):
     receipt: pb.Sealed | None
     has_idled: bool
     turnarounds_s: tuple[float, ...]
+    replaced_keys: tuple[str, ...]
 
 
 class SlotPool:
@@ -87,9 +88,13 @@ class SlotPool:
         ticket = slot.ticket
         if self.slots.get(ticket.device) is slot:
             del self.slots[ticket.device], self.by_leg[ticket.leg]
-            has_idled = slot.has_idled or not slot.steps
             self.ended[ticket.device] = EndedLeg(
-                ticket.leg, ticket.expires_at + REMEMBER_S, receipt, has_idled, (*slot.turnarounds_s,)
+                leg=ticket.leg,
+                forget_at=ticket.expires_at + REMEMBER_S,
+                receipt=receipt,
+                has_idled=slot.has_idled or not slot.steps,
+                turnarounds_s=(*slot.turnarounds_s,),
+                replaced_keys=(*ticket.replaced_keys,),
             )
             slot.end()
             facts = {"leg": ticket.leg, "device": ticket.device, "version": ticket.version, "steps": slot.steps}

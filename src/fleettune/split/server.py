@@ -34,6 +34,7 @@ from fleettune.store.reach import StoreReach
 from fleettune.store.receipts import ask_for_version
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.caller import refuse_replaced
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.serving import Handlers, Limits, serving
 from fleettune.wire.tensors import check_stamp, max_positions, refusing_bad_tensors
@@ -137,6 +138,7 @@ class SplitServer:
 
     async def open(self, device: str, request: pb.OpenRequest) -> pb.OpenReply:
         ticket = self._context.seal.verify(request.ticket, pb.Ticket, device)
+        refuse_replaced(ticket.replaced_keys)
         if (ticket.server, ticket.server_boot) != (self._context.name, self._context.boot):
             raise Refused(Reason.NO_SLOT, "this ticket is for another server, or from before this one restarted")
         if (now := self._coordinators.ledger_time()) is None:
@@ -177,6 +179,7 @@ class SplitServer:
     async def close(self, device: str, request: pb.CloseRequest) -> pb.CloseReply:
         ended = self.pool.ended.get(device)
         if ended and ended.receipt and ended.leg == request.stamp.leg:
+            refuse_replaced(ended.replaced_keys)
             return pb.CloseReply(receipt=ended.receipt)
         slot = self._begun_slot_of(device)
 
@@ -279,6 +282,7 @@ class SplitServer:
     def _slot_of(self, device: str) -> Slot:
         if (slot := self.pool.slots.get(device)) is None:
             raise Refused(Reason.NO_SLOT, "this device has no slot here: its leg has ended, or never began")
+        refuse_replaced(slot.ticket.replaced_keys)
         return slot
 
     def _begun_slot_of(self, device: str) -> Slot:

@@ -1,6 +1,6 @@
 """Who is making the call that this task answers."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from contextvars import ContextVar
 from functools import lru_cache
 
@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from fleettune.wire.calls import PROTOCOL, PROTOCOL_HEADER
 from fleettune.wire.enrollment import digest
+from fleettune.wire.refusals import Reason, Refused
 
 _certificate_pem = ContextVar("certificate_pem", default=b"")
 _headers: ContextVar[Callable[[], Iterable[tuple[str, str]]] | None] = ContextVar("headers", default=None)
@@ -24,6 +25,12 @@ def identify(tls_facts: Mapping[str, Sequence[bytes]], headers: Callable[[], Ite
 def caller_key() -> str:
     """The digest of the caller's public key, as the ledger names it. Empty outside a call."""
     return _key_in(pem) if (pem := _certificate_pem.get()) else ""
+
+
+def refuse_replaced(keys: Container[str]) -> None:
+    """For split servers, which know of a device's replaced keys only from its ticket."""
+    if caller_key() in keys:
+        raise Refused(Reason.NOT_YOURS, "this key has been replaced")
 
 
 def is_caller_of_another_release() -> bool:

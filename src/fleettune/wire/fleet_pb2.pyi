@@ -405,6 +405,7 @@ class EvaluationTicket(_message.Message):
     CODEC_FIELD_NUMBER: _builtins.int
     EXPIRES_AT_FIELD_NUMBER: _builtins.int
     REVOCATIONS_FIELD_NUMBER: _builtins.int
+    REPLACED_KEYS_FIELD_NUMBER: _builtins.int
     device: _builtins.str
     server: _builtins.str
     server_address: _builtins.str
@@ -415,6 +416,10 @@ class EvaluationTicket(_message.Message):
     """as in a Ticket"""
     @_builtins.property
     def versions(self) -> _containers.RepeatedCompositeFieldContainer[Global___FixedVersion]: ...
+    @_builtins.property
+    def replaced_keys(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """likewise"""
+
     def __init__(
         self,
         *,
@@ -425,10 +430,11 @@ class EvaluationTicket(_message.Message):
         codec: _builtins.int = ...,
         expires_at: _builtins.float = ...,
         revocations: _builtins.int = ...,
+        replaced_keys: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["codec", b"codec", "device", b"device", "expires_at", b"expires_at", "revocations", b"revocations", "server", b"server", "server_address", b"server_address", "versions", b"versions"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["codec", b"codec", "device", b"device", "expires_at", b"expires_at", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "server", b"server", "server_address", b"server_address", "versions", b"versions"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1646,6 +1652,7 @@ class Ticket(_message.Message):
     SECONDS_FIELD_NUMBER: _builtins.int
     EXPIRES_AT_FIELD_NUMBER: _builtins.int
     REVOCATIONS_FIELD_NUMBER: _builtins.int
+    REPLACED_KEYS_FIELD_NUMBER: _builtins.int
     IS_REPLAY_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     device: _builtins.str
@@ -1681,6 +1688,10 @@ class Ticket(_message.Message):
     """how many keys had been revoked or replaced: it also expires soon after another is"""
     is_replay: _builtins.bool
     """the replica has its examples already, so its weight is zero. It is handed in as any other"""
+    @_builtins.property
+    def replaced_keys(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the device's: a caller with one of them has its name, and is refused"""
+
     def __init__(
         self,
         *,
@@ -1706,11 +1717,12 @@ class Ticket(_message.Message):
         seconds: _builtins.float = ...,
         expires_at: _builtins.float = ...,
         revocations: _builtins.int = ...,
+        replaced_keys: _abc.Iterable[_builtins.str] | None = ...,
         is_replay: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -166,6 +166,7 @@ class Scheduler:
             seconds=max(0.0, state.round.last_call - self._ledger.now()),
             expires_at=leg.assigned_at + TICKET_S,
             revocations=self._view.revocations,
+            replaced_keys=state.devices[assignment.device].keys[:-1],
         )
         aggregators = self._view.aggregator_addresses(state.clusters[assignment.cluster].owner)
         return pb.CheckInReply(ticket=self._context.seal.sign(ticket), aggregators=aggregators, why=plan.why)

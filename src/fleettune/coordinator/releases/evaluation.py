@@ -27,5 +27,6 @@ def evaluation_ticket(context: Context, view: FleetView, device: str, versions: 
         codec=int(Codec.INT8),
         expires_at=view.ledger.now() + LIFETIME_S,
         revocations=view.revocations,
+        replaced_keys=view.ledger.state.devices[device].keys[:-1],
     )
     return context.seal.sign(ticket)
