@@ -44,6 +44,7 @@ def trial(way: str, count: int) -> dict[str, object]:
         lap("add")
         followed = follow(database := Database(state), partial(folder_sources, folder), "append")
         backlog = Backlog(followed, 1, partial(encoder, SMALL_MODEL, 192), 192)
+        backlog.select(most_held_back=8)
         lap("read")
         backlog.place(lambda examples, _: ["c1"] * len(examples))
         lap("place")
@@ -53,10 +54,12 @@ def trial(way: str, count: int) -> dict[str, object]:
         with database.writing() as db:
             leg = saving.committed_leg(db)
             assert leg
-            saving.bookmark_after(db, leg, 500)
             saving.save(db, leg, 500)
+            saving.whole_bookmark(db)
         backlog.progress()
         lap("leg")
+        follow(database, partial(folder_sources, folder), "append")
+        lap("read_again")
         figures["disk_mb"] = round(database.path.stat().st_size / 2**20, 1)
     return figures | {"peak_mb": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss >> 10}
 

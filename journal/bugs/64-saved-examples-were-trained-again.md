@@ -1,6 +1,6 @@
 # 64. Saved examples were trained again
 
-**Mended for the queue** by [an identity for each example](../example-identity.md). A queued example is in one state folder only, so a device under a new name has none to train again. The search for a former name was removed with the matching of content: a depot's device that loses every note trains its followed files again, which is a stated limit. Test: `test_a_machine_that_loses_every_note_trains_only_its_new_queue_under_its_next_name`. What follows is of release 0.1.0.
+**Mended** for the queue by [an identity for each example](../example-identity.md), and for followed files by the search below, which was removed with the matching of content and then put back. A device with under 16 telling lines is a stated limit. What follows is of release 0.1.0.
 
 **Showed.** After one night of unreadable files, all but 100,000 lines were new again. So was every conversation whose
 turns an application had marked as read. A wiped device with a depot's token joined under a new name, and trained

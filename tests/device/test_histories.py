@@ -12,6 +12,7 @@ import pytest
 
 from fleettune.device import queue
 from fleettune.device.examples.database import Database, Row
+from fleettune.model.fields import Fields
 from tests.support.examples import Ledger, Machine, Numbers, numbered
 
 QUEUE = {"add": 5, "add_a_batch": 3, "retry_a_batch": 1, "restart_the_application": 2}
@@ -78,7 +79,7 @@ class History:
 
     def _read(self, path: Path) -> list[int]:
         data = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
-        return [int(json.loads(line)["prompt"]) for line in data.splitlines()]
+        return [int(json.loads(line)["prompt"]) for line in data.splitlines() if line != b"{cut"]
 
     def add(self) -> None:
         self.machine.queue.add(numbered(self._some()))
@@ -123,6 +124,20 @@ class History:
         for path in self.machine.folder.glob("*.jsonl"):
             if not (place := self.machine.data / path.name.partition("-")[2]).exists():
                 path.rename(place)
+
+    def append_a_broken_line(self) -> None:
+        with (path := self._a_file()).open("a") as file:
+            file.write("{cut\n")
+        self.machine.append(path.name, self._some())
+
+    def mend(self) -> None:
+        """Only a line that the device has reported."""
+        self.machine.night(most_legs=self.random.randint(0, 1))
+        lines = "".join(json.dumps(each) + "\n" for each in numbered(self._some()[: self.random.randint(0, 2)]))
+        (path := self._a_file()).write_text(path.read_text().replace("{cut\n", lines, 1))
+
+    def change_the_fields(self) -> None:
+        self.machine.fields = Fields(self.random.choice([{}, {"completion": "{completion}!"}]))
 
     def sort(self) -> None:
         self.machine.write((path := self._a_file()).name, sorted(self._read(path) + self._some(), key=str)[::-1])
@@ -179,6 +194,16 @@ SCENARIOS = {
     ),
     "rotated_files_with_lost_disks": (
         FILES | NIGHTS | {"copy": 0, "take_away": 0, "lose_the_state_folder": 1},
+        "append",
+        True,
+    ),
+    "mended_files": (
+        {"append_a_broken_line": 5, "mend": 4, "change_the_fields": 2, "new_file": 1, "rotate": 1} | NIGHTS,
+        "append",
+        False,
+    ),
+    "mended_files_with_restores": (
+        {"append_a_broken_line": 5, "mend": 4, "change_the_fields": 2} | NIGHTS | RESTORES,
         "append",
         True,
     ),

@@ -241,7 +241,7 @@ def with_two_nights(tmp_path, source: str) -> Machine:
     for night, numbers in enumerate((range(6), range(10, 16))):
         machine.queue.add(numbered(numbers)) if source == "queue" else machine.write(f"{night}.jsonl", numbers)
         machine.night()
-    machine.ledger.retrains.append(pb.Retrain(number=7, cluster="c1", round=2))
+    machine.ledger.retrains.append(pb.Retrain(number=1, last_leg=2**60, cluster="c1", round=2))
     return machine
 
 
@@ -256,7 +256,7 @@ def test_examples_that_an_order_wants_after_they_were_erased_are_counted(tmp_pat
     machine = with_two_nights(tmp_path, source)
     machine.queue.erase() if source == "queue" else (machine.data / "1.jsonl").unlink()
     assert (machine.night(), machine.counts) == ([], {"erased": 3})
-    assert machine.queue.counts()["round 2 of c1, by order 7"] == {"erased": 3}
+    assert machine.queue.counts()["round 2 of c1, by order 1"] == {"erased": 3}
 
 
 def test_an_order_that_a_restore_has_undone_is_not_followed(tmp_path):
@@ -271,6 +271,65 @@ def test_no_example_that_is_trained_again_is_held_back(tmp_path):
     machine = Machine(tmp_path, held_back=4, leg_size=200)
     machine.queue.add(numbered(range(100)))
     first = machine.night()
-    machine.ledger.retrains.append(pb.Retrain(number=7, cluster="c1", round=1))
+    machine.ledger.retrains.append(pb.Retrain(number=1, last_leg=2**60, cluster="c1", round=1))
     machine.queue.add(numbered(range(100, 120)))
     assert [each for each in machine.night() if each < 100] == first and machine.ledger.held_back[4:] == [110]
+
+
+def test_an_order_is_followed_only_while_it_stands(tmp_path):
+    machine = with_two_nights(tmp_path, "queue")
+    machine.night(most_legs=0)
+    order = machine.ledger.retrains.pop()
+    assert machine.night() == []
+    machine.ledger.retrains.append(order)
+    assert machine.night() == [11, 13, 15]
+
+
+def test_forgetting_erases_the_saved_examples_that_wait_to_be_trained_again(tmp_path):
+    machine = with_two_nights(tmp_path, "queue")
+    machine.night(most_legs=0)
+    machine.queue.erase()
+    assert b'"prompt"' not in (machine.state / "examples.db").read_bytes() and machine.night() == []
+
+
+def test_an_order_finds_its_lines_in_a_later_export(tmp_path):
+    machine = with_two_nights(tmp_path, "files")
+    machine.files = "unique"
+    machine.write("1.jsonl", range(16, 9, -1))
+    assert sorted(machine.night()) == [11, 13, 15, 16]
+
+
+def test_examples_that_are_trained_again_stay_in_their_cluster_and_come_before_new_work(tmp_path):
+    machine = with_two_nights(tmp_path, "queue")
+    machine.place = lambda examples, _: ["c2"] * len(examples)
+    machine.queue.add(numbered(range(20, 40)))
+    assert (machine.night(most_legs=1), machine.backlog.cluster) == ([11, 13, 15], "c1")
+
+
+def test_a_file_that_is_written_straight_into_the_inbox_is_taken_whole(tmp_path):
+    (folder := tmp_path / "inbox").mkdir()
+    inbox = Inbox(folder, (machine := Machine(tmp_path)).queue)
+    with (folder / "day.jsonl").open("w") as file:
+        for line in numbered([1, 2, 3]):
+            assert inbox.take() == 1
+            print(json.dumps(line), file=file, flush=True)
+    assert (inbox.take(), machine.night()) == (0, [1, 2, 3])
+
+
+def test_a_file_that_the_inbox_cannot_take_is_counted_and_holds_up_no_other(tmp_path):
+    (folder := tmp_path / "inbox").mkdir()
+    for name, numbers in ("a.jsonl", range(9000)), ("b.txt", [1]), ("c.jsonl", [2]):
+        drop(folder, name, numbers)
+    assert (Inbox(folder, Queue(tmp_path / "state", most_mb=0.2)).take(), Machine(tmp_path).night()) == (2, [2])
+
+
+def test_a_replay_of_a_whole_leg_holds_back_what_that_leg_would_have(tmp_path):
+    machine = Machine(tmp_path, held_back=8)
+    machine.queue.add(numbered(range(38)))
+    machine.night(most_legs=1, killed="in mid-leg")
+    backlog, held = machine.backlog, machine.backlog.held_back.digests
+    with backlog.followed.database.reading() as db:
+        backlog.taught = pb.Taught(leg=db.execute("SELECT number FROM legs").fetchone()[0], examples=36)
+    backlog.select(most_held_back=8)
+    assert (backlog.is_replay, len(backlog.examples), backlog.total, len(held)) == (True, 36, 36, 2)
+    assert backlog.held_back.digests == held

@@ -65,6 +65,7 @@ async def test_a_file_that_is_rotated_as_it_is_read_is_trained_that_night(tmp_pa
 
 
 async def test_a_file_that_never_stays_in_its_place_is_trained_as_it_was_last_read(tmp_path, monkeypatch):
+    monkeypatch.setattr(sources, "_checksum", lambda _: None)  # so that each reading parses it, and it moves
     assert await trained(tmp_path, monkeypatch, write_anew, range(100)) == (40, following.MOST_READINGS + 1)
 
 

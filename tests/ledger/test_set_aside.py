@@ -3,6 +3,7 @@
 import pytest
 
 from fleettune.ledger import records as r
+from fleettune.ledger import retraining
 from fleettune.ledger.review import Review
 from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.ledger.state import Leg
@@ -96,6 +97,27 @@ def test_an_order_to_retrain_a_held_night_is_kept_under_one_number_however_often
     fleet.state.upgraded_in, fleet.state.retrains = night, {}
     fleet.propose(corrected)
     assert not fleet.state.retrains, "devices of the earlier release did not note their rounds"
+
+
+def test_an_order_to_retrain_covers_only_the_legs_that_are_set_aside():
+    fleet = Fleet()
+    fleet.open()
+    before = fleet.leg("ann", "c1", 20)
+    fleet.publish("c1"), fleet.propose(r.Rollback("c1", fleet.good.number))
+    after = fleet.leg("bob", "c1", 80)
+    fleet.publish("c1"), fleet.close(), fleet.propose(r.Retrain("c1", fleet.state.round.number))
+    ((_, legs),) = retraining.standing(fleet.state, "bob")
+    assert before.number in legs and after.number not in legs
+
+
+def test_an_order_to_retrain_lapses_when_its_night_is_released_after_all():
+    fleet = Fleet()
+    fleet.night(20)
+    held = fleet.judge("held")
+    fleet.propose(r.Retrain("c1", fleet.state.round.number))
+    assert list(retraining.standing(fleet.state, "ann"))
+    fleet.propose(r.Release("c1", held.version))
+    assert not list(retraining.standing(fleet.state, "ann"))
 
 
 def test_the_operators_release_brings_a_held_night_back():

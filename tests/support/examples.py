@@ -143,14 +143,14 @@ class Machine:
         self.queue.add([])
         (disk := Disk(self.state, KEY)).prepare()
         self._deliver(disk)
-        disk.train_in(ledger.era, ledger.era_positions, ledger.retrains)
+        disk.train_in(ledger.era, ledger.era_positions)
         followed = follow(disk.database, lambda: folder_sources(self.data, self.fields), self.files)
         self.backlog = backlog = Backlog(followed, ledger.night, lambda: self.encoder, 192, retrains=ledger.retrains)
         missing = 0
         if disk.position != ledger.position or disk.lacks_bookmark:
-            missing = disk.catch_up(ledger.position, ledger.bookmark, followed)
+            missing = disk.catch_up(ledger.position, ledger.bookmark, backlog)
         if self.forerunners and not disk.position:
-            self.former_names = disk.inherit(self.forerunners, followed)
+            self.former_names = disk.inherit(self.forerunners, backlog)
         backlog.place(self.place)
         backlog.select(self.held_back)
         self.counts = backlog.counts + Counter(missing=missing)

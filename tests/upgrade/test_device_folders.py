@@ -49,7 +49,7 @@ def read(disk: Disk, data: Path, *bookmark) -> Backlog:
     followed = follow(disk.database, lambda: folder_sources(data), "append")
     backlog = Backlog(followed, 3, partial(encoder, SMALL_MODEL, 192), 192)
     if bookmark:
-        disk.catch_up(*bookmark, followed)
+        disk.catch_up(*bookmark, backlog)
     backlog.select(most_held_back=0)
     return backlog
 

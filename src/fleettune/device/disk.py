@@ -7,7 +7,7 @@ import json
 import os
 import sqlite3
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -18,11 +18,12 @@ from google.protobuf.message import DecodeError
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.download import remove_parts
 from fleettune.device.examples import catching_up, forerunners, from_0_1, saving
+from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
 from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import HeldBack
-from fleettune.device.examples.retention import withdraw_retraining
+from fleettune.device.examples.realigning import pass_on
 from fleettune.device.queue import Queue
 from fleettune.device.state_folder import require_room
 from fleettune.errors import UserError
@@ -146,13 +147,14 @@ class Disk:
             ):
                 saving.save(db, leg, receipt.examples)
 
-    def catch_up(self, position: int, encrypted: bytes, followed: Followed) -> int:
+    def catch_up(self, position: int, encrypted: bytes, backlog: Backlog) -> int:
         """Takes the ledger's position and bookmark. Returns how many of the examples saved meanwhile are not here."""
+        backlog.examine()
         with self.database.writing() as db:
             if position < one(db, "SELECT position FROM device"):
                 saving.rewind(db, position)
             since = one(db, "SELECT position FROM device")
-            self._catch_up(db, position, encrypted, followed)
+            self._catch_up(db, position, encrypted, backlog.followed)
             found = one(db, f"SELECT count(*) FROM rows WHERE state = {Row.SAVED} AND position > ?", since)
         return int(max(0, position - since - found))
 
@@ -162,23 +164,22 @@ class Disk:
             is_behind = position > one(db, "SELECT position FROM device")
             known = bookmark or (Bookmark.of_anything(position) if is_behind else saving.bookmark_of_rows(db, position))
             catching_up.catch_up(db, position, known, followed.files, followed.is_whole)
+        pass_on(db)
         settle_alike(db, followed.files)
 
-    def inherit(self, ask: Callable[[pb.ForerunnersRequest], pb.ForerunnersReply], followed: Followed) -> list[str]:
+    def inherit(self, ask: Callable[[pb.ForerunnersRequest], pb.ForerunnersReply], backlog: Backlog) -> list[str]:
         """For a depot's device that has saved nothing: finds the names that it had, and what it saved under them."""
         with self.database.reading() as db:
-            if not followed.sources or one(db, f"SELECT 1 FROM rows WHERE state > {Row.SKIPPED} AND position > 0"):
+            has_inherited = one(db, f"SELECT 1 FROM rows WHERE state > {Row.SKIPPED} AND position > 0")
+            if has_inherited or not (backlog.followed.sources and (tags := set(ask(pb.ForerunnersRequest()).tags))):
                 return []
-            tags, proofs = set(ask(pb.ForerunnersRequest()).tags), forerunners.all_proofs
-            shown = (
-                {each: 0 for each in proofs(db, self._bookmark_key, self.model.parent) if tag_of(each) in tags}
-                if tags
-                else {}
-            )
+            proofs = forerunners.all_proofs(db, self._bookmark_key, self.model.parent)
+            shown = dict.fromkeys(each for each in proofs if tag_of(each) in tags)
         found = dict(ask(pb.ForerunnersRequest(proofs=[*shown][-MOST_PROOFS:])).bookmarks) if shown else {}
         for encrypted in found.values():
+            backlog.examine()
             with suppress(UserError), self.database.writing() as db:
-                self._catch_up(db, _ANY_POSITION, encrypted, followed)
+                self._catch_up(db, _ANY_POSITION, encrypted, backlog.followed)
                 forerunners.inherit(db)
         return sorted(found)
 
@@ -193,14 +194,13 @@ class Disk:
             self.notes.model = identity
             self.save_notes()
 
-    def train_in(self, era: int, era_positions: Mapping[int, int], retrains: Sequence[pb.Retrain] = ()) -> None:
+    def train_in(self, era: int, era_positions: Mapping[int, int]) -> None:
         """Goes back to where this disk's history and the ledger's part. Only the bookmark can tell what came after."""
         if self.notes.era != era:
             own = [*self.notes.era_positions, (self.notes.era, position := self.position)]
             in_common = max(min(its_end, era_positions.get(each, 0)) for each, its_end in own)
             with self.database.writing() as db:
                 saving.rewind(db, min(in_common, position))
-                withdraw_retraining(db, retrains)
             self.notes.era, self.notes.era_positions = era, sorted(era_positions.items())
             self.save_notes()
 

@@ -255,7 +255,7 @@ class Device:
     def _catch_up(self, reply: pb.CheckInReply, backlog: Backlog) -> None:
         undone = max(0, self._disk.position - reply.position)
         self._notes.began = self._night, reply.position - max(0, self._saved - undone)
-        self._missing += self._disk.catch_up(reply.position, reply.bookmark, backlog.followed)
+        self._missing += self._disk.catch_up(reply.position, reply.bookmark, backlog)
 
     def _select(self, backlog: Backlog, spent: set[str]) -> None:
         """Loads the next examples to train."""
@@ -268,7 +268,7 @@ class Device:
 
     def _train(self, hello: pb.HelloReply) -> str:
         """Returns why there is no more to do."""
-        self._disk.train_in(hello.era, hello.era_positions, hello.retrains)
+        self._disk.train_in(hello.era, hello.era_positions)
         self.progress, self._missing = {}, 0
         self._placing = Placing(self._servers, self._link, self._base, self._disk, self._limits, hello)
         self._notes.began = self._night, self._disk.position - self._saved
@@ -280,20 +280,21 @@ class Device:
                 return reply.finished
             self._catch_up(reply, backlog)
         if self._is_of_a_depot and not self._disk.position:
-            for name in self._disk.inherit(self._servers.forerunners, backlog.followed):
+            for name in self._disk.inherit(self._servers.forerunners, backlog):
                 log.warning("This device was %s: what it saved then is not trained again.", name)
         self._adopting.note_tasks(backlog.named_tasks())
         self._legs.recall(backlog)
         backlog.place(None)
         placed_by, is_due = None, True
         while True:
-            if backlog.has_moved and readings < MOST_READINGS:
-                backlog, readings, placed_by, is_due = self._read(hello), readings + 1, None, True
             if placed_by != self._placing.key:
                 placed_by, is_due = self._placing.key, True
                 backlog.place(None if placed_by is None else self._placing.clusters_of)
             if is_due or backlog.is_spent(self._disk.position):
                 self._select(backlog, spent)
+            if backlog.has_moved and readings < MOST_READINGS:
+                backlog, readings, placed_by, is_due = self._read(hello), readings + 1, None, True
+                continue
             position = self._disk.position
             if self.progress != (progress := backlog.progress()):
                 self.progress = progress
@@ -336,7 +337,7 @@ class Device:
             log.warning(
                 "%d lines of rewritten files equal lines that were saved from them, so they are neither trained nor "
                 "saved. If each rewrite is new data, give --files replace. If equal lines are one example, give "
-                "--files unique. If a file was only edited or mended, run `fleettune queue drop`.",
+                "--files unique. If a file was only edited, run `fleettune queue drop`.",
                 counts["rewritten"],
             )
         if parked := counts["unsure"] - counts["rewritten"]:

@@ -41,6 +41,7 @@ _STATES = {
     Row.COPY: "copies",
 }
 
+_as_json = json.JSONEncoder(default=str, separators=(",", ":")).encode
 _writing = dict[tuple[int, Path, str], tuple[int, int]]()
 """For each process, database and task: the queue that it adds to, and that queue's chain."""
 
@@ -94,11 +95,11 @@ class Queue:
         skip_broken: bool = False,
     ) -> Added:
         """As `add`, for a file of JSON lines, a JSON array or a table."""
-        return self._add(_read(path, fields), path.name, task, batch, skip_broken=skip_broken)
+        return self._add(records_in(path, fields), path.name, task, batch, skip_broken=skip_broken)
 
-    def add_dropped(self, path: Path, task: str, fields: Fields) -> int:
-        """Adds a file, unless one of that name and content has been added."""
-        return self._add(_read(path, fields), path.name, task, path.name, is_name_unique=False).examples
+    def add_dropped(self, records: Numbered, name: str, task: str) -> Added:
+        """Adds a file's records, unless one of that name and content has been added."""
+        return self._add(records, name, task, name, is_name_unique=False)
 
     def counts(self) -> dict[str, Counter[str]]:
         """How many examples are in each state, for each followed file and batch. "" has those with no batch."""
@@ -132,11 +133,11 @@ class Queue:
     def erase(self, waiting_too: bool = False) -> int:
         """Erases the text of the added examples that are trained or held back, or of all. Returns how many."""
         with self._using(), self._database.writing() as db:
-            if waiting_too:
-                db.execute(
-                    f"UPDATE rows SET state = {Row.DROPPED}, position = 0 "
-                    f"WHERE state < {Row.DROPPED} AND id IN (SELECT row FROM texts)"
-                )
+            db.execute(
+                f"UPDATE rows SET state = {Row.DROPPED}, position = 0 "
+                f"WHERE state <= {Row.DROPPED} AND id IN (SELECT row FROM texts) AND (? OR origin)",
+                [waiting_too],
+            )
             return erase_texts(db, f"state >= {Row.DROPPED}")
 
     def _add(
@@ -162,7 +163,7 @@ class Queue:
                     broken.add(str(why), source, number)
                     continue
                 content, count = chained(content, digest), count + 1
-                spool.write(digest.to_bytes(8, signed=True).hex().encode() + text + b"\n")
+                spool.write(b"%d %b\n" % (digest, text))
                 if spool.tell() > self._most_bytes:
                     raise self._full()
             if broken.total() and not (skip_broken and count):
@@ -234,7 +235,7 @@ def _noting(records: Numbered, errors: list[OSError]) -> Numbered:
         raise
 
 
-def _read(path: Path, fields: Fields) -> Numbered:
+def records_in(path: Path, fields: Fields) -> Numbered:
     try:
         yield from read_file(path, fields)
     except OSError as error:
@@ -243,14 +244,16 @@ def _read(path: Path, fields: Fields) -> Numbered:
 
 def _stored(record: object) -> tuple[int, bytes]:
     """A record's digest, and its text. The digest is of what is read back, in which a tuple is a list."""
-    parse_example(record)
+    example = parse_example(record)
     try:
-        text = json.dumps(dict(record) if isinstance(record, Mapping) else record, default=str, separators=(",", ":"))
+        text = _as_json(dict(record) if isinstance(record, Mapping) else record)
     except (TypeError, ValueError, RecursionError):
         raise Broken("it cannot be written as JSON") from None
     if len(text) > 6 * MAX_LINE_BYTES:
         raise Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB")
-    return signed(digest_of(parse_example(json.loads(text)))), text.encode()
+    if "messages" in example or "id" in example:  # all else is text
+        example = parse_example(json.loads(text))
+    return signed(digest_of(example)), text.encode()
 
 
 def _is_added(db: sqlite3.Connection, name: str, task: str, content: int, is_name_unique: bool) -> bool:
@@ -265,12 +268,12 @@ def _is_added(db: sqlite3.Connection, name: str, task: str, content: int, is_nam
 def _insert(db: sqlite3.Connection, queue: int, length: int, chain: int, spool: IO[bytes]) -> int:
     """Returns the queue's new chain."""
     for line in spool:
-        digest = int.from_bytes(bytes.fromhex(line[:16].decode()), signed=True)
+        digest, _, text = line.partition(b" ")
         row = db.execute(
             "INSERT INTO rows (queue, seq, digest, chain) VALUES (?, ?, ?, ?)",
-            [queue, length, digest, chain := chained(chain, digest)],
+            [queue, length, int(digest), chain := chained(chain, int(digest))],
         )
-        db.execute("INSERT INTO texts VALUES (?, ?)", [row.lastrowid, line[16:-1].decode()])
+        db.execute("INSERT INTO texts VALUES (?, ?)", [row.lastrowid, text[:-1].decode()])
         length += 1
     db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [length, chain, queue])
     return chain

@@ -18,6 +18,7 @@ from fleettune.ledger import (
     recovery,
     releases,
     replay,
+    retraining,
     roll_call,
     stints,
 )
@@ -105,7 +106,7 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
         case r.NameCluster():
             return _rejected_if(releases.name_cluster(state, record))
         case r.Retrain():
-            return _rejected_if(_retrain(state, record))
+            return _rejected_if(retraining.order(state, record, KEPT_ROUNDS))
         case r.Restored():
             return _restore(state, record)
         case _:
@@ -114,25 +115,6 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
 
 def _rejected_if(why: str | None) -> Verdict:
     return Rejected(why) if why else None
-
-
-def _retrain(state: State, record: r.Retrain) -> str | None:
-    oldest = state.round.number - KEPT_ROUNDS + 1
-    if record.cluster not in state.clusters:
-        return f"there is no cluster {record.cluster}"
-    if not max(1, oldest) <= record.round <= state.round.number - state.round.open:
-        return f"round {record.round} is not one of the last {KEPT_ROUNDS} that have closed"
-    if record.round <= state.upgraded_in:
-        return f"round {record.round} is from before the upgrade, so devices do not know which examples it had"
-    stints_then = (each for each in state.clusters[record.cluster].stints if each.round == record.round)
-    if not any(each.examples and each.why_set_aside for each in stints_then):
-        return f"no example that {record.cluster} saved in round {record.round} has been set aside"
-    if unknown := set(record.except_devices) - state.devices.keys():
-        return f"there is no device {min(unknown)}"
-    kept = {number: order for number, order in state.retrains.items() if order.round >= oldest}
-    same = (number for number, order in kept.items() if (order.cluster, order.round) == (record.cluster, record.round))
-    state.retrains = kept | {next(same, state.number): record}  # devices follow each number once
-    return None
 
 
 def _admit_command(state: State, envelope: r.Envelope) -> str | None:

@@ -79,9 +79,11 @@ def parse_example(record: object) -> Example:
             return _pair(prompt, completion)
         case Mapping():
             example, used = _trained_fields(record)
-            _check_depth([example, record.get("id")])
-            _check_marks(record, used)
-            _check_unused({name: value for name, value in record.items() if name not in used}, example)
+            if "messages" in example or "id" in record:
+                _check_depth([example, record.get("id")])
+            if unused := {name: value for name, value in record.items() if name not in used}:
+                _check_marks(record, used)
+                _check_unused(unused, example)
             return example | ({"id": str(record["id"])} if "id" in record else {})
     raise Broken("it is neither a mapping nor a pair of a prompt and a completion")
 

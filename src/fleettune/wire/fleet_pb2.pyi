@@ -829,19 +829,27 @@ class Retrain(_message.Message):
     NUMBER_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     ROUND_FIELD_NUMBER: _builtins.int
+    LAST_LEG_FIELD_NUMBER: _builtins.int
+    HAS_ENDED_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     cluster: _builtins.str
     round: _builtins.int
+    last_leg: _builtins.int
+    """it is for the legs from `number` to this"""
+    has_ended: _builtins.bool
+    """the cluster has, so the examples go to another"""
     def __init__(
         self,
         *,
         number: _builtins.int = ...,
         cluster: _builtins.str = ...,
         round: _builtins.int = ...,
+        last_leg: _builtins.int = ...,
+        has_ended: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "number", b"number", "round", b"round"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "has_ended", b"has_ended", "last_leg", b"last_leg", "number", b"number", "round", b"round"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -19,7 +19,7 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger import replay
+from fleettune.ledger import replay, retraining
 from fleettune.ledger.state import Device
 from fleettune.store.settling import Settling, Unfinished
 from fleettune.wire import fleet_pb2 as pb
@@ -77,9 +77,14 @@ class CheckInService:
             era_positions=device.era_positions,
             position=device.position,
             retrains=[
-                pb.Retrain(number=number, cluster=order.cluster, round=order.round)
-                for number, order in state.retrains.items()
-                if name not in order.except_devices
+                pb.Retrain(
+                    number=legs[0],
+                    last_leg=legs[-1],
+                    cluster=order.cluster,
+                    round=order.round,
+                    has_ended=state.clusters[order.cluster].ended,
+                )
+                for order, legs in retraining.standing(state, name)
             ],
             replace=self._replace,
             held_back=self._settings.held_back,

@@ -14,8 +14,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.device.examples import saving
+from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.catching_up import seek
-from fleettune.device.examples.database import UNSURE, Kind, Row, one
+from fleettune.device.examples.database import AMONG, UNSURE, Kind, Row, one
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.following import Followed
@@ -36,11 +37,11 @@ _OVERLAP = 4 * TELLING
 """Rows that two windows share as they are placed, so that an edge cuts no run too short to tell."""
 QUEUE = "the queue"
 """Stands for all added examples among the names of the sources."""
-_ERASED = "its text has been erased"
+_ERASED = "it is wanted again, but its text has been erased or its file has gone"
 _IS_THERE = f"(kind != {Kind.FILE} OR is_open)"
 _IS_NEW = "origin IS NULL"
-"""A row that is trained again could not measure a version fairly."""
-_LATEST_WORK = f"""SELECT id FROM rows WHERE state = {Row.WAITING} AND cluster = own.cluster
+"""A row that is trained again could not measure a version fairly, and does not say what the device does now."""
+_LATEST_WORK = f"""SELECT id FROM rows WHERE state = {Row.WAITING} AND cluster = own.cluster AND {_IS_NEW}
     ORDER BY id DESC LIMIT 1 OFFSET {TELLING - 1}"""
 
 Place = Callable[[Examples, Sequence[str]], Sequence[str]]
@@ -86,7 +87,6 @@ class Backlog:
         replacer: Replacer | None = None,
         retrains: Sequence[pb.Retrain] = (),
     ) -> None:
-        """Tokenizes every untrained row, and so finds those that must be skipped tonight."""
         self._database = database = followed.database
         self.followed, self._night, self._encoder, self._replacer = followed, night, encoder, replacer
         self._texts, self._most_rows = Texts(database, followed.sources), min(WINDOW_ROWS, WINDOW_TOKENS // token_limit)
@@ -102,6 +102,7 @@ class Backlog:
         self.waiting = dict[str, int]()
         """For each cluster, how many rows are to be trained there. "" has those that fit none, or are not placed."""
         self.counts = Counter(broken=followed.broken, unread=followed.unread, skipped=0, trimmed=0, erased=0)
+        self._homes = json.dumps([order.cluster for order in retrains if not order.has_ended])
         self.has_moved = False
         """Whether a file has changed since it was read, so that some of its rows are left out."""
         with database.writing() as db:
@@ -109,7 +110,9 @@ class Backlog:
                 log.info("The operator has asked for %d examples to be trained again.", again)
             self._last = one(db, "SELECT coalesce(max(id), 0) FROM rows")
             db.execute(f"UPDATE queues SET is_open = 0 WHERE kind = {Kind.ADDED} AND is_open")
-        self._examine()
+            is_seeking = Bookmark.from_bytes(one(db, "SELECT sought FROM device")) != Bookmark()
+        self._is_counted, self._skipped = np.zeros(self._last + 1, bool), Findings()
+        self.examine(Row.WAITING if is_seeking else Row.SKIPPED)
         with database.writing() as db:
             seek(db, followed.files, followed.is_whole)
             tidy(db, night, followed.is_whole)
@@ -130,13 +133,17 @@ class Backlog:
         return self._held.examples
 
     def place(self, place: Place | None) -> None:
-        """Stores each waiting row's cluster. Without `place`, all rows are taken in their order."""
+        """Stores each waiting row's cluster. Without `place`, all rows are taken in their order.
+
+        A row that is trained again stays in its cluster, unless that has ended.
+        """
+        movable = f"state = {Row.WAITING} AND ({_IS_NEW} OR cluster NOT IN (SELECT value FROM json_each(?)))"
         if place is None:
             with self._database.writing() as db:
-                db.execute(f"UPDATE rows SET cluster = '' WHERE state = {Row.WAITING} AND cluster != ''")
+                db.execute(f"UPDATE rows SET cluster = '' WHERE {movable} AND cluster != ''", [self._homes])
             return
         overlap = Window()
-        for part in map(self._load, self._parts(f"state = {Row.WAITING}")):
+        for part in map(self._load, self._parts(movable, self._homes)):
             settled, window = len(overlap.rows) // 2, part.only(set(part.rows), overlap) if overlap.rows else part
             clusters = place(window.examples, window.tasks) if window.rows else []
             overlap = window.only(window.rows[-_OVERLAP:])
@@ -152,60 +159,60 @@ class Backlog:
         The cluster of the device's latest work is trained last, since a device is said to be in its last one. Only
         "", and then those whose allowance is `spent`, come after it.
         """
+        counts, window = self._next_window(spent)
+        for words in self._skipped.in_words("skipped because"):
+            log.warning("%s", words)
+        self._skipped = Findings()
         with self._database.reading() as db:
             position = one(db, "SELECT position FROM device")
-            counts = dict(
-                db.execute(
-                    f"SELECT cluster, count(*) FROM rows AS own WHERE state = {Row.WAITING} AND id <= {self._last} "
-                    f"GROUP BY cluster ORDER BY ({_LATEST_WORK}), min(id)"
-                ).fetchall()
-            )
-            taught = saving.taught_rows(db, self.taught.leg, self.taught.examples)
             to_hold = {name: _to_hold(db, self._night, name, counts, most_held_back) for name in counts}
             held = one(db, f"SELECT count(*) FROM held_back WHERE night = ? AND {IS_CONFIRMED}", self._night)
-            unsure = dict(
-                db.execute(
-                    "SELECT state, count(*) FROM rows JOIN queues ON queues.id = queue "
-                    f"WHERE state IN {UNSURE} AND {_IS_THERE} GROUP BY state"
-                ).fetchall()
-            )
+            self.counts["unsure"], self.counts["rewritten"] = db.execute(
+                f"SELECT count(*), count(*) FILTER (WHERE state = {Row.REWRITTEN}) "
+                f"FROM rows JOIN queues ON queues.id = queue WHERE state IN {UNSURE} AND {_IS_THERE}"
+            ).fetchone()
+            never_trained = f"SELECT id FROM rows WHERE {AMONG} AND {_IS_NEW} ORDER BY id"
+            new = [row for (row,) in db.execute(never_trained, [json.dumps(window.rows.tolist())])]
         self.waiting = {name: count - to_hold[name] for name, count in counts.items()}
         self.total = position + sum(self.waiting.values())
         self.counts["usable"], self.counts["held_back"] = self.total - position, held + sum(to_hold.values())
-        self.counts["unsure"], self.counts["rewritten"] = sum(unsure.values()), unsure.get(Row.REWRITTEN, 0)
         if not counts:
             self.first, self._held = position - len(self.examples), Window()
             return False
-        self.first, self.cluster = position, min(counts, key=lambda name: (name in spent, not name))
-        self._began_at = position if self._began_at is None else self._began_at
-        self._window = self._held = Window()  # two at once may not fit
-        self.is_replay = bool(taught)
-        rows = taught or next(self._parts(f"state = {Row.WAITING} AND cluster = ?", self.cluster), [])
-        if len((window := self._load(rows)).rows) < max(1, len(rows)):
-            return self.select(most_held_back, spent)
+        self.first, self._began_at = position, position if self._began_at is None else self._began_at
         # From the middle, since the rows at either end may lie beside another task's, and be of that.
-        with self._database.reading() as db:
-            never_trained = (
-                f"SELECT id FROM rows WHERE id IN (SELECT value FROM json_each(?)) AND {_IS_NEW} ORDER BY id"
-            )
-            new, count = (
-                [row for (row,) in db.execute(never_trained, [json.dumps(rows)])],
-                0 if taught else to_hold[self.cluster],
-            )
-        middle = set(new[max(0, len(new) - count + 1) // 2 :][: min(count, len(rows) - 1)])
-        self._window, self._held = window.only(set(rows) - middle) if middle else window, window.only(middle)
+        count, new = to_hold[self.cluster], self._was_to_hold if self.is_replay else new
+        middle = set(new[max(0, len(new) - count + 1) // 2 :][: min(count, len(window.rows) - 1)])
+        self._window, self._held = window.only(set(window.rows) - middle) if middle else window, window.only(middle)
         return True
+
+    def _next_window(self, spent: Collection[str]) -> tuple[dict[str, int], Window]:
+        """How many rows wait in each cluster, and the usable ones among those that come next."""
+        while True:
+            with self._database.reading() as db:
+                waiting = (
+                    f"SELECT cluster, count(*) FROM rows AS own WHERE state = {Row.WAITING} AND id <= {self._last}"
+                )
+                counts = dict(db.execute(f"{waiting} GROUP BY cluster ORDER BY ({_LATEST_WORK}), min(id)").fetchall())
+                taught, self._was_to_hold = saving.taught_rows(db, self.taught.leg, self.taught.examples)
+            if not counts:
+                return counts, Window()
+            self.cluster, self.is_replay = min(counts, key=lambda name: (name in spent, not name)), bool(taught)
+            self._window = self._held = Window()  # two at once may not fit
+            rows = taught + self._was_to_hold or next(
+                self._parts(f"state = {Row.WAITING} AND cluster = ?", self.cluster), []
+            )
+            if rows and (window := self._load(rows)).rows:
+                counts[self.cluster] -= len(rows) - len(window.rows)
+                return counts, window
 
     def is_spent(self, position: int) -> bool:
         """Whether `select` is due: the examples in memory are trained, or another process has withdrawn some."""
         rest = self._window.rows[position - self.first :]
         if not rest:
-            return position < self.total
+            return position < self.total or self.is_replay
         with self._database.reading() as db:
-            among = "id IN (SELECT value FROM json_each(?))"
-            waits = one(
-                db, f"SELECT count(*) FROM rows WHERE {among} AND +state = {Row.WAITING}", json.dumps(list(rest))
-            )
+            waits = one(db, f"SELECT count(*) FROM rows WHERE {AMONG} AND +state = {Row.WAITING}", json.dumps([*rest]))
         return bool(waits < len(rest))
 
     def commit_leg(self, position: int, ticket: pb.Ticket) -> list[tuple[str, int, int]]:
@@ -254,9 +261,9 @@ class Backlog:
             )
 
     def named_tasks(self) -> set[str]:
-        """Of all the rows that wait, but for those with no name."""
+        """Of all the new rows that wait, but for those with no name."""
         with self._database.reading() as db:
-            waiting = f"SELECT queue FROM rows WHERE state = {Row.WAITING}"
+            waiting = f"SELECT queue FROM rows WHERE state = {Row.WAITING} AND {_IS_NEW}"
             return {task for (task,) in db.execute(f"SELECT DISTINCT task FROM queues WHERE id IN ({waiting})")} - {""}
 
     def summary(self, position: int) -> pb.Backlog:
@@ -283,55 +290,37 @@ class Backlog:
             counted = {names[queue]: Progress(*counts) for queue, *counts in found}
         return dict.fromkeys(self.followed.names, Progress(0, 0)) | counted
 
-    def _examine(self) -> None:
-        skipped = Findings()
+    def examine(self, first: Row = Row.WAITING) -> None:
+        """Finds all the rows that must be skipped tonight. Otherwise each is found when it is first loaded."""
         is_there = f"queue IN (SELECT id FROM queues WHERE {_IS_THERE})"
-        for rows in self._parts(f"state IN ({Row.WAITING}, {Row.SKIPPED}) AND {is_there}"):
-            self._cached, unusable, encoder = Window(), dict[int, tuple[str, str, int]](), self._encoder()
-            for text in self._texts.of(rows):
-                if isinstance(encoded := self._encode(text, encoder), Encoded):
-                    self._cached.add(text.row, encoded, text.digest, text.task)
-                    self.counts["trimmed"] += encoded.trimmed
-                elif text.example or not text.is_of_a_file:
-                    unusable[text.row] = encoded, text.source, text.line
-            with self._database.writing() as db:
-                db.executemany(
-                    f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE id = ? AND +state = {Row.SKIPPED}",
-                    ([row] for row in self._cached.rows),
-                )
-                for row, finding in unusable.items():
-                    skip = f"UPDATE rows SET state = {Row.SKIPPED} WHERE id = ? AND +state <= {Row.SKIPPED}"
-                    if one(db, f"{skip} RETURNING position IS NULL", row):  # or an update has followed its count
-                        skipped.add(*finding)
-                self._leave_out(db, set(rows) - set(self._cached.rows) - unusable.keys())
-        erased = skipped.counts.pop(_ERASED, 0)
-        for words in skipped.in_words("skipped because"):
-            log.warning("%s", words)
-        if erased:
-            log.warning("%d examples are wanted again, but their text has been erased or their file has gone.", erased)
-        self.counts.update(erased=erased, skipped=skipped.total())
+        for rows in self._parts(f"state BETWEEN {first} AND {Row.SKIPPED} AND {is_there}"):
+            self._load(rows)
 
     def _load(self, rows: Sequence[int]) -> Window:
-        """Without any whose text has gone since they were examined."""
+        """The usable ones. Others are skipped, or if their file has changed, left out until the next reading."""
         if (wanted := set(rows)) <= set(self._cached.rows):
             return self._cached if len(wanted) == len(self._cached.rows) else self._cached.only(wanted)
-        self._cached, encoder = Window(), self._encoder()
+        self._cached, encoder, unusable = Window(), self._encoder(), list[tuple[Text, str]]()
         for text in self._texts.of(rows):
             if isinstance(encoded := self._encode(text, encoder), Encoded):
                 self._cached.add(text.row, encoded, text.digest, text.task)
+                self.counts["trimmed"] += encoded.trimmed and not self._is_counted[text.row]
+            else:
+                unusable.append((text._replace(example=None), encoded))
+        self._is_counted[rows] = True
         with self._database.writing() as db:
-            self._leave_out(db, wanted - set(self._cached.rows))
+            usable = f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE {AMONG} AND +state = {Row.SKIPPED}"
+            db.execute(usable, [json.dumps(self._cached.rows.tolist())])
+            for text, why in unusable:
+                self.has_moved |= (has_moved := text.is_of_a_file and why == _ERASED)
+                change = (
+                    f"UPDATE rows SET state = ? WHERE id = ? AND +state <= {Row.SKIPPED} RETURNING position IS NULL"
+                )
+                # One with a position was counted before an update, so the servers have heard of it.
+                if one(db, change, Row.AWAY if has_moved else Row.SKIPPED, text.row) and not has_moved:
+                    self.counts["erased" if why == _ERASED else "skipped"] += 1
+                    self._skipped.add(why, text.source, text.line)
         return self._cached
-
-    def _leave_out(self, db: sqlite3.Connection, rows: Collection[int]) -> None:
-        """Until the next reading."""
-        self.has_moved |= bool(rows)
-        kind = "(SELECT kind FROM queues WHERE id = queue)"
-        db.executemany(
-            f"UPDATE rows SET state = iif({kind} = {Kind.FILE}, {Row.AWAY}, {Row.SKIPPED}) "
-            f"WHERE id = ? AND +state = {Row.WAITING}",
-            ([row] for row in rows),
-        )
 
     def _encode(self, text: Text, encoder: Encoder) -> Encoded | str:
         """Its tokens, or why it has none."""

@@ -56,6 +56,7 @@ class Row(IntEnum):
 
 
 UNSURE = f"({Row.REWRITTEN}, {Row.PARKED})"
+AMONG = "rows.id IN (SELECT value FROM json_each(?))"
 OF_FILES = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.FILE})"
 OF_PRESENT_FILES = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.FILE} AND is_open)"
 
@@ -83,6 +84,7 @@ CREATE TABLE queues (
     broken INTEGER NOT NULL DEFAULT 0,   -- a file's broken lines
     reported INTEGER NOT NULL DEFAULT 0, -- how many of them the servers have been told of
     holes BLOB NOT NULL DEFAULT x'',     -- where they are: the number of the row after each run of them, in 32 bits
+    checksum BLOB,                       -- of its bytes, when it was last parsed
     fields TEXT,                         -- the `--field`s by which it was read. NULL if release 0.1.0 read it
     heir INTEGER                         -- the queue of the same file, once it was mended or read by other fields
 );
@@ -100,10 +102,11 @@ CREATE TABLE rows (
     position INTEGER,                    -- the ledger's, from which its state holds
     since INTEGER,                       -- the device's, just before it came to that state
     origin INTEGER,                      -- the row that has its text, if it is retrained
+    heir INTEGER,                        -- its `seq` in its queue's heir
     UNIQUE (queue, seq)
 );
 CREATE INDEX rows_by_state ON rows (state, cluster);
-CREATE TABLE legs (number INTEGER PRIMARY KEY, stop INTEGER /* a position */, rows TEXT /* in their order */);
+CREATE TABLE legs (number INTEGER PRIMARY KEY, stop INTEGER /* a position */, rows TEXT /* in order */, held_back TEXT);
 CREATE TABLE texts (row INTEGER PRIMARY KEY, json TEXT NOT NULL);
 CREATE TABLE refused (checksum INTEGER PRIMARY KEY /* of a line that release 0.1.0 left out */);
 CREATE TABLE held_back (night INTEGER, cluster TEXT, position INTEGER, tokens TEXT)

@@ -50,7 +50,7 @@ class Followed:
         """The broken lines that the servers have not been told of, and the files that cannot be read."""
         self.database, self.files = database, files
         self.names = list[str]()
-        """Of all that were read, even if they have no example."""
+        """Of all that were parsed, even if they have no example."""
         with database.reading() as db:
             db.execute("CREATE TEMP TABLE scan (seq INTEGER PRIMARY KEY, digest INTEGER, chain INTEGER)")
             # What had been read of each file before this reading, and what has since.
@@ -70,10 +70,16 @@ class Followed:
     def _follow(self, db: sqlite3.Connection, source: Source) -> None:
         broken, holes = Findings(), array("I")
         try:
+            same = "name = ? AND checksum = ? AND fields = ? AND task = ? AND is_open AND broken <= reported"
+            facts = printable(source.name), (checksum := source.checksum()), source.fields.as_json, source.task
+            if (queue := one(db, f"SELECT id FROM queues WHERE {same}", *facts)) and queue not in self.sources:
+                self.sources[queue] = source
+                return
             with db:
                 db.execute("BEGIN")
                 db.execute("DELETE FROM scan")
                 length = db.executemany("INSERT INTO scan VALUES (?, ?, ?)", _lines(source, broken, holes)).rowcount
+            checksum = checksum if checksum == source.checksum() else None
         except OSError as error:
             log.warning("%s: mend that, and it is trained in a later round.", why_unreadable(source.name, error))
             self.unread += 1
@@ -83,8 +89,8 @@ class Followed:
         if length > 0:
             with transaction(db):
                 self.sources[queue := self._queue_for(db, source, length)] = source
-                note = "UPDATE queues SET task = ?, broken = ?, holes = ?, fields = ? WHERE id = ? RETURNING reported"
-                reported = one(db, note, source.task, broken.total(), holes.tobytes(), source.fields.as_json, queue)
+                note = "UPDATE queues SET checksum = ?, fields = ?, task = ?, broken = ?, holes = ? WHERE id = ?"
+                reported = one(db, f"{note} RETURNING reported", checksum, *facts[2:], broken.total(), holes, queue)
         if broken.total() > reported:
             self.broken += broken.total() - reported
             for words in broken.in_words("left out as broken, because"):

@@ -40,7 +40,13 @@ def realign(db: sqlite3.Connection, present: Mapping[int, Source], may_have_grow
         ).fetchall():
             lines, places = lines_by(fields), np.frombuffer(holes, np.uint32).tolist()
             if (seqs := _align(_rows(db, former)["digest"], places, lines, may_have_grown)) is not None:
-                _take_over(db, former, queue, seqs)
+                db.execute(
+                    "UPDATE queues SET heir = ?, name = iif(fields IS NULL, NULL, name) WHERE id = ?", [queue, former]
+                )
+                db.executemany(
+                    f"UPDATE rows SET heir = ?2 WHERE queue = {former} AND seq = ?1", enumerate(map(int, seqs))
+                )
+                pass_on(db, f"id = {former}")
 
 
 def _rows(db: sqlite3.Connection, queue: int) -> np.ndarray:
@@ -78,16 +84,17 @@ def _align(former: np.ndarray, holes: list[int], lines: np.ndarray, may_have_gro
     return seqs if may_have_grown or at == len(lines) or holes[-1:] == [len(former)] else None
 
 
-def _take_over(db: sqlite3.Connection, former: int, queue: int, seqs: np.ndarray) -> None:
-    db.executemany(
-        f"""UPDATE rows SET state = its.state, position = its.position, since = its.since, cluster = its.cluster,
-        round = coalesce(its.round, rows.round), leg = coalesce(its.leg, rows.leg) FROM rows AS its
-        WHERE its.queue = {former} AND its.seq = ? AND rows.queue = {queue} AND rows.seq = ?
-        AND +its.state >= max(rows.state, {Row.REWRITTEN})""",
-        enumerate(map(int, seqs)),
-    )
-    moved = zip(map(int, np.flatnonzero(seqs != _NO_ROW)))
-    db.executemany(f"UPDATE rows SET round = NULL, leg = NULL WHERE queue = {former} AND seq = ?", moved)
-    db.execute("UPDATE queues SET heir = ? WHERE id = ?", [queue, former])
-    db.execute("UPDATE queues SET name = NULL WHERE id = ? AND fields IS NULL", [former])
-    move_spans(db, former, queue)
+def pass_on(db: sqlite3.Connection, which: str = "heir") -> None:
+    """Gives the heirs of those queues what has become of their rows. A bookmark may tell of either."""
+    for former, queue in db.execute(f"SELECT id, heir FROM queues WHERE {which} ORDER BY id").fetchall():
+        db.execute(
+            f"""UPDATE rows SET state = its.state, position = its.position, since = its.since, cluster = its.cluster,
+            round = coalesce(its.round, rows.round), leg = coalesce(its.leg, rows.leg)
+            FROM (SELECT own.id AS target, its.* FROM rows AS its CROSS JOIN rows AS own
+                ON own.queue = {queue} AND own.seq = its.heir
+                WHERE its.queue = {former} AND +its.state >= max(own.state, {Row.REWRITTEN})
+                AND (its.state > own.state OR its.round)
+            ) AS its WHERE rows.id = target"""
+        )
+        db.execute(f"UPDATE rows SET round = NULL, leg = NULL WHERE queue = {former} AND heir != {_NO_ROW}")
+        move_spans(db, former, queue)

@@ -1,9 +1,11 @@
 """How long a device keeps the text of trained examples and the rows of finished queues, and what is trained again."""
 
+import json
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Sequence
+from itertools import groupby
 
-from fleettune.device.examples.database import UNKNOWN_PATH, Kind, Row, chained, hashed, one
+from fleettune.device.examples.database import OF_FILES, OF_PRESENT_FILES, UNKNOWN_PATH, Kind, Row, chained, hashed, one
 from fleettune.wire import fleet_pb2 as pb
 
 TEXT_ROUNDS = 14
@@ -45,37 +47,48 @@ def erase_oldest_texts(db: sqlite3.Connection) -> bool:
     return oldest is not None and bool(erase_texts(db, f"state >= {Row.DROPPED} AND coalesce(round, 0) = {oldest}"))
 
 
-def retrain(db: sqlite3.Connection, orders: Iterable[pb.Retrain]) -> int:
-    """Adds again the rows that this disk saved in each order's cluster and round, once. Returns how many."""
-    added = 0
-    for order in orders:
-        if one(db, f"SELECT 1 FROM queues WHERE name = ? AND kind = {Kind.RETRAINED}", name := _name_of(order)):
-            continue
-        saved = f"FROM rows JOIN queues ON queues.id = queue WHERE state = {Row.SAVED} AND cluster = ? AND round = ?"
-        found, tasks = f"SELECT rows.id, digest, coalesce(origin, rows.id) {saved}", f"SELECT DISTINCT task {saved}"
-        for (task,) in db.execute(tasks, [order.cluster, order.round]).fetchall():
-            new_queue = f"INSERT INTO queues (kind, name, task) VALUES ({Kind.RETRAINED}, ?, ?) RETURNING id"
-            queue, chain = one(db, new_queue, name, task), hashed(name, task)
-            rows = db.execute(f"{found} AND task = ? ORDER BY rows.id", [order.cluster, order.round, task]).fetchall()
-            for seq, (row, digest, origin) in enumerate(rows):
-                copy = db.execute(
-                    "INSERT INTO rows (queue, seq, digest, chain, origin) VALUES (?, ?, ?, ?, ?)",
-                    [queue, seq, digest, chain := chained(chain, digest), origin],
-                )
-                db.execute("INSERT INTO texts SELECT ?, json FROM texts WHERE row = ?", [copy.lastrowid, row])
-            db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [len(rows), chain, queue])
-            added += len(rows)
+def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain]) -> int:
+    """Adds again the rows that this disk saved in each order's legs, once. Returns how many.
+
+    Those that wait are left out while their order does not stand, as after a release or a restore has undone it.
+    """
+    names = [f"round {order.round} of {order.cluster}, by order {order.number}" for order in orders]
+    standing = f"SELECT id FROM queues WHERE kind = {Kind.RETRAINED} AND name IN (SELECT value FROM json_each(?))"
+    for change in (
+        f"state = {Row.DROPPED}, position = -1 WHERE origin AND +state <= {Row.SKIPPED} AND queue NOT IN ({standing})",
+        f"state = {Row.WAITING}, position = NULL WHERE position = -1 AND queue IN ({standing})",
+    ):
+        db.execute(f"UPDATE rows SET {change}", [json.dumps(names)])
+    added = sum(_add_again(db, order, name) for order, name in zip(orders, names, strict=True))
+    # A line whose file has gone, as in a new export, is read from any file that has the same.
+    is_lost = f"""origin AND +state <= {Row.SKIPPED} AND EXISTS
+        (SELECT 1 FROM rows AS its WHERE its.id = rows.origin AND its.{OF_FILES} AND NOT its.{OF_PRESENT_FILES})"""
+    if one(db, f"SELECT 1 FROM rows WHERE {is_lost}"):
+        db.execute(
+            f"""UPDATE rows SET origin = equal FROM (
+                SELECT digest AS wanted, min(id) AS equal FROM rows
+                WHERE {OF_PRESENT_FILES} AND digest IN (SELECT digest FROM rows WHERE {is_lost}) GROUP BY 1
+            ) WHERE digest = wanted AND {is_lost}"""
+        )
     return added
 
 
-def withdraw_retraining(db: sqlite3.Connection, standing: Iterable[pb.Retrain]) -> None:
-    """After a restore: drops the untrained rows of orders that the ledger no longer has."""
-    names = set(map(_name_of, standing))
-    for queue, name in db.execute(f"SELECT id, name FROM queues WHERE kind = {Kind.RETRAINED}").fetchall():
-        if name not in names:
-            drop = f"UPDATE rows SET state = {Row.DROPPED}, position = 0 WHERE queue = ? AND +state < {Row.DROPPED}"
-            db.execute(drop, [queue])
-
-
-def _name_of(order: pb.Retrain) -> str:
-    return f"round {order.round} of {order.cluster}, by order {order.number}"
+def _add_again(db: sqlite3.Connection, order: pb.Retrain, name: str) -> int:
+    if one(db, f"SELECT 1 FROM queues WHERE name = ? AND kind = {Kind.RETRAINED}", name):
+        return 0
+    saved = db.execute(
+        "SELECT task, rows.id, digest, coalesce(origin, rows.id) FROM rows JOIN queues ON queues.id = queue "
+        f"WHERE state = {Row.SAVED} AND cluster = ? AND round = ? AND leg BETWEEN ? AND ? ORDER BY 1, 2",
+        [order.cluster, order.round, order.number, order.last_leg],
+    ).fetchall()
+    for task, rows in groupby(saved, key=lambda row: row[0]):
+        queue = one(
+            db, f"INSERT INTO queues (kind, name, task) VALUES ({Kind.RETRAINED}, ?, ?) RETURNING id", name, task
+        )
+        chain = hashed(name, task)
+        for seq, (_, row, digest, origin) in enumerate(rows):
+            new = "INSERT INTO rows (queue, seq, digest, chain, origin, cluster) VALUES (?, ?, ?, ?, ?, ?) RETURNING id"
+            copy = one(db, new, queue, seq, digest, chain := chained(chain, digest), origin, order.cluster)
+            db.execute("INSERT INTO texts SELECT ?, json FROM texts WHERE row = ?", [copy, row])
+        db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [seq + 1, chain, queue])
+    return len(saved)

@@ -8,7 +8,7 @@ from itertools import groupby
 from typing import NamedTuple
 
 from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
-from fleettune.device.examples.database import Files, Kind, Row, hashed, one
+from fleettune.device.examples.database import AMONG, Files, Kind, Row, hashed, one
 
 KEPT_LEGS = 32
 """The latest unfinished ones. A replica may have the first rows of any of them."""
@@ -43,19 +43,17 @@ def commit_leg(db: sqlite3.Connection, leg: LegRows | None) -> None:
 
 def note_rows(db: sqlite3.Connection, leg: LegRows) -> None:
     """Keeps the order of a leg's rows until the device is past them, for `taught_rows`."""
-    new = "INSERT OR REPLACE INTO legs SELECT ?, position + ?, ? FROM device"
-    db.execute(new, [leg.number, len(leg.rows), json.dumps(leg.rows)])
+    new = "INSERT OR REPLACE INTO legs SELECT ?, position + ?, ?, ? FROM device"
+    db.execute(new, [leg.number, len(leg.rows), json.dumps(leg.rows), json.dumps(leg.held_back)])
     db.execute(f"DELETE FROM legs WHERE number NOT IN (SELECT number FROM legs ORDER BY 1 DESC LIMIT {KEPT_LEGS})")
 
 
-def taught_rows(db: sqlite3.Connection, leg: int, examples: int) -> list[int]:
-    """Those of that leg's first so many rows that still wait."""
-    found = db.execute(
-        "SELECT value FROM legs CROSS JOIN json_each(legs.rows) CROSS JOIN rows ON rows.id = value "
-        f"WHERE number = ? AND key < ? AND +state = {Row.WAITING} ORDER BY key",
-        [leg, examples],
-    )
-    return [row for (row,) in found]
+def taught_rows(db: sqlite3.Connection, leg: int, examples: int) -> tuple[list[int], list[int]]:
+    """Those that still wait of that leg's first so many rows, and of those that it was to hold back."""
+    stored = db.execute("SELECT rows, held_back FROM legs WHERE number = ?", [leg]).fetchone() or ("[]", "[]")
+    waiting = f"SELECT id FROM rows WHERE {AMONG} AND +state = {Row.WAITING} ORDER BY id"
+    taught = [row for (row,) in db.execute(waiting, [json.dumps(json.loads(stored[0])[:examples])])]
+    return taught, [row for (row,) in db.execute(waiting, stored[1:]) if taught]
 
 
 def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:

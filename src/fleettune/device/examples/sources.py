@@ -1,5 +1,6 @@
 """Where a device's examples come from: files of JSON, or any iterable."""
 
+import hashlib
 import logging
 import os
 import re
@@ -37,6 +38,8 @@ class Source:
     read_numbered: Callable[[], Numbered] | None = None
     """As `read`, with each record's line, if those are not simply 1, 2, 3 and so on."""
     fields: Fields = NO_FIELDS
+    checksum: Callable[[], bytes | None] = lambda: None
+    """Of its bytes, if it has any. While that stays the same, it need not be parsed again."""
 
     def numbered(self, fields: Fields | None = None) -> Numbered:
         """The records in our names, by its own fields unless others are given."""
@@ -52,6 +55,7 @@ def jsonl_source(path: Path, name: str = "", fields: Fields = NO_FIELDS) -> Sour
         has_moved=_watch(path),
         read_numbered=numbered,
         fields=fields,
+        checksum=partial(_checksum, path),
     )
 
 
@@ -59,7 +63,7 @@ def folder_sources(folder: Path, fields: Fields = NO_FIELDS) -> list[Source]:
     """A folder's data files at any depth, the oldest first, each once. Reading those of other formats fails."""
     paths = filter(is_data_file, files_in(folder))
     paths_of = defaultdict[object, list[Path]](list)
-    for path in sorted(paths, key=lambda path: (_written_at(path), os.path.islink(path), path)):  # noqa: PTH114
+    for path in sorted(paths, key=lambda path: (written_at(path), os.path.islink(path), path)):  # noqa: PTH114
         paths_of[_identity(path)].append(path)
     if not paths_of:
         log.warning("%s has no .jsonl or .json file to train on.", folder)
@@ -104,7 +108,7 @@ def is_data_file(path: Path) -> bool:
     return bool(_JSON_FILE.fullmatch(path.name) or is_table(path) or is_other_format(path) or os.path.isdir(path))  # noqa: PTH112
 
 
-def _written_at(path: Path) -> int:
+def written_at(path: Path) -> int:
     with suppress(OSError):  # reading it will say what is wrong
         return path.stat().st_mtime_ns
     return 0
@@ -133,6 +137,13 @@ def _watch(path: Path) -> Callable[[], bool]:
         return True
 
     return has_moved
+
+
+def _checksum(path: Path) -> bytes | None:
+    if not path.is_file():
+        return None
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").digest()
 
 
 def _read(path: Path) -> Numbered:

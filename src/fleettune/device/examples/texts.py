@@ -5,15 +5,13 @@ import logging
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from fleettune.device.examples.database import Database, Kind, signed
+from fleettune.device.examples.database import AMONG, Database, Kind, one, signed
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import why_unreadable
 from fleettune.device.examples.sources import Source
 from fleettune.model.shapes import Example, example_of
 
 log = logging.getLogger(__name__)
-
-AT_ONCE = 64
 
 
 class Text(NamedTuple):
@@ -37,17 +35,16 @@ class Texts:
         self._lines: Iterator[tuple[int, Example]] = iter(())
 
     def of(self, rows: Sequence[int]) -> Iterator[Text]:
-        for start in range(0, len(rows), AT_ONCE):
-            with self._database.reading() as db:
-                found = db.execute(
-                    """SELECT rows.id, kind, name, task, rows.digest, rows.chain, json,
-                        coalesce(origin.queue, rows.queue), coalesce(origin.seq, rows.seq)
-                    FROM rows JOIN queues ON queues.id = rows.queue LEFT JOIN texts ON row = rows.id
-                    LEFT JOIN rows AS origin ON origin.id = rows.origin
-                    WHERE rows.id IN (SELECT value FROM json_each(?)) ORDER BY rows.id""",
-                    [json.dumps(list(rows[start : start + AT_ONCE]))],
-                ).fetchall()
-            for row, kind, name, task, digest, chain, stored, queue, seq in found:
+        """In the order of their sources, which a retrained row takes from its origin."""
+        with self._database.reading() as db:
+            for row, kind, name, task, digest, chain, queue, seq in db.execute(
+                f"""SELECT rows.id, kind, name, task, rows.digest, rows.chain, origin.queue, coalesce(origin.seq, 0)
+                FROM rows JOIN queues ON queues.id = rows.queue
+                LEFT JOIN rows AS origin ON origin.id = coalesce(rows.origin, rows.id)
+                WHERE {AMONG} ORDER BY rows.origin IS NULL, coalesce(rows.origin, rows.id)""",
+                [json.dumps(list(rows))],
+            ).fetchall():
+                stored = kind != Kind.FILE and one(db, "SELECT json FROM texts WHERE row = ?", row)
                 line, example = (seq + 1, _example_in(stored)) if stored else self._line(queue, seq)
                 if example and signed(digest_of(example)) != digest:
                     example = None

@@ -35,7 +35,8 @@ class Sketcher:
     def total(self, examples: Sequence[Tokens], noise_D: np.ndarray) -> np.ndarray:
         """The sum of their vectors and the noise. Each part of a vector has the length that `wire.NORMS_D` gives."""
         prompts, answers = zip(*map(_prompt_and_answer, examples), strict=True)
-        answer_EA, prompt_EP = map(np.stack, zip(*map(self._sketch, answers, prompts), strict=True))
+        answer_EA = self._answers_of(answers, prompts)
+        prompt_EP = self._prompts.sums([each[-TOKENS:] for each in prompts], np.ones(1, np.float32))
         total_D = noise_D.copy()
 
         def add(part: slice, rows: np.ndarray) -> np.ndarray:
@@ -61,16 +62,13 @@ class Sketcher:
     def forms(self, examples: Sequence[Tokens]) -> np.ndarray:
         """E x F: the `wire.OWN_FORM` of each one's vector. It has no noise either."""
         prompts, answers = zip(*map(_prompt_and_answer, examples), strict=True)
-        parts = np.stack(list(map(self._answer, answers, prompts))), *_lengths(answers, prompts)
+        parts = self._answers_of(answers, prompts), *_lengths(answers, prompts)
         return np.hstack(list(map(_unit, parts))) * wire.NORMS_D[wire.OWN_FORM]
 
-    def _sketch(self, answer_T: np.ndarray, prompt_T: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-        return self._answer(answer_T, prompt_T), _unit(self._prompts.of(prompt_T[-TOKENS:]).sum(axis=0))
-
-    def _answer(self, answer_T: np.ndarray, prompt_T: np.ndarray) -> np.ndarray:
-        answer_T, prompt_T = answer_T[:TOKENS], prompt_T[-TOKENS:]
-        weights_T = np.where((answer_T[:, None] == prompt_T).any(axis=1), COPIED, 1.0)
-        return _unit(weights_T @ self._answers.of(answer_T))
+    def _answers_of(self, answers: Sequence[np.ndarray], prompts: Sequence[np.ndarray]) -> np.ndarray:
+        answers = [each[:TOKENS] for each in answers]
+        copied = [(own[:, None] == prompt[-TOKENS:]).any(axis=1) for own, prompt in zip(answers, prompts, strict=True)]
+        return self._answers.sums(answers, np.where(np.concatenate(copied), COPIED, 1.0))
 
 
 def labels_of(examples: Sequence[Tokens]) -> np.ndarray:
@@ -104,8 +102,13 @@ class _Rows:
         bits = np.random.PCG64(seed).random_raw((model_width, width))
         self._projection_DP = np.where(bits & np.uint64(1), np.float32(1), np.float32(-1))
 
-    def of(self, tokens_T: np.ndarray) -> np.ndarray:
-        return _unit(self._weight.rows(tokens_T) - self._mean_D) @ self._projection_DP
+    def sums(self, texts: Sequence[np.ndarray], weights_T: np.ndarray) -> np.ndarray:
+        """The direction of each text's weighted sum of rows. A token's row is fetched once for all of them."""
+        tokens_U, places_T = np.unique(np.concatenate(texts), return_inverse=True)
+        pieces = np.split(tokens_U, range(TOKENS, len(tokens_U), TOKENS))
+        rows_UP = np.vstack([_unit(self._weight.rows(each) - self._mean_D) @ self._projection_DP for each in pieces])
+        starts_E = np.cumsum([0, *map(len, texts[:-1])])
+        return _unit(np.add.reduceat(weights_T[:, None] * rows_UP[places_T], starts_E))
 
 
 def _prompt_and_answer(example: Tokens) -> tuple[np.ndarray, np.ndarray]:

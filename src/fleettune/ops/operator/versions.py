@@ -82,7 +82,7 @@ def in_words(review: Review, task: str) -> str:
         "overruled": ("released by the operator", ""),
         "withdrawn": ("withdrawn by a rollback", ""),
     }.get(review.outcome, (review.outcome, ""))
-    again = f"`fleettune retrain {task} --round {review.round}`"
+    again = f"`fleettune retrain {task}`"
     aside = f" {review.set_aside:,} examples were set aside: {again} trains them again." if review.set_aside else ""
     dissent = f" But {review.dissent}." if review.dissent else ""
     return f"Version {review.version} of {task} is {verdict}: {review.why}.{dissent}{aside}{advice}"

@@ -69,7 +69,7 @@ def _causes(unsure: int, rewritten: int) -> Iterator[str]:
         yield (
             f"{rewritten:,} equal saved lines of a file that was rewritten: start the device with `--files replace` if "
             "each rewrite is new data, or `--files unique` if equal lines are one example. If the file was only "
-            "edited or mended, run `fleettune queue drop` there."
+            "edited, run `fleettune queue drop` there."
         )
     if unsure > rewritten:
         yield (

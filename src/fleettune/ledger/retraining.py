@@ -1,0 +1,43 @@
+"""The operator's orders to train again what a hold or a rollback has set aside."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from fleettune.ledger.records import Retrain
+from fleettune.ledger.state import Cluster, State
+
+
+def order(state: State, record: Retrain, kept_rounds: int) -> str | None:
+    """Returns why not. It replaces any earlier order for that cluster and round."""
+    oldest = state.round.number - kept_rounds + 1
+    if record.cluster not in state.clusters:
+        return f"there is no cluster {record.cluster}"
+    if not max(1, oldest) <= record.round <= state.round.number - state.round.open:
+        return f"round {record.round} is not one of the last {kept_rounds} that have closed"
+    if record.round <= state.upgraded_in:
+        how = "give its files to `fleettune add` on each device"
+        return f"devices did not note which examples a round had until the upgrade, so for round {record.round}, {how}"
+    stints_then = (each for each in state.clusters[record.cluster].stints if each.round == record.round)
+    if not any(each.examples and each.why_set_aside for each in stints_then):
+        return f"no example that {record.cluster} saved in round {record.round} has been set aside"
+    if unknown := set(record.except_devices) - state.devices.keys():
+        return f"there is no device {min(unknown)}"
+    kept = {number: order for number, order in state.retrains.items() if order.round >= oldest}
+    same = (number for number, order in kept.items() if (order.cluster, order.round) == (record.cluster, record.round))
+    state.retrains = kept | {next(same, state.number): record}
+    return None
+
+
+def standing(state: State, device: str) -> Iterator[tuple[Retrain, range]]:
+    """The device's orders, once for each stint that is still set aside, with the numbers that its legs may have."""
+    for each in (each for each in state.retrains.values() if device not in each.except_devices):
+        for stint, following in pairwise(state.clusters[each.cluster].stints):
+            if stint.round == each.round and stint.examples and stint.why_set_aside:
+                yield each, range(stint.began_in, following.began_in)
+
+
+def last_set_aside(cluster: Cluster) -> list[int]:
+    """The rounds whose examples were set aside most lately."""
+    stints = [each for each in cluster.stints if each.examples and each.why_set_aside]
+    latest = max((each.set_aside_in for each in stints), default=0)
+    return sorted({each.round for each in stints if each.set_aside_in == latest})
