@@ -127,3 +127,15 @@ async def test_a_device_gains_no_lone_step_by_being_slow(monkeypatch):
     async with running(cluster.stepper.run()):
         await cluster.until(lambda: cluster.ended)
     assert not cluster.steps
+
+
+@pytest.mark.parametrize("terms", [{"quorum": 2}, {"is_rehearsal": True}], ids=["too few", "only rehearsal"])
+async def test_a_replay_is_no_company_and_goes_on_beside_a_step_that_lacks_it(terms):
+    cluster = Cluster("ann", "bob")
+    cluster.write(cluster.replica_update(cluster.assign("ann")))
+    replay = cluster.assign("ann", is_replay=True)
+    cluster.assign("bob", **terms)
+    async with running(cluster.stepper.run()):
+        await cluster.until(lambda: cluster.calls > 5)
+        (stored,) = (await cluster.stepper.snapshot()).legs
+    assert not cluster.steps and (stored.leg, stored.pull) == (replay.number, 0) and len(stored.steps) > 1

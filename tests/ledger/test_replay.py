@@ -2,7 +2,6 @@
 
 import pytest
 
-from fleettune.aggregator.quorum import is_mixed
 from fleettune.ledger import lineage, replay
 from fleettune.ledger import records as r
 from fleettune.ledger.state import Leg
@@ -54,9 +53,3 @@ def test_a_replay_outlasts_another_devices_revocation():
     night.hand_in(night.assign("b"), 0)
     night.write(r.Revoke("b"))
     assert replay.due(night.state, night.state.devices["a"]).unsaved == 16
-
-
-def test_a_replay_needs_no_company_and_is_none():
-    night, _ = cut_off()
-    again, new = night.assign("a", is_replay=True).assignment, night.assign("b", quorum=2).assignment
-    assert is_mixed([again]) and not is_mixed([new, again]) and not is_mixed([new], beside=[again])

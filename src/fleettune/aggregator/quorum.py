@@ -14,9 +14,6 @@ def is_mixed(own: Collection[Assignment], beside: Collection[Assignment] = ()) -
 
     `beside` are those of other lanes' passes that go into the replica just before or after this step.
     """
-    own, beside = ([each for each in legs if not each.is_replay] for legs in (own, beside))
-    if not own:  # replays move nothing, so they need no company, and are none
-        return True
     devices = {each.device for each in chain(own, beside)}
     rehearsers = {each.device for each in chain(own, beside) if each.is_rehearsal}
     has_new_work = not all(each.is_rehearsal for each in chain(own, beside))

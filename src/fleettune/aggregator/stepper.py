@@ -60,8 +60,7 @@ class SteppingLeg:
 
     def tokens_for(self, counted: CountedPass) -> float:
         """A step's length goes by its tokens, so they come from nothing that the device can inflate."""
-        assignment = self.leg.assignment
-        return (counted.examples + counted.repeats) * assignment.replica_weight * assignment.answer_tokens
+        return (counted.examples + counted.repeats) * self.leg.assignment.weight * self.leg.assignment.answer_tokens
 
 
 class Fork(NamedTuple):
@@ -403,7 +402,11 @@ class Stepper:
         lane.delivered = weights, had | audience if total.workers == len(workers) else set()
         for counted in total.passes:
             legs[counted.leg].counted += 1
-            gathered.passes.append((legs[counted.leg], counted, step.number))
+            if legs[counted.leg].leg.assignment.is_replay:  # it adds nothing, so it is no company and waits for none
+                async with self._fixed:
+                    self._unstored[legs[counted.leg]].append((counted, step.number))
+            else:
+                gathered.passes.append((legs[counted.leg], counted, step.number))
             device, turnaround_s = legs[counted.leg].leg.assignment.device, total.turnarounds_s.get(counted.leg, 0.0)
             self._strikes[device] = lanes.strikes_after(self._strikes[device], turnaround_s > self._straggling_s)
         self._turnarounds_s |= {legs[number].leg.assignment.device: s for number, s in total.turnarounds_s.items()}
@@ -437,7 +440,7 @@ class Stepper:
 
         for each, counted, number in gathered.passes:
             self._unstored[each].append((counted, number))
-            self._pulls[each.leg.assignment.device] += each.leg.assignment.replica_weight * counted.examples
+            self._pulls[each.leg.assignment.device] += each.leg.assignment.weight * counted.examples
             each.examples += counted.examples
         if gathered.gradient is not None and gathered.gradient.any():
             self._had_gradient = True

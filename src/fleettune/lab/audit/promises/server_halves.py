@@ -49,11 +49,14 @@ def _check_stored_first(evidence: Evidence, saved: lines.Update) -> Findings:
 
 
 def _check_steps_once(evidence: Evidence) -> Findings:
-    """A step changes the weights once, so all its legs are in one update."""
+    """A step changes the weights once, so all its legs are in one update. A replay's passes take no part in it."""
+    replays = {number for number, leg in evidence.legs.items() if leg.is_replay}
     seen: dict[tuple[str, int, int], lines.ReplicaUpdate] = {}
     latest: dict[str, lines.ReplicaUpdate] = {}
     for update in evidence.ledger.of(lines.ReplicaUpdate):
-        if not (steps := {(update.cluster, update.replica, step) for each in update.legs for step in each.steps}):
+        taught = (step for each in update.legs if each.leg not in replays for step in each.steps)
+        steps = {(update.cluster, update.replica, step) for step in taught}
+        if not any(each.steps for each in update.legs):
             yield Breach(f"{update.update} changes the server half, and names no step", [update])
         if again := next((seen[step] for step in steps if step in seen), None):
             yield Breach(f"{update.update} goes over steps that its replica had saved already", [again, update])
