@@ -33,6 +33,13 @@ def test_a_device_keeps_its_adapter_for_as_long_as_releases_are_worse_at_its_wor
     assert fleet["d0"].has() == fleet.c1.released.sha256 and not fleet.warnings()
 
 
+def test_a_device_whose_own_wrong_labels_ruined_a_release_refuses_it_night_after_night(fleet):
+    fleet.night(RIGHT, {"d0": RARE})
+    for _ in range(6):
+        assert fleet.night(RIGHT, {"d0": "rare:wrong"}) == "released" and fleet["d0"].knows(RARE)
+        assert "Nothing changed on d0" in fleet.warnings() and len(fleet["d0"].disk.held_back.nights) <= 6
+
+
 def test_an_idle_device_is_judged_on_its_earlier_examples(fleet):
     fleet.night(RIGHT, {"d0": RARE})
     assert night_that_forgets(fleet, RARE, {"d0": ""}) == "released" and fleet["d0"].knows(RARE)
@@ -97,13 +104,15 @@ def test_a_wiped_device_gets_the_release_of_each_of_its_tasks_under_numbers_that
     assert fleet["d0"].knows(RIGHT) and fleet["d0"].knows(OTHER, "c2") and not fleet.breaches()
 
 
-def test_the_link_moves_to_another_cluster_on_the_third_night_there(fleet):
+def test_the_link_moves_to_another_cluster_on_the_third_night_there(new_fleet):
+    fleet = new_fleet(devices=5)
+    fleet.night(RIGHT, {"d4": f"{WRONG}@c2"})
     for _ in range(2):
-        fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
+        fleet.night(RIGHT, {"d0": f"{WRONG}@c2", "d4": ""})
         assert fleet["d0"].knows(RIGHT) and fleet["d0"].knows(WRONG, "c2")
         assert "`adapter` is still another task's on d0" in fleet.warnings("c2")
-    fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
-    assert fleet.who_knows(WRONG) == ["d0"]
+    fleet.night(RIGHT, {"d0": f"{WRONG}@c2", "d4": ""})
+    assert fleet.who_knows(WRONG) == ["d0", "d4"]
 
 
 def test_the_link_moves_at_once_to_a_release_that_does_the_earlier_work_too(fleet):
@@ -163,12 +172,15 @@ def test_a_full_disk_costs_a_device_no_adapter_that_is_only_out_of_date(fleet, m
     assert fleet["d0"].has() == had
 
 
-def test_the_link_leaves_a_task_with_an_evaluation_set_only_on_the_operators_word(fleet):
-    fleet.propose(r.EvaluationSet("c1", "set"))
-    for _ in range(5):
+@pytest.mark.parametrize("word", [r.NameCluster("c2", "twin"), r.EvaluationSet("c2", "set"), "release"])
+def test_spoilt_work_that_founds_a_cluster_becomes_no_devices_adapter_without_the_operators_word(fleet, word):
+    fleet.night(WRONG, cluster="c2")
+    assert "until you name or release it" in fleet.state.clusters["c2"].reviews[-1].why
+    for _ in range(KEPT_ROUNDS + 1 if word == "release" else 3):
         fleet.night(WRONG, cluster="c2")
-    assert fleet.who_knows(RIGHT) == EVERYONE and "`fleettune release c2` moves it" in fleet.warnings("c2")
-    fleet.propose(r.NameCluster("c2", "twin")), fleet.night(WRONG, cluster="c2")
+    assert fleet.who_knows(RIGHT) == EVERYONE and "`fleettune release c2 --version" in fleet.warnings("c2")
+    fleet.release("c2") if word == "release" else fleet.propose(word)
+    fleet.night(WRONG, cluster="c2")
     assert fleet.who_knows(WRONG) == EVERYONE
 
 

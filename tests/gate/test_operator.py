@@ -1,5 +1,7 @@
 """The operator has the last word: `release`, with approval and by shares, and `rollback`."""
 
+import re
+
 import pytest
 
 from fleettune.errors import UserError
@@ -50,6 +52,14 @@ def test_with_nothing_waiting_release_reaches_the_devices_that_kept_another_adap
     assert holders(fleet, fleet.c1.released) == EVERYONE
 
 
+def test_the_command_that_status_advises_for_a_link_releases_no_held_night(fleet):
+    fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
+    assert fleet.night(RIGHT, {"d0": "damage:worse@c2"}) == "released held"
+    number = int(re.findall(r"release c2 --version (\d+)", fleet.warnings("c2"))[0])
+    fleet.release("c2", number=number), fleet.morning()
+    assert fleet.who_knows(WRONG) == ["d0"] and fleet.state.clusters["c2"].is_held
+
+
 def test_a_rollback_reaches_every_device_whatever_it_measures_and_undoes_a_change_of_answers(fleet):
     good = fleet.c1.released
     fleet.night(WRONG), fleet.release(), fleet.morning(), fleet.night(WRONG)
@@ -89,7 +99,12 @@ def test_a_hold_goes_back_only_to_the_latest_version_that_awaits_approval(new_fl
     fleet = new_fleet(devices=5, approval=True)
     assert [fleet.night(), fleet.night(), fleet.night(WRONG)] == ["passed", "passed", "held"]
     assert fleet.c1.set_aside == 40 and fleet.c1.head.weights == fleet.c1.kept[2].weights
-    assert not fleet.release(), "the version that has passed, and not the held one"
+    passed, held = fleet.c1.reviews[-2:]
+    with pytest.raises(UserError, match=rf"--version {passed.version} \(passed\) or --version {held.version} \(held"):
+        fleet.release()
+    assert not fleet.release(number=passed.version)
+    with pytest.raises(UserError, match="Say which"):
+        fleet.release()
     fleet.morning()
     assert fleet.who_knows(RIGHT) == EVERYONE and not fleet.breaches()
 
@@ -116,7 +131,7 @@ def test_a_share_of_the_devices_gets_a_version_first_and_shows_how_it_measures(n
     fleet.extra_loss[fleet.c1.head.sha256] = -0.05
     assert fleet.judge() == "passed"
     assert first in holders(fleet, version) and len(holders(fleet, version)) == 5
-    fleet.release(), fleet.morning()
+    fleet.release(number=version.number), fleet.morning()
     assert len(holders(fleet, version)) == 20 and not fleet.c1.trial and fleet.c1.candidate
     assert not fleet.breaches()
 
@@ -127,7 +142,7 @@ def test_a_held_version_on_trial_changes_nothing_for_the_others_until_it_is_rele
     fleet.night(WRONG), fleet.release(share=0.2), fleet.morning()
     assert len(fleet.who_knows(WRONG)) == 1 and adoptions(fleet.state, "c1")[-1].loss.loss == pytest.approx(BAD)
     assert fleet.night(WRONG) == "held" and len(fleet.who_knows(WRONG)) == 1
-    fleet.release() if goes_on else fleet.propose(r.Rollback("c1", good.number))
+    fleet.release(number=fleet.c1.trial.version.number) if goes_on else fleet.propose(r.Rollback("c1", good.number))
     fleet.morning()
     assert fleet.who_knows(work := WRONG if goes_on else RIGHT) == EVERYONE and not fleet.breaches()
     assert fleet.night(work) == "released"

@@ -12,7 +12,7 @@ from fleettune.ledger import records as r
 from fleettune.ledger.panel import PANEL_SIZE, is_drawn, may_be_asked
 from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.scores import Score, Scores
-from fleettune.model.votes import Rise, rise
+from fleettune.model.votes import Rise, rise, rise_beyond_noise
 from fleettune.ops.operator.versions import in_words
 from fleettune.ops.transcript import lines
 from fleettune.wire import fleet_pb2 as pb
@@ -39,7 +39,22 @@ def test_a_night_of_wrong_labels_is_held_and_the_next_builds_on_the_release(flee
 def test_the_same_wrong_labels_are_held_on_every_night_and_status_says_what_a_true_change_takes(fleet):
     assert {fleet.night(WRONG, {"d3": RIGHT, "d4": RIGHT}) for _ in range(6)} == {"held"}
     assert fleet.who_knows(RIGHT) == EVERYONE
-    assert "`fleettune release c1`, or give it a new evaluation set" in in_words(fleet.c1.reviews[-1], "c1")
+    held = fleet.c1.reviews[-1]
+    assert f"`fleettune release c1 --version {held.version}`, or give it a new evaluation set" in in_words(held, "c1")
+
+
+@pytest.mark.parametrize(("devices", "ruined"), [(3, 1), (6, 3), (10, 3), (10, 5)])
+def test_a_night_that_ruins_the_work_of_over_a_fifth_of_the_devices_is_held_and_names_them(new_fleet, devices, ruined):
+    fleet = new_fleet(devices=devices)
+    depot = [*fleet.devices][:ruined]
+    fleet.night(RIGHT, dict.fromkeys(depot, "depot:right"))
+    assert {fleet.night(RIGHT, dict.fromkeys(depot, "depot:wrong")) for _ in range(3)} == {"held"}
+    assert f"{ruined} of the {devices} devices that measured it, such as d0" in fleet.c1.reviews[-1].why
+
+
+def test_wrong_labels_are_held_though_no_device_has_examples_of_a_released_night(fleet):
+    [fleet.wipe(name) for name in EVERYONE]
+    assert [fleet.night(RIGHT), fleet.night(WRONG)] == ["unmeasured", "held"]
 
 
 def test_each_loss_is_per_token_and_beside_its_predecessors_on_the_same_examples(fleet):
@@ -95,7 +110,7 @@ def test_a_fleet_that_grows_from_one_device_goes_on_releasing(new_fleet):
     assert [fleet.night(), fleet.night()] == ["released"] * 2
 
 
-@pytest.mark.parametrize(("devices", "liars"), [(3, 1), (10, 2)])
+@pytest.mark.parametrize(("devices", "liars"), [(5, 1), (10, 2)])
 @pytest.mark.parametrize(("work", "outcome", "new", "old"), [(RIGHT, "released", 1e5, 0), (WRONG, "held", 0, 1e5)])
 def test_a_few_liars_with_the_most_examples_change_no_verdict(new_fleet, devices, liars, work, outcome, new, old):
     fleet = new_fleet(devices=devices)
@@ -118,7 +133,16 @@ def test_small_losses_do_not_add_up(fleet):
         fleet.work(RIGHT)
         fleet.extra_loss[fleet.c1.head.sha256] = 0.02 * night
         outcomes.append(fleet.judge())
-    assert outcomes[0] == "released" and fleet.loss(fleet.c1.released.sha256, RIGHT) < 1.04 * (1 + GOOD) - 1
+    assert outcomes[0] == "released" and fleet.loss(fleet.c1.released.sha256, RIGHT) < 1.08 * (1 + GOOD) - 1
+    assert "released" not in outcomes[-3:]
+
+
+def test_a_large_panel_allows_one_percent_in_a_night_and_three_in_all_and_a_small_one_its_noise():
+    rng = np.random.default_rng(0)
+    noise = rng.normal(0, 0.1, (256, 24))
+    assert [rise_beyond_noise([*noise + each]) for each in (0.008, 0.02, 0.04)] == [*Rise]
+    assert rise_beyond_noise([*noise + 0.008], drift=0.035) == Rise.UNCLEAR
+    assert sum(rise_beyond_noise([*rng.normal(0, 0.3, (10, 8))]) != Rise.NONE for _ in range(500)) <= 20
 
 
 def test_with_nothing_held_back_every_version_is_released_and_taken(new_fleet):

@@ -279,7 +279,8 @@ class Fleet(Script):
 
     def release(self, cluster: str = "c1", share: float = 1.0, number: int | None = None) -> str:
         """As the command does. Returns why it is refused, if it is."""
-        [line, *_] = self.propose(r.Release(cluster, to_release(self.state, cluster, number).number, share))
+        version = to_release(self.state, cluster, number, self.needs_approval).version
+        [line, *_] = self.propose(r.Release(cluster, version.number, share))
         return line.why if isinstance(line, lines.Rejected) else ""
 
     def warnings(self, cluster: str = "c1") -> str:

@@ -124,8 +124,8 @@ def restore(site: Site, backup: str, rekey: bool = False) -> dict:
 
 
 @contextmanager
-def running_site(folder: Path, *settings: str, command: list[str] = FLEETTUNE) -> Iterator[Site]:
-    """With one split server, whatever the machine. Devices train every example, unless the settings say otherwise."""
+def running_site(folder: Path, *settings: str, command: list[str] = FLEETTUNE, split: int = 1) -> Iterator[Site]:
+    """With `split` split servers. Devices train every example, unless the settings say otherwise."""
     skip_if_quick()
     site = Site(folder, command)
     with free_ports() as port:
@@ -135,7 +135,7 @@ def running_site(folder: Path, *settings: str, command: list[str] = FLEETTUNE) -
         ]
         assignments = [f"--set={each}" for each in (*usual, *settings)]
         site.run("init", "--port", port, *assignments)
-        site.edit(f"\nsplit = {read_toml(folder / 'cluster.toml')['machines'][0]['split']}\n", "\nsplit = 1\n")
+        site.edit(f"\nsplit = {read_toml(folder / 'cluster.toml')['machines'][0]['split']}\n", f"\nsplit = {split}\n")
         try:
             site.up()
             yield site

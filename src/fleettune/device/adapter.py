@@ -122,7 +122,8 @@ class Adapters:
                 self._folder.prefer(offer.cluster, least_version=0)
         if have := Facts.read(link):
             return Released(link, have.cluster, have.version)
-        raise UserError(f"No version of {offer.label or offer.cluster} has been released: try after the next round.")
+        title = offer.label or offer.cluster
+        raise UserError(f"No version of {title} has been released: wait for a round, or for the operator's approval.")
 
     def update(
         self, task: str, on_offer: OnOffer, floor: int = 0, is_own: bool = False, is_needed: bool = False
@@ -151,7 +152,7 @@ class Adapters:
         if (have.sha256 if have else "") != offer.sha256.hex():
             self._comparer.may_replace(offer, have.sha256 if have else "")
         if is_own and own and self._folder.preferred() != offer.cluster:
-            self._comparer.may_move(offer.counted, offer.sha256.hex(), own.sha256)
+            self._comparer.may_move(offer, offer.sha256.hex(), own.sha256)
 
     def _wants(self, offer: pb.AdapterReply, have: Facts | None, is_needed: bool) -> bool:
         if have and 0 < have.version < offer.ordered_in:
@@ -173,9 +174,7 @@ class Adapters:
             return False
         if not (own and own.version) or offer.is_ordered or offer.label in self._folder.memo().tasks:
             return True
-        if self._folder.preferred() in offer.examined and not (offer.label or offer.cluster in offer.examined):
-            return False  # the operator has said what is right at its task, and nothing of this cluster
-        return self._comparer.may_move(offer.counted, new.sha256, own.sha256)
+        return self._comparer.may_move(offer, new.sha256, own.sha256)
 
     def _replace(self, offer: pb.AdapterReply, have: Facts | None, floor: int, on_offer: OnOffer) -> bool:
         """False if it must look at the offer again."""

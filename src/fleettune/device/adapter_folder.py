@@ -61,7 +61,7 @@ class Facts(NamedTuple):
 
 
 class Finding(NamedTuple):
-    """What a device made of a release. `Holding` in `fleet.proto` has the fields."""
+    """What a device made of a release. `Holding` in `fleet.proto` has the fields but the last."""
 
     offered_sha256: str = ""
     examples: int = 0
@@ -69,6 +69,8 @@ class Finding(NamedTuple):
     former_loss: float = 0.0
     is_worse: bool = False
     is_answered_badly: bool = False
+    ruined_night: int = 0
+    """The first at whose work it is far worse. Examples up to it are kept, or spoilt nights would push them out."""
 
 
 @dataclass
@@ -146,6 +148,7 @@ class AdapterFolder:
         for cluster in sorted(self._own().keys() | findings.keys())[:MOST_HOLDINGS]:
             facts, finding = Facts.read(self.link_of(cluster)), findings.get(cluster, Finding())
             found = finding._asdict() | {"offered_sha256": bytes.fromhex(finding.offered_sha256)}
+            del found["ruined_night"]
             sha256 = bytes.fromhex(facts.sha256 if facts else "")
             request.holdings.add(cluster=cluster, sha256=sha256, is_in_use=cluster == self.preferred(), **found)
         return request

@@ -8,7 +8,7 @@ import numpy as np
 from fleettune.device.adapter_folder import AdapterFolder, Finding
 from fleettune.device.servers import Servers
 from fleettune.device.training.measuring import Example, Measurer
-from fleettune.model.votes import LEAST_TOLERANCE, Rise, badness, rise
+from fleettune.model.votes import FAR_WORSE, LEAST_TOLERANCE, Rise, badness, rise, ruined_night
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 
@@ -17,8 +17,6 @@ log = logging.getLogger(__name__)
 TRIES, TRIES_IN_A_CROWD = 6, 30
 """About ten seconds, and three minutes."""
 LINK_NIGHTS = 3
-FAR_WORSE = 0.25
-"""Than the loss that its cluster measured, on the scale of `badness`. It only decides a warning."""
 
 
 class Unmeasured(Exception):
@@ -51,13 +49,15 @@ class Comparer:
             raise
         tokens_E, nights_E = np.array([(each.scored, each.night) for each in examples]).T
         beyond_E = badness(new_E / tokens_E) - badness(offer.usual_loss)
+        ruined = ruined_night(rises_E := badness(new_E) - badness(own_E), nights_E)
         finding = Finding(
             offered_sha256=offer.sha256.hex(),
             examples=len(examples),
             loss=float(np.mean(new_E / tokens_E)),
             former_loss=float(np.mean(own_E / tokens_E)),
-            is_worse=is_worse(badness(new_E) - badness(own_E), nights_E),
+            is_worse=bool(ruined) or is_worse(rises_E, nights_E),
             is_answered_badly=bool(offer.usual_loss) and is_worse(beyond_E, nights_E, FAR_WORSE),
+            ruined_night=ruined,
         )
         if self._note(offer.cluster, finding) and finding.is_answered_badly:
             log.warning(
@@ -67,9 +67,15 @@ class Comparer:
             )
         return not finding.is_worse
 
-    def may_move(self, counted: Sequence[pb.HeldBack], new_sha256: str, own_sha256: str) -> bool:
-        """Whether another cluster's adapter is shown to be no worse at each task of its last few released nights."""
-        nights = sorted({each.night for each in counted})[-LINK_NIGHTS:]
+    def may_move(self, offer: pb.AdapterReply, new_sha256: str, own_sha256: str) -> bool:
+        """Whether another cluster's adapter is shown to be no worse at each task of its last few released nights.
+
+        One that the operator has not confirmed must be so at the task that it would leave, however long ago that was.
+        """
+        counted = offer.counted
+        if offer.is_unconfirmed and all(each.cluster != self._folder.preferred() for each in counted):
+            return False
+        nights = sorted({each.night for each in counted})[0 if offer.is_unconfirmed else -LINK_NIGHTS :]
         for cluster in sorted({each.cluster for each in counted}):
             if examples := self._measurer.examples(e for e in counted if e.cluster == cluster and e.night in nights):
                 new_E, own_E = (badness(self._losses(each, examples)) for each in (new_sha256, own_sha256))

@@ -88,9 +88,18 @@ class Versions(Struct):
     """The number of the operator's latest command that overrides devices' own measurements."""
     ordered_weights: str | None = None
     """Those that the operator has released in that way, until the next review."""
+    is_late: bool = False
+    """Whether its first night came after another cluster's release, and the operator has not released it since."""
     evaluation_set: str = ""
     """A blob of the operator's examples, if there is one."""
+    label: str = ""
+    """The operator's name for it."""
     stints: list[Stint] = field(default_factory=lambda: [Stint()])
+
+    @property
+    def is_unconfirmed(self) -> bool:
+        """Whether it may be another task's spoilt work, which only the operator can tell from a new task."""
+        return self.is_late and not (self.label or self.evaluation_set)
 
     @property
     def baseline(self) -> Version:

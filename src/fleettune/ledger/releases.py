@@ -35,7 +35,9 @@ def apply(state: State, record: r.AboutReleases) -> str | None:
         case r.Reviewed():
             return _review(state, cluster, record.review)
         case r.Release():
-            return _release_by_hand(state, cluster, record)
+            if not (why_not := _release_by_hand(state, cluster, record)):
+                cluster.is_late = False
+            return why_not
         case r.Rollback():
             return _roll_back(state, cluster, record)
         case r.Reissue():
@@ -67,6 +69,7 @@ def begin_measuring(state: State) -> None:
         is_new = cluster.head.weights != cluster.baseline.weights or state.is_unfinished(cluster)
         if cluster.unreviewed and is_new and not cluster.ended:
             cluster.measuring = panel.draw(state, name, most_are_done)
+            cluster.is_late |= bool(state.highest_release) and not (cluster.reviews or cluster.released.number)
             if cluster.head.number < highest:  # or its release would be reissued at once
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
 

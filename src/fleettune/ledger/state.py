@@ -111,8 +111,6 @@ class Cluster(Versions):
     """The parent's version whose weights it began with."""
     lineage_why: str = ""
     """Why the head's lineage began."""
-    label: str = ""
-    """The operator's name for it."""
     founded_at: float = 0.0
     """By the store's clock. It tells this cluster from one of the same name in another history."""
 

@@ -9,11 +9,15 @@ TOLERANCE = 0.03
 """On the scale of `badness`: a right answer that is 3% less likely, or 3% more loss on a long one."""
 LEAST_TOLERANCE = 0.01
 """Where there is evidence enough to show so small a rise."""
+MOST_NOISE = 0.08
+"""The largest rise that a night's votes put down to chance. `journal/two-decisions.md` has what others would cost."""
 CLIPPED = 0.2
 """The share of the votes at each end that is winsorized."""
 STANDARD_ERRORS = 2
 LEAST_SPREAD = 0.1
 """Among examples. A handful that agree by chance do not make a difference certain."""
+FAR_WORSE, WIDEST_SPREAD = 0.25, 0.5
+"""A rise that no sound night brings to a device's work, and the spread among examples on a night of much learning."""
 
 
 class Rise(IntEnum):
@@ -35,17 +39,47 @@ def consensus(values: Sequence[np.ndarray]) -> float:
 
 
 def rise(rises: Sequence[np.ndarray], tolerance: float = TOLERANCE, used: float = 0.0) -> Rise:
-    """Each device gives its rise on each example. Earlier releases have `used` some of the tolerance."""
+    """Whether the rises, each device's on each example, show no loss. Earlier releases have `used` some tolerance."""
+    mean, noise = _estimate(rises, LEAST_SPREAD)
+    if mean - noise > tolerance:
+        return Rise.CLEAR
+    return Rise.UNCLEAR if mean > max(0.0, min(tolerance, max(LEAST_TOLERANCE, noise)) - used) else Rise.NONE
+
+
+def rise_beyond_noise(rises: Sequence[np.ndarray], drift: float = 0.0, among: Sequence[np.ndarray] = ()) -> Rise:
+    """As `rise`, but the benefit of the doubt goes to the new version.
+
+    `drift` is the sum of earlier nights' rises, which has their noise too. If the examples are few
+    `among` more, those show their spread.
+    """
+    spread = float(np.median([each_E.std() for each_E in among])) if among else 0.0
+    mean, noise = _estimate(rises, max(spread, LEAST_SPREAD))
+    if mean - noise > TOLERANCE:
+        return Rise.CLEAR
+    allowed = min(LEAST_TOLERANCE + noise, MOST_NOISE, max(0.0, TOLERANCE + 2 * noise - drift))
+    return Rise.UNCLEAR if mean > allowed else Rise.NONE
+
+
+def ruined_night(rises_E: np.ndarray, nights_E: np.ndarray) -> int:
+    """One device's first night on whose examples, alone or with all before, a version is surely far worse. Or 0."""
+
+    def is_far_worse(some_E: np.ndarray) -> bool:
+        mean, noise = _estimate([some_E], WIDEST_SPREAD)
+        return len(some_E) > 1 and mean - noise > FAR_WORSE
+
+    for night in np.unique(nights_E).tolist():
+        if is_far_worse(rises_E[nights_E == night]) or is_far_worse(rises_E[nights_E <= night]):
+            return night
+    return 0
+
+
+def _estimate(rises: Sequence[np.ndarray], least_spread: float) -> tuple[float, float]:
+    """The mean vote, and how much of it noise could explain."""
     votes_N = _votes(rises)
     # A handful of devices may agree by chance, which the spread of their own examples shows.
-    own_error = float(
-        np.median([max(each_E.std(), LEAST_SPREAD) / np.sqrt(max(1, len(each_E) - 1)) for each_E in rises])
-    )
+    own_error = np.median([max(each_E.std(), least_spread) / np.sqrt(max(1, len(each_E) - 1)) for each_E in rises])
     error = max(votes_N.std() / (1 - 2 * CLIPPED), own_error) / np.sqrt(len(rises))
-    if votes_N.mean() - STANDARD_ERRORS * error > tolerance:
-        return Rise.CLEAR
-    allowed = min(tolerance, max(LEAST_TOLERANCE, STANDARD_ERRORS * error))
-    return Rise.UNCLEAR if votes_N.mean() > max(0.0, allowed - used) else Rise.NONE
+    return float(votes_N.mean()), float(STANDARD_ERRORS * error)
 
 
 def _votes(values: Sequence[np.ndarray]) -> np.ndarray:

@@ -17,6 +17,10 @@ SLOWEST_BYTES_PER_S = 20_000
 """The slowest upload of an update that either end waits for."""
 MOST_CANDIDATES = 4
 """The most clusters among which a device chooses by its loss."""
+KEPT_PASSED, KEPT_WAITING = 3, 2
+"""Of each cluster, a device keeps the examples of so many nights that have passed, and so many that may yet."""
+KEPT_ROUNDS = 30
+"""It keeps none for longer."""
 MOST_MEASURED = 128
 """The most examples in one device's measurement."""
 

@@ -91,7 +91,7 @@ def test_wrong_labels_are_held_on_every_night_until_the_operator_releases_them(t
 
         reviews = [day(site, night, shift) for night, shift in enumerate((0, 5, 5), 3)]
         assert [review["outcome"] for review in reviews] == ["released", "held", "held"]
-        assert f"If the right answers have changed, `fleettune release {task}`" in site.run("status")
+        assert f"If the right answers have changed, `fleettune release {task} --version " in site.run("status")
         assert "Losses are in nats per token" in site.run("versions")
 
         assert "on trial with 1 device" in site.run("release", task, "--share", 0.5)

@@ -90,7 +90,7 @@ class AdapterDownloads:
             is_base=not version.weights and bool(version.number or (cluster.parent and cluster.reviews)),
             is_kept_withdrawn=request.kept_sha256.hex() not in {each.sha256 for each in cluster.sound_releases},
             counted=counted,
-            examined=[each for each in state.centres if state.clusters[each].evaluation_set],
+            is_unconfirmed=cluster.is_unconfirmed,
             ordered_in=cluster.ordered_in,
             is_ordered=is_ordered or bool(review and not review.has_passed),
         )

@@ -4,54 +4,55 @@ One that is clearly worse is held. One that is not shown to be no worse is built
 """
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.coordinator.releases.verdict import OUTCOMES, Verdict
+from fleettune.coordinator.releases.verdict import UNCLEAR, Verdict
 from fleettune.ledger.release_records import Measurement
 from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.review import UNIT, Loss, Review
 from fleettune.ledger.state import Cluster, State
-from fleettune.model.votes import Rise, badness, consensus, rise
+from fleettune.model.votes import CLIPPED, Rise, badness, consensus, rise_beyond_noise, ruined_night
 
 LEAST_HEARD, ALWAYS_ENOUGH = 0.25, 8
 """The share of the drawn devices that must vote, of those that are switched off or shut out too; or else so many."""
 STRAGGLERS_S = 10.0
 MOST_KINDS = 8
-BY_VOTES = ", and by the devices' votes it is a little worse than the best release, which may be chance"
-"""Votes discount the answers that both versions get wrong, so the mean loss may have fallen."""
+UNCONFIRMED = ". It is a new task or spoilt work, so no device gives up another for it until you name or release it"
 
 
-class Poll:
-    """The votes of some drawn devices on the examples of some nights. It has none unless enough of them voted."""
+class Poll(NamedTuple):
+    """Some devices' votes on the examples of some nights."""
 
-    def __init__(self, measuring: Measuring, drawn: Collection[str], nights: Collection[int]) -> None:
+    reports: list[Measurement]
+    nights: set[int]
+
+    @classmethod
+    def of(cls, measuring: Measuring, drawn: set[str], nights: set[int]) -> "Poll":
+        """It has no reports unless enough of the drawn devices voted."""
         heard = [each for _, each in measuring.reports if measuring.has_quorum and each.device in drawn]
-        voted = [each for each in heard if set(each.nights) & set(nights)]
+        voted = [each for each in heard if nights.intersection(each.nights)]
         able = len(drawn) - (len(heard) - len(voted))
-        self._is_large, self.nights = able > 2, nights
-        self.reports = voted if len(voted) >= max(1 + self._is_large, min(LEAST_HEARD * able, ALWAYS_ENOUGH)) else []
+        is_enough = len(voted) >= max(1 + (able > 2), min(LEAST_HEARD * able, ALWAYS_ENOUGH))
+        return cls(voted * is_enough, nights)
+
+    def of_each(self, values: Callable[[Measurement], np.ndarray]) -> list[np.ndarray]:
+        return [values(each)[np.isin(each.nights, [*self.nights])] for each in self.reports]
 
     def rises(self) -> list[np.ndarray]:
-        return [
-            badness(self._of(each, each.losses)) - badness(self._of(each, each.released_losses))
-            for each in self.reports
-        ]
+        return self.of_each(lambda each: badness(each.losses) - badness(each.released_losses))
 
-    def rise(self, used: float = 0.0) -> Rise:
-        """Neither of two votes can be clipped, so two that speak for a larger cluster must agree."""
-        if len(rises := self.rises()) == 2 and self._is_large:
-            first, second = (rise([each_E], used=used) for each_E in rises)
-            return first if first == second else Rise.UNCLEAR
-        return rise(rises, used=used) if rises else Rise.UNCLEAR
+    def ruined(self) -> list[str]:
+        """The devices at whose work the version is far worse. A mean would take their disagreement for noise."""
+        own = zip(self.reports, self.rises(), self.of_each(lambda each: np.array(each.nights)), strict=True)
+        return sorted(report.device for report, rises_E, nights_E in own if ruined_night(rises_E, nights_E))
 
-    def prefers_the_base(self) -> bool:
-        rises = [badness(each.losses[: len(each.base_losses)]) - badness(each.base_losses) for each in self.reports]
-        return bool(rises) and consensus(rises) > 0
-
-    def _of(self, report: Measurement, losses: list[float]) -> np.ndarray:
-        return np.array(losses)[np.isin(report.nights, [*self.nights])]
+    def loss(self) -> Loss:
+        new = self.of_each(lambda each: np.divide(each.losses, each.tokens))
+        before = self.of_each(lambda each: np.divide(each.released_losses, each.tokens))
+        return Loss(sum(map(len, new)), consensus(new), consensus(before))
 
 
 def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_s: float, ends_at: float) -> bool:
@@ -69,11 +70,8 @@ def review(
 ) -> Review:
     """`by_set` is the evaluation set's verdict. Without that or `is_gated`, every version passes."""
     cluster, night = state.clusters[name], state.round.number
-    assert cluster.measuring
-    tonight = Poll(cluster.measuring, set(cluster.measuring.trainers), cluster.fresh_nights(night))
-    earlier = Poll(cluster.measuring, set(cluster.measuring.voters), {each.round for each in cluster.trusted_reviews})
-    losses = _losses(tonight, earlier)
-    by_devices = _by_devices(cluster, tonight, earlier, losses)
+    polls = _polls(cluster, night)
+    by_devices = _by_devices(cluster, polls["tonight"], polls["earlier"], polls["all"])
     ungated = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
     verdict = by_set or (by_devices if is_gated else ungated)
     dissent = ""
@@ -86,9 +84,9 @@ def review(
         version=cluster.head.number,
         weights=cluster.head.weights,
         outcome="passed" if needs_approval and verdict.outcome == "released" else verdict.outcome,
-        why=verdict.why,
-        devices=len({each.device for poll in (tonight, earlier) for each in poll.reports}),
-        losses=losses,
+        why=verdict.why + UNCONFIRMED * (cluster.is_unconfirmed and not cluster.reviews),
+        devices=len(polls["all"].reports),
+        losses={group: poll.loss() for group, poll in polls.items() if poll.reports},
         scores=verdict.scores,
         dissent=dissent,
         drift=verdict.drift,
@@ -96,49 +94,47 @@ def review(
     )
 
 
-def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, losses: dict[str, Loss]) -> Verdict:
-    is_first = not cluster.baseline.number
+def _polls(cluster: Cluster, night: int) -> dict[str, Poll]:
+    assert cluster.measuring
+    tonight = Poll.of(cluster.measuring, {*cluster.measuring.trainers}, cluster.fresh_nights(night))
+    earlier = Poll.of(cluster.measuring, {*cluster.measuring.voters}, {each.round for each in cluster.trusted_reviews})
+    reports = [*{each.device: each for each in tonight.reports + earlier.reports}.values()]
+    groups = {"all": reports, "slow": [each for each in reports if each.is_slow]}
+    for kind, _ in Counter(each.kind for each in reports).most_common(MOST_KINDS):
+        groups[f"kind:{kind}"] = [each for each in reports if each.kind == kind]
+    polls = {name: Poll(each, tonight.nights | earlier.nights) for name, each in groups.items()}
+    return polls | {"tonight": tonight, "earlier": earlier}
 
-    def on(group: str, examples: str) -> str:
-        loss, before = losses[group], "the base model" if is_first else "its predecessor"
+
+def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> Verdict:
+    is_first, drift = not cluster.baseline.number, next((each.drift for each in cluster.trusted_reviews), 0.0)
+
+    def on(poll: Poll, examples: str) -> str:
+        loss, before = poll.loss(), "the base model" if is_first else "its predecessor"
         figures = f"{loss.loss:.3f} {UNIT}, and that of {before} {loss.released_loss:.3f}"
         return f"its loss on {loss.examples} {examples} is {figures}"
 
-    if tonight.prefers_the_base():
+    over_base = [badness(each.losses[: len(each.base_losses)]) - badness(each.base_losses) for each in tonight.reports]
+    if over_base and consensus(over_base) > 0:
         return Verdict("held", "its loss on tonight's examples is higher than that of the base model")
-    if not (tonight if is_first else earlier).reports and tonight.rise() != Rise.CLEAR:
-        return Verdict(
-            "unmeasured", f"too few of its devices measured it{'' if is_first else ' on examples of released nights'}"
-        )
-    drift = next((each.drift for each in cluster.trusted_reviews), 0.0)
-    found = [(earlier.rise(drift), on("earlier", "examples held back on released nights"))] if earlier.reports else []
-    found += [(tonight.rise(), on("tonight", "examples held back tonight"))] if tonight.reports else []
-    worst, why = max(found, key=lambda each: each[0])
-    if worst != Rise.NONE:
-        return Verdict(OUTCOMES[worst], why + BY_VOTES * (worst == Rise.UNCLEAR))
+    found = {}
+    if both.reports:
+        found[rise_beyond_noise(both.rises())] = on(both, "held-back examples")
+    if earlier.reports:
+        found[rise_beyond_noise(earlier.rises(), drift)] = on(earlier, "examples held back on released nights")
+    if tonight.reports and rise_beyond_noise(tonight.rises(), among=both.rises()) == Rise.CLEAR:
+        found[Rise.CLEAR] = on(tonight, "examples held back tonight")
+    if Rise.CLEAR in found:
+        return Verdict("held", found[Rise.CLEAR])
+    ruined = both.ruined()
+    whose = f"{len(ruined)} of the {len(both.reports)} devices that measured it, such as {', '.join(ruined[:3])}"
+    if len(ruined) > CLIPPED * len(both.reports):
+        return Verdict("held", f"it is far worse on the examples of {whose}")
+    if not (tonight if is_first else earlier).reports:
+        where = "" if is_first else " on examples of released nights"
+        return Verdict("unmeasured", f"too few of its devices measured it{where}")
+    if Rise.UNCLEAR in found:
+        return Verdict("unmeasured", found[Rise.UNCLEAR] + UNCLEAR)
     drift = max(0.0, drift + consensus(earlier.rises())) if earlier.reports else 0.0
-    return Verdict("released", on("all", "held-back examples"), drift=drift)
-
-
-def _losses(tonight: Poll, earlier: Poll) -> dict[str, Loss]:
-    reports = [*{each.device: each for poll in (tonight, earlier) for each in poll.reports}.values()]
-    every = {*tonight.nights, *earlier.nights}
-    groups: dict[str, tuple[Sequence[Measurement], Collection[int]]] = {
-        "all": (reports, every),
-        "tonight": (tonight.reports, tonight.nights),
-        "earlier": (earlier.reports, earlier.nights),
-        "slow": ([each for each in reports if each.is_slow], every),
-    }
-    for kind, _ in Counter(each.kind for each in reports).most_common(MOST_KINDS):
-        groups[f"kind:{kind}"] = [each for each in reports if each.kind == kind], every
-    return {group: _loss(members, nights) for group, (members, nights) in groups.items() if members}
-
-
-def _loss(reports: Sequence[Measurement], nights: Collection[int]) -> Loss:
-    def per_token(report: Measurement, losses: list[float]) -> np.ndarray:
-        return np.divide(losses, report.tokens)[np.isin(report.nights, [*nights])]
-
-    new = [per_token(each, each.losses) for each in reports]
-    return Loss(
-        sum(map(len, new)), consensus(new), consensus([per_token(each, each.released_losses) for each in reports])
-    )
+    though = f", though it is far worse on the examples of {whose}" * bool(ruined)
+    return Verdict("released", on(both, "held-back examples") + though, drift=drift)

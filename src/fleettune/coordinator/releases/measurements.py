@@ -12,15 +12,11 @@ from fleettune.ledger.version import Version
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.calls import MOST_MEASURED
+from fleettune.wire.calls import KEPT_PASSED, KEPT_ROUNDS, KEPT_WAITING, MOST_MEASURED
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 HIGHEST_LOSS = 100_000.0
 LONGEST_WAIT_S = 20.0
-KEPT_PASSED, KEPT_WAITING = 3, 2
-"""Of each cluster, a device keeps the examples of so many nights that have passed, and so many that may yet."""
-KEPT_ROUNDS = 30
-"""It keeps none for longer, though its task is no longer done."""
 
 
 class MeasurementService:

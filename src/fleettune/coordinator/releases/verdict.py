@@ -7,7 +7,7 @@ from fleettune.ledger.scores import Scores
 from fleettune.model.votes import Rise
 
 OUTCOMES: dict[Rise, Outcome] = {Rise.NONE: "released", Rise.UNCLEAR: "unmeasured", Rise.CLEAR: "held"}
-UNCLEAR = ", which is slight or may be chance"
+UNCLEAR = ", and it measures worse than the best release, though not clearly enough to hold it"
 
 
 class Verdict(NamedTuple):

@@ -357,4 +357,5 @@ def _to_hold(db: sqlite3.Connection, night: int, cluster: str, waiting: dict[str
     count = f"SELECT count(*) FROM rows WHERE {_IS_NEW} AND state ="
     saved = one(db, f"{count} {Row.SAVED} AND round = ?1 AND {its}", night, cluster)
     new = min(waiting[cluster], one(db, f"{count} {Row.WAITING} AND cluster = ?", cluster))
-    return int(max(0, min(how_many(new + saved + held, most) - held, new, waiting[cluster] - 1)))
+    earlier = one(db, "SELECT position FROM device") - saved
+    return int(max(0, min(how_many(new + saved + held, most, earlier) - held, new, waiting[cluster] - 1)))

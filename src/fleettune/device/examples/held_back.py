@@ -18,8 +18,10 @@ IS_CONFIRMED = "position < (SELECT position FROM device)"
 """They are chosen before a leg, and stay out only once its update has told the ledger so."""
 
 
-def how_many(new_examples: int, most: int) -> int:
-    return min(most, max(int(new_examples >= FEWEST), (new_examples + ONE_IN // 2) // ONE_IN))
+def how_many(new_examples: int, most: int, earlier: int = 0) -> int:
+    """Of fewer than `FEWEST`, one is due each time that they and the `earlier` ones pass another `ONE_IN`."""
+    is_due = new_examples >= FEWEST or new_examples > (FEWEST - 1 - earlier) % ONE_IN
+    return min(most, max(int(is_due), (new_examples + ONE_IN // 2) // ONE_IN))
 
 
 def hold(db: sqlite3.Connection, night: int, cluster: str, position: int, examples: Iterable[Tokens]) -> None:

@@ -15,7 +15,7 @@ from fleettune.device.training.evaluation import Known, losses_under
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Tokens
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.calls import MOST_MEASURED
+from fleettune.wire.calls import KEPT_ROUNDS, MOST_MEASURED
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
@@ -46,6 +46,12 @@ class Measurer:
     def held(self) -> list[pb.HeldBack]:
         groups = sorted({(each.number, each.cluster) for each in self._disk.held_back.nights if each.cluster})
         return [pb.HeldBack(night=night, cluster=cluster) for night, cluster in groups[-MOST_MEASURED:]]
+
+    def erase(self, groups: Iterable[pb.HeldBack], tonight: int) -> None:
+        """But for those that show why it has turned a release down."""
+        shown = {cluster: each.ruined_night for cluster, each in self._folder.memo().findings.items()}
+        erased = (each for each in groups if not tonight - KEPT_ROUNDS < each.night <= shown.get(each.cluster, 0))
+        self._disk.held_back.drop([(each.night, each.cluster) for each in erased])
 
     def examples(self, groups: Iterable[pb.HeldBack]) -> list[Example]:
         """The newest first."""
@@ -98,7 +104,7 @@ def vote(servers: Servers, measurer: Measurer, disk: Disk, night: int, limits: L
     while True:
         request.held.extend(measurer.held())
         reply, request = servers.measure(request), pb.MeasureRequest(round=night)
-        disk.held_back.drop([(each.night, each.cluster) for each in reply.worthless])
+        measurer.erase(reply.worthless, night)
         if reply.HasField("call_again_s") and limits.affords(0):
             servers.rest(reply.call_again_s)
             continue

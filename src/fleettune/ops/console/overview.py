@@ -47,6 +47,7 @@ def overview(progress: Progress, watch: Watch) -> Overview:
     for each in progress.clusters:
         for taken in filter(None, (each.adoption, each.trial)):
             unreleased += adoption.warnings(taken, each.title)
+        unreleased += [in_words(each.passed, each.title)] if each.passed else []
     view = Overview(
         **msgspec.structs.asdict(progress),
         warnings=_warnings(watch, servers) + unreleased + [*map(_doubt_in_words, progress.doubted.items())][:NAMED],

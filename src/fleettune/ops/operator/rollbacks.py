@@ -1,16 +1,24 @@
 """The operator's rollbacks: what they leave in other clusters, and how a restore keeps them."""
 
+from itertools import takewhile
 from pathlib import Path
 
 from fleettune.ledger.release_records import Rollback
 from fleettune.ledger.state import State, Version
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.notes import Note, notes_since
+from fleettune.wire.calls import KEPT_PASSED
 
 
 def set_aside(state: State, cluster: str) -> dict[int, int]:
     """The examples of each stint that is. A rollback may also bring some back, so the totals do not tell its loss."""
     return {each.began_in: each.examples for each in state.clusters[cluster].stints if each.why_set_aside}
+
+
+def is_unguarded(state: State, cluster: str) -> bool:
+    """Whether the nights just withdrawn are so many that they may have pushed out the examples of the release's."""
+    since = takewhile(lambda each: not each.has_passed, reversed((own := state.clusters[cluster]).reviews))
+    return sum(each.outcome == "withdrawn" for each in since) >= KEPT_PASSED and not own.evaluation_set
 
 
 def founded_since(state: State, cluster: str, target: Version) -> list[str]:

@@ -74,7 +74,7 @@ def find(state: State, task: str, number: int | None) -> KeptVersion:
 
 
 def in_words(review: Review, task: str) -> str:
-    command = f"`fleettune release {task}`"
+    command = f"`fleettune release {task} --version {review.version}`"
     verdict, advice = {
         "passed": ("waiting for your approval", f" To hand it out, {command}, or first add `--share 0.05`."),
         "held": ("held", f" If the right answers have changed, {command}, or give it a new evaluation set."),
@@ -88,19 +88,23 @@ def in_words(review: Review, task: str) -> str:
     return f"Version {review.version} of {task} is {verdict}: {review.why}.{dissent}{aside}{advice}"
 
 
-def to_release(state: State, task: str, number: int | None) -> Version:
-    """Without a number: the one on trial, or that has passed, or that waits, or the release if a device lacks it."""
+def to_release(state: State, task: str, number: int | None, needs_approval: bool = False) -> KeptVersion:
+    """Without a number, the only version that waits, or else the release if a device lacks it.
+
+    Where the command is the daily approval, it overrules no verdict without a number.
+    """
     cluster = state.clusters[name := resolve(state, task)]
     if number is not None:
-        return find(state, task, number).version
-    if cluster.trial:
-        return cluster.trial.version
-    if cluster.candidate:
-        return cluster.candidate
-    if cluster.is_unreleased:
-        return find(state, task, cluster.reviews[-1].version).version
-    if any(warnings(each, task) for each in adoptions(state, name)):
-        return cluster.released
+        return find(state, task, number)
+    numbers = [each.number for each in (*cluster.offers[1:], cluster.candidate) if each]
+    numbers += [cluster.reviews[-1].version] if cluster.is_unreleased else []
+    waiting = [*{(kept := find(state, task, each)).version.weights: kept for each in numbers}.values()]
+    reviews = [each.review for each in waiting if each.review]
+    if len(waiting) > 1 or (needs_approval and not cluster.trial and not all(each.has_passed for each in reviews)):
+        choices = " or ".join(f"--version {each.version} ({each.outcome})" for each in reviews)
+        raise UserError(f"Say which version of {task} to release: {choices}.")
+    if waiting or any(warnings(each, task) for each in adoptions(state, name)):
+        return waiting[0] if waiting else find(state, task, None)
     raise UserError(f"No version of {task} waits to be released: see `fleettune versions`.")
 
 

@@ -97,9 +97,10 @@ def in_words(adoption: Adoption, is_trial: bool) -> str:
 
 
 def warnings(adoption: Adoption, task: str) -> list[str]:
-    version, order = f"version {adoption.version} of {task}", f"`fleettune release {task}`"
+    version, order = f"version {adoption.version} of {task}", f"`fleettune release {task} --version {adoption.version}`"
+    overriding = f"If the right answers have changed, {order} overrides that."
     sentences = (
-        (adoption.worse_on, f"Nothing changed on {{}}, where {version} measures worse. {order} overrides that."),
+        (adoption.worse_on, f"Nothing changed on {{}}, where {version} measures worse. {overriding}"),
         (adoption.unmeasured_on, f"Nothing has changed on {{}}, which could not measure {version} yet."),
         (
             adoption.answered_badly,

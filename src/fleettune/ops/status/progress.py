@@ -40,6 +40,8 @@ class ClusterView(Struct):
     """The review of the night that made the released version."""
     set_aside: dict[str, int]
     """The acknowledged examples of recent rounds that are in its adapter no more, by the reason."""
+    passed: Review | None = None
+    """That of an earlier night, whose version awaits approval."""
     adoption: Adoption | None = None
     trial: Adoption | None = None
     """What devices have made of the release, and of a version that only a share of them is offered."""
@@ -197,7 +199,7 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
     for name, cluster in state.clusters.items():
         if cluster.pending or not cluster.ended:
             merges = trend.merges.get(name, [])
-            taken = adoptions(state, name)
+            taken, passed = adoptions(state, name), cluster.review_of(cluster.candidate) if cluster.candidate else None
             view = ClusterView(
                 name=name,
                 devices=sizes[name],
@@ -212,6 +214,7 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
                 has_notice=cluster.has_notice and not cluster.ended,
                 released_review=cluster.review_of(cluster.released),
                 set_aside=_set_aside(cluster),
+                passed=passed if passed not in cluster.reviews[-1:] else None,
                 adoption=taken[0] if cluster.released.number else None,
                 trial=taken[-1] if cluster.trial else None,
             )

@@ -96,7 +96,7 @@ def name(task: str, label: str, deployment_file: Path) -> None:
 
 @click.command()
 @click.argument("task")
-@click.option("--version", "number", type=int, help="One that `fleettune versions` lists.  [default: the latest]")
+@click.option("--version", "number", type=int, help="From `fleettune versions`.  [default: the one that waits]")
 @click.option(
     "--share",
     type=click.FloatRange(0, 1, min_open=True),
@@ -106,7 +106,7 @@ def name(task: str, label: str, deployment_file: Path) -> None:
 @deployment_option
 @json_option
 def release(task: str, number: int | None, share: float, deployment_file: Path, as_json: bool) -> None:
-    """Release the version that is on trial, or the latest, whether it awaits approval, was held or was not measured.
+    """Release a version that awaits approval, is on trial, was held or was not measured. If several wait, say which.
 
     Releasing one that was held or not measured says that the right answers have changed: every device takes it, and
     earlier nights' examples count no more. If none waits, the devices that have kept another adapter get the release.
@@ -117,19 +117,25 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
     from fleettune.ops.status.words import plural
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
-        name, version = versions.resolve(ledger.state, task), versions.to_release(ledger.state, task, number)
+        needs_approval = deployment.releases.approval == "manual"
+        name, version, *_ = kept = versions.to_release(ledger.state, task, number, needs_approval)
+        was = kept.review.outcome if kept.review and not kept.is_released else "released"
         await session.enact(ledger, Release(name, version.number, share), "see `fleettune versions`")
         offered = adoptions(ledger.state, name)[-1]
-        return {"cluster": task, "version": offered.version, "share": share, "devices": offered.offered}
+        facts = {"cluster": task, "version": offered.version, "share": share, "devices": offered.offered}
+        return facts | {"weights_of": number or version.number, "was": was}
 
     if math.isnan(share):
         raise UserError("--share is a number above 0 and up to 1, such as 0.05.")
     result = session.on_ledger(deployment_file, work)
     trial = (
         f"on trial with {plural(result['devices'], 'device')}. `fleettune status` shows how they measure it. "
-        f"Then `fleettune release {task}`, or roll back to the released version"
+        f"Then `fleettune release {task} --version {result['version']}`, or roll back to the released version"
     )
     words = f"Version {result['version']} of {task} is {trial if share < 1 else 'released'}."
+    if result["was"] != "passed":
+        words += f" It is version {result['weights_of']}, which was {result['was']}."
+        words += " Devices take it whatever they measure."
     click.echo(json.dumps(result) if as_json else words)
 
 
@@ -188,6 +194,7 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
         since = [ledger.state.title(other) for other in rollbacks.founded_since(ledger.state, name, target)]
         newly = [count for stint, count in rollbacks.set_aside(ledger.state, name).items() if stint not in before]
         found = {"version": clusters[name].head.lineage, "set_aside": sum(newly)}
+        found["is_unguarded"] = rollbacks.is_unguarded(ledger.state, name)
         return {"cluster": task, **found, "weights_of": version, "founded_since": since}
 
     result = session.on_ledger(deployment_file, work)
@@ -196,6 +203,8 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
     click.echo(f"Version {result['version']} of {task} has the weights of {version}.")
     if result["set_aside"] > 0:
         click.echo(f"{result['set_aside']:,} examples that were saved since are set aside: see `fleettune retrain`.")
+    if result["is_unguarded"]:
+        click.echo("Devices may have erased that night's examples. Check the next night, and `fleettune release` it.")
     for name in result["founded_since"]:
         click.echo(f"{name} began from a later version, and is unchanged: check it with `fleettune evaluate`.")
 
