@@ -300,3 +300,5 @@ The rest were found while those were mended, or were known limits. What is open 
 | 385 | [A bad sector, a stray file or a moment without file handles was misread among the blobs](385-errors-of-the-blobs-folder-were-misread.md) | mended |
 | 386 | [A restore's mark came back, and stopped the store for good](386-a-restores-mark-came-back.md) | mended |
 | 400 | [A replaced key reached its successor's leg](400-a-replaced-key-reached-its-successors-leg.md) | mended |
+| 387 | [A copy of a deployment deleted the original's blobs from their bucket](387-a-copy-of-a-deployment-swept-the-originals-bucket.md) | mended |
+| 388 | [A lost blob stalled a night in silence, and only a restore got past it](388-a-lost-blob-stalled-a-night-in-silence.md) | mended |

@@ -99,12 +99,15 @@ class Owner:
         """Ends with its term, whether or not it is cancelled."""
         state = self._ledger.state
         while self._cluster.term == self._term:
+            head = self._cluster.head
             try:
                 if state.is_unfinished(self._cluster) or (state.round.open and not self._cluster.ended):
                     await self._publish_from_head()
                     return_freed_memory()  # or the gaps that each old replica leaves in the heap would add up
             except StoreUnavailable as error:
                 log.warning("cluster %s: beginning again: %s", self._name, error)
+                if isinstance(error, BlobMissing):
+                    await asyncio.sleep(MISSING_RETRY_S if self._cluster.head == head else 0)
             self.stepper = None
             await asyncio.sleep(0.05)
 

@@ -10,7 +10,7 @@ import struct
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import aclosing, contextmanager
 from dataclasses import asdict, dataclass, field, replace
-from itertools import islice
+from itertools import islice, zip_longest
 from pathlib import Path
 
 from fleettune.errors import UserError
@@ -211,6 +211,9 @@ def verified(folder: Path) -> Backup:
     for path, expected in hashes.items():
         if not path.is_file() or _sha256(path) != expected:
             raise UserError(f"{path} is missing or damaged: restore from another copy of the backup.")
+    numbers = range(backup.first_sequence, backup.last_sequence + 1)
+    if any(number != logged for number, logged in zip_longest(numbers, (each.sequence for each in entries_in(folder)))):
+        raise UserError(f"{folder / _MANIFEST} is damaged: restore from another copy of the backup.")
     return backup
 
 

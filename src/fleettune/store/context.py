@@ -12,6 +12,7 @@ import msgspec
 
 from fleettune.errors import UserError
 from fleettune.ledger.records import Terms
+from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
 from fleettune.model.base import BaseModel
 from fleettune.model.footprint import longest_piece_s
@@ -97,6 +98,8 @@ class Context:
 
     def member(self, **details: Any) -> Member:
         details |= {"peer_address": self.peer_address, "sizes": self.sizes}
+        if (ledger := self.vitals.ledger) and (missed := self.store.blobs.missed):
+            details["lost_blobs"] = sorted(needed_blobs(ledger.state).intersection(missed))
         role, draining = self.credentials.role, self.stopping.is_set()
         member = Member(role, self.name, self.address, self.boot, draining, dict(meters.refusals), **details)
         self.vitals.member, self.vitals.beat_at = member, time.monotonic()

@@ -55,6 +55,8 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     """From an aggregator: it reaches no worker, or too few store nodes, so another should own its clusters."""
     finds_store_full: bool = False
     """From an aggregator: the store has lately had no room for a version."""
+    lost_blobs: list[str] = []
+    """From a reader of the ledger: some blobs that it needs, and of which the store has no sound copy."""
 
     worker: int = 0
     """From a split server: the boot of the worker that computes for it, and for the others on its machine."""

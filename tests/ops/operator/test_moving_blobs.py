@@ -3,7 +3,7 @@
 import shutil
 
 from tests.support.s3 import BUCKET, running_s3, write_credentials
-from tests.support.site import running_site, until
+from tests.support.site import Site, running_site, until
 
 
 def test_nights_scrubs_backups_and_restores_work_in_every_place(tmp_path_factory):
@@ -47,8 +47,17 @@ def test_nights_scrubs_backups_and_restores_work_in_every_place(tmp_path_factory
         assert not list(folder.glob("servers/**/version-*"))
         assert any("/version-c1." in each["path"] for each in s3.client.list("fleet").collect())
 
+        copy = Site(shutil.copytree(folder, folder.with_name("copy"), ignore=shutil.ignore_patterns("a")))
+        assert "A copy of a deployment would delete" in copy.run("up", code=1)
+        site.edit(endpoint, other := endpoint.replace("127.0.0.1", "localhost"))
+        assert f"with the bucket at {s3.endpoint}" in site.run("up", code=1)
+        for note in folder.glob("servers/*.bucket"):
+            note.unlink()
+        site.up("--only", "store")
+        site.stop("up")
+
         site.edit(f'"s3://{BUCKET}/fleet"', '"nodes"')
-        site.edit(endpoint, "")
+        site.edit(other, "")
         restore_into_empty_nodes(2)
         train_and_back_up(3)
         assert {path.parts[-4] for path in folder.glob("servers/**/version-*")} == {"store-1", "store-2", "store-3"}

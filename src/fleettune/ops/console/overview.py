@@ -17,6 +17,7 @@ from fleettune.ops.status.explain import Explanation
 from fleettune.ops.status.progress import Progress
 from fleettune.ops.status.stages import STAGES
 from fleettune.ops.status.words import brief, count, duration, plural
+from fleettune.store.labels import Label
 from fleettune.store.presence import Member
 from fleettune.wire.refusals import Reason
 
@@ -118,6 +119,8 @@ def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
         warnings.append(f"The store's {stream} stream is {used:.0%} full: run `fleettune trim`, or raise store.max_gb.")
     if any(member.finds_store_full for member in watch.members()):
         warnings.append("The store has no room for the next version, so training has stopped: raise store.max_gb.")
+    if lost := sorted({str(Label.of(key)) for member in watch.members() for key in member.lost_blobs}):
+        warnings.append(f"The store has no sound copy of {_first_few(lost)}, so work waits: run `fleettune scrub`.")
     if down := [server.name for server in servers if server.health == "down"]:
         warnings.append(f"Down: {_first_few(down)}.")
     asked = {member.sizes for member in watch.rosters["coordinator"].alive()}

@@ -2,17 +2,18 @@
 
 import asyncio
 import os
+import socket
 from collections.abc import Sequence
 from contextlib import suppress
 
 from fleettune.errors import UserError
-from fleettune.ops.launch.deployment import Deployment, Server
+from fleettune.ops.launch.deployment import LOOPBACK, Deployment, Server
 from fleettune.ops.launch.keys import lacking_keys
 from fleettune.ops.launch.serve import Wiring, context_of, store_node_of
 from fleettune.split.server import pool_for
 from fleettune.store.client import Store
 from fleettune.store.context import check_terms
-from fleettune.store.folder_format import check_format
+from fleettune.store.folder_format import FORMAT, check_format, format_of
 from fleettune.store.follower import Ledger
 from fleettune.store.node import check_place
 from fleettune.store.server import DATA_FOLDER
@@ -32,6 +33,7 @@ async def check_servers(deployment: Deployment, servers: Sequence[Server]) -> No
         if server.role == "store":
             check_format(deployment.folder(server))
             check_place(store_node_of(deployment, server, Wiring(server.port, deployment.store_addresses)))
+    check_bucket_is_its_own(deployment, servers)
     if others := [server for server in servers if server.role != "store"]:
         await _check_against_ledger(deployment, others)
 
@@ -65,6 +67,27 @@ def note_disks(deployment: Deployment, servers: Sequence[Server]) -> None:
         keys = deployment.keys_of(node).resolve()
         with suppress(OSError):  # relative, so that a copy of the deployment's folder does not claim the first's disks
             replace_file(keys / _DISK_NOTE, os.path.relpath(deployment.folder(node), keys).encode(), 0o600)
+
+
+def check_bucket_is_its_own(deployment: Deployment, servers: Sequence[Server]) -> None:
+    """Notes where a store that uses a bucket runs, and refuses it anywhere else until the operator removes the note.
+
+    A copy of a deployment looks like one that was moved, and its sweep would delete the original's blobs. Another
+    endpoint may be another bucket of the same name.
+    """
+    store = deployment.store
+    for node in (each for each in servers if each.role == "store" and store.blobs.startswith("s3://")):
+        folder, note = deployment.folder(node), deployment.data / f"{node.name}.bucket"
+        host = socket.gethostname() if node.host in (LOOPBACK, "localhost") else node.host
+        place = f"{folder.resolve()} at {host}:{node.port}, with the bucket at {store.s3_endpoint or 'Amazon'}"
+        if format_of(folder) == FORMAT and note.exists() and (before := note.read_text(errors="replace")) != place:
+            raise UserError(
+                f"{node.name} last ran from {before}. A copy of a deployment would delete the original's blobs: make "
+                f"one by backup and restore. If this is the only one, and that is the same bucket, remove "
+                f"{deployment.data}/*.bucket."
+            )
+        with suppress(OSError):  # the node reports a disk that takes no writes
+            replace_file(note, place.encode())
 
 
 async def _check_against_ledger(deployment: Deployment, servers: Sequence[Server]) -> None:

@@ -18,7 +18,13 @@ from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import health_of, troubles
 from fleettune.ops.launch.keys import issue_keys, lacking_keys
 from fleettune.ops.launch.logs import LOG_FILE, sync_log, trim_log
-from fleettune.ops.launch.preflight import check_no_disk_is_left_out, check_servers, check_stored_formats, note_disks
+from fleettune.ops.launch.preflight import (
+    check_bucket_is_its_own,
+    check_no_disk_is_left_out,
+    check_servers,
+    check_stored_formats,
+    note_disks,
+)
 from fleettune.ops.launch.supervisor import STOPPING_ORDER, Supervised, check_ports
 from fleettune.split.server import DRAIN_S
 from fleettune.store.presence import BEAT_S
@@ -149,6 +155,7 @@ def prepare(deployment: Deployment, servers: Sequence[Server]) -> None:
     """If the authority's keys are on this machine, as in a deployment of one, new servers get theirs from it."""
     check_ports(servers)
     check_no_disk_is_left_out(deployment, servers)
+    check_bucket_is_its_own(deployment, servers)
     if lacking := lacking_keys(deployment, servers):
         if not deployment.authority.is_dir():
             raise UserError(

@@ -64,7 +64,7 @@ async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[C
 async def _restore(deployment: Deployment, store: Store, folder: Path) -> tuple[Contents, int]:
     """All that must change is in one record, so no interruption leaves half of it."""
     state = _replay(folder, taken := backup.verified(folder))
-    missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), _next_epoch(deployment, state)
+    missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), next_epoch(deployment, state)
     since = rollbacks_since(deployment, state), retirements_since(deployment, state)
     doubted = in_doubt(deployment, state)
     restored = records.Restored(epoch, missing, ever_revoked(deployment), taken.store, *since, doubted)
@@ -85,7 +85,7 @@ async def running_servers(store: Store) -> list[str]:
     return [member.name for roster in rosters for member in roster.alive()]
 
 
-def _next_epoch(deployment: Deployment, state: State) -> int:
+def next_epoch(deployment: Deployment, state: State) -> int:
     """Above every epoch that the lost records can have had, which the backup cannot know.
 
     Each is noted beside the authority before it is used. Should that folder be an old copy too, the hour decides.

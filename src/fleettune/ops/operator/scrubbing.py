@@ -1,11 +1,19 @@
 """`fleettune scrub`: checks that every node holds all of the log, and every blob that the ledger needs."""
 
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
 from fleettune.errors import UserError
-from fleettune.ledger.recovery import needed_blobs
+from fleettune.ledger.records import Restored
+from fleettune.ledger.recovery import lost_updates, needed_blobs
 from fleettune.ops.launch.deployment import Deployment
-from fleettune.store import snapshots
+from fleettune.ops.operator import recovery
+from fleettune.ops.operator.session import enact
+from fleettune.store import backup, snapshots
 from fleettune.store.client import Store
 from fleettune.store.errors import BlobMissing
+from fleettune.store.follower import Ledger
 from fleettune.store.layout import NODES_PER_GROUP
 
 
@@ -22,3 +30,42 @@ async def scrub(_: Deployment, store: Store) -> list[str]:
         return needed_blobs(state) | {each.key for each in await snapshots.listed(store)}
 
     return [*findings, *await store.blobs.scrub(needed)]
+
+
+async def mend(deployment: Deployment, store: Store, backups: Sequence[Path], gives_up: bool) -> list[str]:
+    """Puts back each lost blob that a backup has. If it `gives_up`, the ledger goes on without the others, as after a
+    restore that lacked them. Returns what it did."""
+    kept = {key: folder for folder in backups for key in backup.verified(folder).blobs}
+    done, state = [], None
+    for _ in range(2):  # the ledger may be readable only once a snapshot is back
+        with suppress(BlobMissing):
+            state = state or await snapshots.latest_state(store)
+        wanted = {each.key for each in await snapshots.listed(store)} | (needed_blobs(state) if state else set())
+        for key in await _lost_among(store, wanted & kept.keys()):
+            await store.blobs.put(key.rpartition(".")[0], backup.blob_in(kept[key], key))
+            done.append(f"{key} is back, from {kept.pop(key)}.")
+    if not gives_up:
+        return done
+    if running := await recovery.running_servers(store):
+        raise UserError(f"{running[0]} is running: stop every server, and run `fleettune up --only store` first.")
+    async with Ledger.following(store) as ledger:
+        if lost := await _lost_among(store, needed_blobs(ledger.state)):
+            updates = [each for cluster in ledger.state.clusters.values() for each in lost_updates(cluster, set(lost))]
+            bereft = [name for name, each in ledger.state.clusters.items() if each.released.weights in lost]
+            await enact(ledger, Restored(recovery.next_epoch(deployment, ledger.state), lost), "try again")
+            done += [f"{key} is given up." for key in lost]
+            done += [f"The acknowledged update {each.leg.update_id}, from {each.device}, is lost." for each in updates]
+            done += [f"{ledger.state.title(name)} has no release until its next night is judged." for name in bereft]
+        await ledger.save_snapshot()
+    await store.blobs.delete(*await _lost_among(store, {each.key for each in await snapshots.listed(store)}))
+    return done
+
+
+async def _lost_among(store: Store, keys: set[str]) -> list[str]:
+    lost = []
+    for key in sorted(keys):
+        try:
+            await store.blobs.get(key)
+        except BlobMissing:
+            lost.append(key)
+    return lost

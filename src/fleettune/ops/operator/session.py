@@ -77,8 +77,9 @@ def run(work: Coroutine[Any, Any, T]) -> T:
         return asyncio.run(work)
     except* UserError as errors:
         failure = first_of(errors)
-    except* StoreFull:
-        failure = UserError("The store is full: run `fleettune trim`, or raise store.max_gb (see docs/runbook.md).")
+    except* StoreFull as errors:
+        advice = "Free the disk, run `fleettune trim`, or raise store.max_gb (see docs/runbook.md)."
+        failure = UserError(f"The store is full. {first_of(errors)} {advice}")
     except* BlobMissing as errors:
         failure = UserError(f"{first_of(errors)} Run `fleettune scrub`, which says what to do.")
     except* StoreUnavailable as errors:

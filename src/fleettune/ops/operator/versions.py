@@ -120,7 +120,8 @@ async def read(deployment: Deployment, store: Store, base: BaseModel, version: V
     try:
         return await read_version(store, base.config, deployment.recipe, version)
     except BlobMissing:
-        raise UserError(f"Version {version.number} has just been replaced, or is damaged: try again.") from None
+        advice = "try again, and then run `fleettune scrub`"
+        raise UserError(f"Version {version.number} has just been replaced, or is damaged: {advice}.") from None
 
 
 async def export(

@@ -5,6 +5,7 @@ import hashlib
 import logging
 import random
 import secrets
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
@@ -30,7 +31,7 @@ logger = logging.getLogger(__name__)
 
 _LONGEST_LABEL = 160  # with the hash and a copy's ID, it must fit a file's name
 _MAJORITY = NODES_PER_GROUP // 2 + 1
-_TRANSFERS = 16
+_TRANSFERS, _MISSES_KEPT = 16, 16
 _ANSWERS = Status.OK, Status.MISSING, Status.UNSURE
 _SCRUB_PAUSES_S = (0, 2, 3)  # a node that lacks a copy fetches it within seconds
 
@@ -51,6 +52,8 @@ class Blobs:
         tls = tls_for(credentials_folder)
         self._groups = [[Peer(address, tls) for address in random.sample(group, len(group))] for group in groups]
         self._identity, self._confirm = identity, confirm
+        self.missed: deque[str] = deque(maxlen=_MISSES_KEPT)
+        """The latest keys of which this client found no sound copy, and has read none since."""
         self._place = ""
         self._writing, self._reading = asyncio.Semaphore(_TRANSFERS), asyncio.Semaphore(_TRANSFERS)
         self._finishing: set[asyncio.Task[None]] = set()
@@ -86,9 +89,12 @@ class Blobs:
         async with self._reading:
             with closing(poll := Poll(self._group_of(key), attempt)):
                 await poll.until(is_settled, at_once=1)
+        if key in self.missed:
+            self.missed.remove(key)
         for reply in poll.replies.values():
             if reply.status is Status.OK:
                 return reply.data
+        self.missed.append(key)
         raise BlobMissing(f"The store has no sound copy of {key}.")
 
     async def delete(self, *keys: str) -> None:

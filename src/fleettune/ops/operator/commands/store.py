@@ -75,13 +75,23 @@ def rebase(folder: Path, deployment_file: Path) -> None:
 
 @click.command()
 @deployment_option
-def scrub(deployment_file: Path) -> None:
+@click.option("--from", "backups", type=PATH, multiple=True, help="A backup from which to put lost blobs back.")
+@click.option(
+    "--give-up", "gives_up", is_flag=True, help="Go on without the blobs that are lost. Stop the servers first."
+)
+def scrub(deployment_file: Path, backups: tuple[Path, ...], gives_up: bool) -> None:
     """Read every copy in full, and name those that are damaged."""
     from fleettune.ops.operator import scrubbing, session
 
+    if backups or gives_up:
+        for line in session.on_store(deployment_file, partial(scrubbing.mend, backups=backups, gives_up=gives_up)):
+            click.echo(line)
     if findings := session.on_store(deployment_file, scrubbing.scrub):
         click.echo("\n".join(findings))
-        raise UserError("Start any node that is down, and scrub again. If one is still named, see docs/store.md.")
+        raise UserError(
+            "Start any node that is down, and scrub again. If a blob has no sound copy, put it back with "
+            "--from BACKUP, or go on without it with --give-up. See docs/store.md."
+        )
     click.echo("Every copy is sound.")
 
 

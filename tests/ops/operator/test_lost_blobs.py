@@ -1,0 +1,43 @@
+"""One machine keeps one copy of each blob. A damaged one is never used, is named, and is put back or given up."""
+
+from tests.support.site import running_site, until
+from tests.support.store_disks import HARMS
+
+
+def test_a_damaged_version_is_named_and_comes_back_from_a_backup_or_is_given_up(tmp_path):
+    def train(night: int) -> None:
+        site.write(f"a/{night}.jsonl", 64)
+        assert site.json("open", "--wait")["examples"] == 64
+
+    def exported(name: str, *options: object) -> bytes:
+        site.run("export", "c1", name, *options)
+        return (tmp_path / name / "adapter_model.safetensors").read_bytes()
+
+    with running_site(tmp_path) as site:
+        (tmp_path / "a").mkdir()
+        site.device("a")
+        train(1)
+        first = exported("first")
+        site.run("backup", "backup")
+        saved = {path.name for path in tmp_path.glob("backup/blobs/version-*")}
+        for name in saved:
+            HARMS["a flipped bit"](*tmp_path.glob(f"servers/blobs/*/{name}"))
+        assert "fleettune scrub" in site.run("export", "c1", "damaged", code=1)
+        site.write("a/2.jsonl", 64)
+        site.run("open")
+        until(lambda: "no sound copy of version-c1" in str(site.json("status")["warnings"]))
+        assert "--from BACKUP" in site.run("scrub", code=1)
+        assert site.run("scrub", "--from", "backup").endswith("Every copy is sound.")
+        until(lambda: not (status := site.json("status"))["open"] and not status["waiting_for"])
+        assert site.json("status")["examples_saved"] == 64
+
+        site.stop("up")
+        for path in tmp_path.glob("servers/blobs/*/version-*"):
+            if path.name not in saved:
+                path.unlink()
+        site.up("--only", "store")
+        assert "c1 has no release" in site.run("scrub", "--give-up")
+        site.stop("up")
+        site.up()
+        assert exported("gone back", "--version", max(each["version"] for each in site.json("versions"))) == first
+        train(3)
