@@ -38,7 +38,21 @@ It has 24 spans of 42 bytes. Each update adds its leg's spans to the ledger's la
 
 It costs more than before: about 1 KB a device after 24 daily files, where 0.1.0 had 241 bytes and its samples.
 
-The search for a depot device's former name by its last 16 lines was removed. It served only followed files, and only while those lines were unchanged.
+The search for a depot device's former name by its last 16 lines was removed, since it serves only followed files. Such a device then trained all of them again, so it was put back, with 0.1.0's labels.
+
+## A file that is mended
+
+Rows number a file's sound lines, so mending a broken one, or giving `--field`, changed every later chain. The saved lines became unsure, and the advised `replace` doubled them. A `--field` that changed the text doubled them in silence.
+
+| Option | Result |
+| --- | --- |
+| Know a file by its raw lines | Immune to `--field`. But a note that an application updates in a line would make it new, and 0.1.0 stored no raw hashes |
+| A row for each broken line | One for one fails the commonest mends: two lines that ran together, and one cut in two |
+| Record where broken lines were, and the fields | Chosen. The file is read again by its former fields, and matched with a wildcard at each place. The converter's alignment became a case of this |
+
+Copying states once was not enough: in 3 of 40 histories a restored bookmark told of the former rows, and lines were doubled. Each row now keeps its heir, and states are passed on after every catching up. Then none of 100 was doubled, and one parked lines.
+
+A line's `system` was left out of its digest, to match 0.1.0's. Two files that differed only there were copies, in any mode. It now changes the top 24 bits, and 0.1.0's digests are compared by the rest.
 
 ## What testing found
 
@@ -66,6 +80,7 @@ Aligning the two lists had seemed a guess. It is not: the inventory has a checks
 
 ## A kill in mid-leg
 
+[Replays](replays.md) have since replaced the log of passes that was chosen here.
 [Bug 147](bugs/147-passes-beyond-a-receipt-counted-twice.md)'s failed fix could not say which lines a dead leg had trained. The leg's rows are now committed first.
 
 | Option | Result |

@@ -30,6 +30,12 @@ A pass may be in the replica for 40 s before a version names it, and a restarted
 
 Validity was first tied to the head's lineage. Any revocation begins a new one and keeps the weights, so it goes by whether the leg's stint was set aside.
 
+## What testing found
+
+- A replay's passes first joined the open step, and were only left out of its quorum. Beside two rehearsers that step had no new work, so it was dropped every 10 s and the round never ended. Three real devices with kills showed it in their first night. Such passes are now counted at once, in no step.
+  The same run then had 7 kills in two nights: 466 examples were replayed, 3,552 taught and 3,552 saved.
+- A replay of a device's only leg held nothing back, and left those rows waiting while it said that nothing was left. The promise check found it. A leg's held-back rows are now kept with its others.
+
 ## What no design can tell
 
 If the disk that chose a leg's rows is lost, put back from before that leg, or overtaken by a clone, nothing says which rows they were: servers may not know examples, and the bookmark is of saved ones.

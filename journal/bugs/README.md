@@ -292,6 +292,8 @@ The rest were found while those were mended, or were known limits. What is open 
 | 285 | [The wait to be counted spent a device's byte cap](285-the-wait-to-be-counted-spent-a-byte-cap.md) | mended |
 | 286 | [A retired cluster's heir with no witnesses had every night held](286-an-heir-with-no-witnesses-had-every-night-held.md) | mended |
 | 287 | [A retired cluster's successor was held, and another task's adapter stood in](287-a-successor-was-held-and-another-tasks-adapter-stood-in.md) | mended |
+| 300 | [`retrain` trained the wrong examples, or none](300-retraining-went-by-rounds.md) | mended |
+| 301 | [The inbox took a file that was being written](301-the-inbox-took-a-file-that-was-being-written.md) | mended |
 | 380 | [A node with an empty disk said that it had caught up before it knew of a restore](380-a-rejoined-disk-lacked-a-restores-note.md) | mended |
 | 381 | [One damaged entry stopped the store, after a crash as a generation began](381-one-damaged-entry-stopped-the-store.md) | mended |
 | 382 | [A crash in a store's first moments needed an operator](382-a-crash-in-the-first-boot-needed-an-operator.md) | mended |
