@@ -284,6 +284,12 @@ def a_device_waits_for_days(bed):
     bed.events[:] = [each for each in bed.events if "fault" not in each]
 
 
+@breaks("F15")
+def a_device_waits_on_a_frozen_server(bed):
+    bed.own.append({key: bed.forwards[0][key] for key in ("call", "to", "sent")} | {"t0": 0, "t": 35, "no_answer": ""})
+    bed.events.append({"t0": 20, "t": 40, "fault": "freeze", "on": [bed.forwards[0]["to"].partition(":")[0]]})
+
+
 @breaks("R7")
 def status_miscounts(bed):
     bed.events[:] = [each for each in bed.events if "fault" not in each]

@@ -13,6 +13,7 @@ from tests.promises.histories import liveness
 PAUSE_S, STALL_S, VERSION_S, BUDGET_S = 60, 30, 15, 45
 OWN_FAULT_S, SERVER_FAULT_S = 62, 20
 """For how long after its end a fault counts as near."""
+SILENCE_S = 10
 NO_COMPANY = ("no_company", "too_late")
 TOGETHER = ("calm", "single", "marooned", "rolling", "examined", "census", "machines", "clock")
 """The nights in which all devices are on from the start, and servers fail only one at a time."""
@@ -87,12 +88,17 @@ def versions_come_soon(run: Run) -> Cases:
 
 
 def silent_servers_are_given_up(run: Run) -> Cases:
-    """F15. A server may hold a Close with signs of life, which F2 and F3 count."""
+    """F15. A server may hold a Close with signs of life, which F2 and F3 count.
+
+    So it may a Forward, until a fault silences its machine. The device must then give up within seconds.
+    """
     for call in run.every():
         is_failure = "no_answer" in call and "probe" not in call and call["call"] != "Close"
         if is_failure and not run.during(call["t0"], call["t"], call["device"]):
             wait_s = call["t"] - call["t0"]
-            yield unless(wait_s < STALL_S, f"{call['call']} to {call['to']} took {wait_s:.0f} s to fail")
+            since = (call["t"] - f["t0"] for f in run.during(call["t0"], call["t"]) if _silences(f, call))
+            is_soon = wait_s < STALL_S or (call["call"] == "Forward" and max(since, default=wait_s) < SILENCE_S)
+            yield unless(is_soon, f"{call['call']} to {call['to']} took {wait_s:.0f} s to fail")
 
 
 def devices_stop_and_resume(run: Run) -> Cases:
@@ -176,6 +182,12 @@ def nothing_crashes(run: Run) -> Cases:
     for path in sorted(run.run.glob("logs/*.log")):
         errors = Counter(TRACEBACK.findall(path.read_text(errors="replace")))
         yield unless(not errors, f"{path.name} has tracebacks: {dict(errors)}")
+
+
+def _silences(fault: dict, call: dict) -> bool:
+    """Whether it stopped that call's server, and had not ended by the time the call did."""
+    is_there = call["to"].partition(":")[0] in fault["on"] and fault.get("role", "split") == "split"
+    return is_there and fault["fault"] in ("pause", "freeze", "cut", "cut_port") and fault["t"] > call["t"]
 
 
 def _was_alone(run: Run, check_in: dict) -> bool:

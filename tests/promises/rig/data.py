@@ -5,7 +5,6 @@ import json
 import random
 from itertools import cycle
 from pathlib import Path
-from statistics import mode
 
 import numpy as np
 from tokenizers import Tokenizer
@@ -105,9 +104,9 @@ class Data:
             lines = self._lines(name, self._task[name], self._options.examples // 4, dice, mark=mark)
             self.feeds[machine].give(lines, "own.jsonl", dice)
 
-    def write_evaluation_set(self, devices: list[str]) -> Path:
-        """Of the task that most of those devices do. The store may hold it, and so examples that begin like it."""
-        examples = pool_of(task := mode(map(self._task.get, devices)))[:UNSEEN]
+    def write_evaluation_set(self, task: str) -> Path:
+        """The store may hold it, and so examples that begin like it."""
+        examples = pool_of(task)[:UNSEEN]
         self._public |= {text[:OPENING] for each in examples for text in (each["prompt"], each["completion"])}
         (path := Path(f"{task}-set.jsonl")).write_text("".join(json.dumps(each) + "\n" for each in examples))
         return path

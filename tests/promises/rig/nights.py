@@ -4,8 +4,9 @@ import json
 import time
 from pathlib import Path
 
+from tests.promises.calls.examples import task_of_each_cluster
 from tests.promises.calls.releases import SHUFFLED
-from tests.promises.calls.run import Files, grouped
+from tests.promises.calls.run import Files, Run
 from tests.promises.rig import blob_faults, faults, feeds, in_turn, morning
 from tests.promises.rig.fleet import Fleet
 from tests.promises.rig.flood import hoard
@@ -145,9 +146,8 @@ def blobs(night: Night) -> None:
 
 def examined(night: Night) -> None:
     """After another night. Each cluster gets an evaluation set, and split servers fail while it is marked."""
-    for cluster, legs in grouped(_legs_so_far(), lambda leg: leg["cluster"]).items():
-        path = night.fleet.data.write_evaluation_set([leg["device"] for leg in legs])
-        night.operator.run("evaluation-set", cluster, path)
+    for cluster, task in task_of_each_cluster(Run(Path(), Files.read(Path()))).items():
+        night.operator.run("evaluation-set", cluster, night.fleet.data.write_evaluation_set(task))
     calm(night)
     wait(night.fleet.has_finished, morning.CLOSE_S)
     night.sleep(0, 2)
@@ -235,10 +235,6 @@ def upgrade(night: Night) -> None:
 def last(night: Night) -> None:
     """No new data and no fault, for whatever was carried or left. Every run ends with one."""
     night.open()
-
-
-def _legs_so_far() -> list[dict]:
-    return [line for line in Files.read(Path()).ledger if line["kind"] == "leg"]
 
 
 def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
