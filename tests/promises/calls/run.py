@@ -133,10 +133,12 @@ class Run(Record):
         return {one for line in lines for one in line.get("held", ())}
 
     def calls_under_a_cap(self, device: str, night: int) -> list[Line]:
-        """Those that were answered, but for its calls for the next round and the application's own fetches."""
+        """Its own machine's that were answered, but for calls for the next round and the application's fetches."""
         first = self.by("opened", "night")[night]["t"]
         last = min(each["t"] for each in self.noted("morning") if each["night"] == night)
-        own = {line["pid"] for line in self.records[device] if line.get("started") == "device"}
+        own = {
+            line["pid"] for line in self.records[device] if line.get("started") == "device" and "is_twin" not in line
+        }
         calls = (call for call in self.calls[device] if "got" in call and call["call"] != "Hello")
         return [call for call in calls if first < call["t0"] < last and call["pid"] in own]
 
