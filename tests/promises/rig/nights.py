@@ -209,6 +209,17 @@ def blackout(night: Night) -> None:
     night.strike_together(faults.power, 3, HOSTS)
 
 
+def overlap(night: Night) -> None:
+    """Three times, one store node's disk fills just as a second node has been killed, and is recovering."""
+    night.write_data(times=3)
+    night.open()
+    for _ in range(3):
+        full, killed = night.dice.sample(HUBS, 2)
+        night.strike(faults.kill, host=killed, role="store")
+        night.strike(faults.store_full, 25, host=full)
+        night.sleep(15, 30)
+
+
 def rolling(night: Night) -> None:
     """`fleettune restart` on each machine in turn, and no other fault."""
     calm(night)
@@ -252,6 +263,6 @@ def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
 
 WITHOUT_FAULTS = (calm, early, last)
 STORMS = (storm, closed, window, retire, operator, wrong, damage, blobs, late, epochs, devices, clones, capped)
-DIRECTED = (single, census, examined, marooned, blackout, rolling, machines, clock, flood)
+DIRECTED = (single, census, examined, marooned, blackout, overlap, rolling, machines, clock, flood)
 OF_THE_MANUAL = (retrain, reorder, trial, reload, thieves, restore, rekey, upgrade)
 KINDS = {kind.__name__: kind for kind in (*WITHOUT_FAULTS, *STORMS, *DIRECTED, *OF_THE_MANUAL)}
