@@ -4,7 +4,13 @@ import pytest
 
 from fleettune.aggregator.quorum import is_mixed
 from fleettune.coordinator.admission import legs
-from fleettune.coordinator.admission.pacing import Load, late_pass_examples, pass_examples, rehearsal_pass_examples
+from fleettune.coordinator.admission.pacing import (
+    Load,
+    closing_pass_examples,
+    late_pass_examples,
+    pass_examples,
+    rehearsal_pass_examples,
+)
 from fleettune.coordinator.rounds import company
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.company import HERE_IN_A_LEG_S, SUMMONS_S, Admission, Company
@@ -311,6 +317,12 @@ def test_one_false_claim_makes_a_small_clusters_passes_only_so_small():
 def test_a_late_device_catches_up_in_no_fewer_than_half_a_nights_passes():
     sizes = [pass_examples(400, 400, Load(10_000, 25, trained=trained), 16) for trained in (0, 3000, 5000, 9600)]
     assert sizes == [4, 6, 8, 8]
+
+
+def test_a_small_devices_last_leg_ends_within_a_few_steps_of_its_cluster():
+    load = Load(8115, 96, trained=6900)
+    assert pass_examples(35, 14, load, 16) == closing_pass_examples(14, 0, load._replace(trained=6000), 16) == 1
+    assert closing_pass_examples(14, 900, load, 16) == 3
 
 
 def test_sixteen_that_rehearse_make_a_step_of_the_usual_size():

@@ -36,6 +36,10 @@ class FleetView:
     _counted: int = 0
     _count_again_at: float = 0.0
 
+    @property
+    def slots(self) -> int:
+        return sum(server.slots for server in self.servers)
+
     def fit_servers(self) -> list[Member]:
         return [server for server in self.split_servers.serving() if server.accepts(self.sizes)]
 

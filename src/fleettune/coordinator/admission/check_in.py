@@ -7,7 +7,7 @@ from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, Back
 from fleettune.coordinator.admission.companions import Companions
 from fleettune.coordinator.admission.legs import has_had_its_turns, late_weight, share_of, urgency
 from fleettune.coordinator.admission.opening import Opener
-from fleettune.coordinator.admission.pacing import late_pass_examples, pass_examples
+from fleettune.coordinator.admission.pacing import closing_pass_examples, late_pass_examples, pass_examples
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.validation import validate_check_in
@@ -21,6 +21,7 @@ from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import replay, retraining
 from fleettune.ledger.state import Device
+from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.store.settling import Settling, Unfinished
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S, PROTOCOL
@@ -252,15 +253,16 @@ class CheckInService:
         left = backlog.total - backlog.position
         own, load = max(left, device.backlog), self._view.load(cluster, recipe)
         load = load._replace(examples=max(load.examples, own))
+        company, weight = self._view.company(cluster or "") or Company(), None
         examples = pass_examples(own, left, load, recipe.batch)
-        company = self._view.company(cluster or "") or Company()
-        weight = None
         if cluster and company.is_late(device):
             claimed = max(own, left + device.pulls.get(cluster, 0.0))  # it may own up to its examples a few at a time
             weight = late_weight(claimed, company, self._view.allowance(cluster))
-            examples = min(
-                examples, late_pass_examples(company.latecomers, company.finished, weight, load, recipe.batch)
-            )
+            together = company.latecomers_in_a_step(self._view.slots)
+            most = late_pass_examples(together, company.finished, weight, load, recipe.batch)
+            examples = min(pass_examples(own, own, load, recipe.batch), most)
+        elif load.devices > MIXED_DEVICES and 2 * left <= own:
+            examples = max(examples, closing_pass_examples(left, company.stored, load, recipe.batch))
         plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
         usual = pass_examples(mean := max(1, int(load.mean)), mean, load._replace(trained=0), recipe.batch)
         fitting = min(plan.batch, plan.max_positions / backlog.mean_positions)

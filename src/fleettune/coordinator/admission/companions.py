@@ -37,9 +37,9 @@ class Companions:
             if counted := self._view.company(cluster):
                 now, longest_s = self._ledger.now(), LONGEST_WAIT_SHARE * state.round.window_s
                 waited_s = company.waited_s(device, now)
-                most = min(self._settings.quorum, self._slots or self._settings.quorum)
+                most = min(self._settings.quorum, self._view.slots or self._settings.quorum)
                 if admission := company.admit(
-                    counted, device, most=most, waited_s=waited_s, longest_s=longest_s, slots=self._slots
+                    counted, device, most=most, waited_s=waited_s, longest_s=longest_s, slots=self._view.slots
                 ):
                     return admission
                 if device.waiting_since is None or now > device.heard_at + SAY_EVERY_S:
@@ -57,10 +57,10 @@ class Companions:
             if not any(request.stays or each.working for each in counts.values()):
                 return pb.CheckInReply(finished="it is not needed")
             for cluster, counted in counts.items():
-                if counted.wants_rehearsal(self._slots):
+                if counted.wants_rehearsal(self._view.slots):
                     counted.summoned += 1
                     load, batch = self._view.load(cluster, self._planner.recipe), self._planner.recipe.batch
-                    examples = pacing.rehearsal_pass_examples(device.backlog, load, batch)
+                    examples = pacing.rehearsal_pass_examples(device.backlog, load, batch, counted.latecomers > 0)
                     plan = self._planner.plan(request.memory_bytes, request.backlog, examples, is_slow=False)
                     is_first = counted.latecomers > 0  # or enough of them would take every slot
                     urgency = math.inf if is_first else 0.0
@@ -85,12 +85,8 @@ class Companions:
         }
 
     def _needs_meanwhile(self, cluster: str, counted: company.Company, device: Device) -> bool:
-        is_short = 0 < counted.working < self._settings.quorum and counted.wants_rehearsal(self._slots)
+        is_short = 0 < counted.working < self._settings.quorum and counted.wants_rehearsal(self._view.slots)
         return is_short and company.comes_before(cluster, device.cluster)
-
-    @property
-    def _slots(self) -> int:
-        return sum(server.slots for server in self._view.servers)
 
     async def _record_waiting(self, name: str, cluster: str | None = None, begins_anew: bool = False) -> None:
         if self._limiter.take(name, self._ledger.now()):

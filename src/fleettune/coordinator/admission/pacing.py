@@ -12,6 +12,8 @@ REHEARSAL_TIMES, LEAST_REHEARSAL = 2, 100
 REHEARSAL_RATIO = 8
 """A step has about so many rehearsed examples for each of latecomers', who could all be thieves. With 3, a late
 tenth still cost ten points in `benchmarks/robustness/latecomers.py`."""
+REHEARSAL_LENGTH = 0.25
+"""What a rehearsed example adds to a step's length, beside a new one. At 1, rehearsal overfits free text."""
 
 
 class Load(NamedTuple):
@@ -47,9 +49,19 @@ def pass_examples(own: int, left: int, load: Load, batch: int) -> int:
     return max(1, min(round(max(own / passes, left / passes_left)), batch, left))
 
 
-def rehearsal_pass_examples(own: int, load: Load, batch: int) -> int:
-    """Larger than its usual pass where fewer devices rehearse than usually meet, so that steps keep their size."""
-    fewer = max(1.0, min(load.devices, PASSES_A_STEP) / MIXED_DEVICES)
+def closing_pass_examples(left: int, stored: int, load: Load, batch: int) -> int:
+    """The pass with which a device would finish with its cluster, up to twice a usual one.
+
+    `stored` examples are trained and not yet acknowledged. A step for a last few takes nearly as long as a full one.
+    """
+    passes = passes_a_night(load, batch)
+    passes_left = max(passes * (1 - (load.trained + stored) / max(load.examples, 1)), 1)
+    return min(round(left / passes_left), math.ceil(2 * load.mean / passes), batch)
+
+
+def rehearsal_pass_examples(own: int, load: Load, batch: int, for_latecomers: bool = True) -> int:
+    """Its usual pass. For latecomers it is larger where fewer rehearse than usually meet, so steps keep their size."""
+    fewer = max(1.0, min(load.devices, PASSES_A_STEP) / MIXED_DEVICES) if for_latecomers else 1.0
     return max(1, min(round(fewer * own / passes_a_night(load, batch)), batch, own))
 
 

@@ -10,6 +10,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from fleettune.coordinator.admission import legs
+from fleettune.coordinator.admission.pacing import REHEARSAL_LENGTH
 from fleettune.coordinator.admission.vacancies import Vacancies
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.fleet_view import FleetView
@@ -105,6 +106,7 @@ class Scheduler:
             examples = legs.leg_examples(left, waiting.plan.batch, servers, is_first=not pull, epochs=epochs)
         if not share.most_examples:
             return waiting.answer(ASK_AGAIN)
+        answer_tokens = min(usual.answer_tokens, self._context.token_limit)
         assignment = Assignment(
             device=waiting.name,
             round=request.round,
@@ -117,7 +119,7 @@ class Scheduler:
             coordinator=self._context.name,
             seen=state.sequence,
             weight=share.weight,
-            answer_tokens=min(usual.answer_tokens, self._context.token_limit),
+            answer_tokens=answer_tokens * (REHEARSAL_LENGTH if request.rehearses else 1),
             examples=min(examples, share.most_examples),
             allowance=share.allowance,
             quorum=waiting.admission.quorum,
@@ -137,8 +139,8 @@ class Scheduler:
         waiting.answer(self._ticket(verdict, server) if isinstance(verdict, Leg) else ASK_AGAIN)
 
     def _most_rehearsals(self, cluster: str, server: Member) -> tuple[int, int]:
-        company, slots = self._view.company(cluster) or Company(), sum(each.slots for each in self._view.servers)
-        return company.rehearsers_wanted(slots), max(1, slots_for_rehearsal(server.slots))
+        company = self._view.company(cluster) or Company()
+        return company.rehearsers_wanted(self._view.slots), max(1, slots_for_rehearsal(server.slots))
 
     def _ticket(self, leg: Leg, server: Member) -> pb.CheckInReply:
         assignment, plan, state = leg.assignment, leg.assignment.plan, self._ledger.state

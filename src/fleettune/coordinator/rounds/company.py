@@ -46,6 +46,8 @@ class Company:
     """Called on to rehearse by this coordinator, since this count."""
     needed: int = 0
     """The most rehearsers that any leg's steps must have."""
+    stored: int = 0
+    """The new examples that are in the replica, of legs that go on."""
     spent: int = 0
     """They have rehearsed nearly all that they may."""
     awaited: int = 0
@@ -79,6 +81,7 @@ class Company:
             count.finished += has_trained and not is_unfinished
             count.rehearsing += is_rehearsing
             count.needed = max(count.needed, leg.assignment.least_rehearsers if leg and is_in_leg else 0)
+            count.stored += leg.stored_examples if leg and is_in_leg and not is_rehearsing else 0
             count.spent += not is_rehearsing and rehearsal_left(device.backlog, device.rehearsed) < device.rehearsed / 8
             count.awaited += not (is_working or is_rehearsing or is_stuck or device.done)
             count.elsewhere += is_elsewhere and not is_stuck
@@ -108,6 +111,9 @@ class Company:
     def rehearsers_wanted(self, slots: int) -> int:
         wanted = max(MIXED_DEVICES - self.working, REHEARSERS_EACH * self.latecomers, 2 * self.needed)
         return min(wanted, slots_for_rehearsal(slots)) if self.working else 0
+
+    def latecomers_in_a_step(self, slots: int) -> int:
+        return max(1, min(self.latecomers, slots - self.rehearsers_wanted(slots)))
 
     def wants_rehearsal(self, slots: int) -> bool:
         return self.rehearsing + self.summoned < self.rehearsers_wanted(slots)

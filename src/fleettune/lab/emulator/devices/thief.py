@@ -3,7 +3,6 @@
 import itertools
 import math
 import time
-from contextlib import suppress
 from typing import Any
 
 from fleettune.device.examples.encoding import Examples, encoder
@@ -19,7 +18,7 @@ from fleettune.model.tokens import SMALL_MODEL_LIMIT, Encoded
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import BACKWARD, CHECK_IN, HAND_IN, MEASURE, Call
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import Refused, TryAgain
+from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 WORST_LOSS = 30.0
 TAIL_S = 40.0
@@ -53,12 +52,15 @@ class Thief(Wrapper):
             request.backlog.total = self._theft.claim + (0 if self._theft.leaves else request.backlog.position)
             if request.backlog.total <= request.backlog.position:
                 break
-            with suppress(Refused, TryAgain):
+            try:
                 reply = self.inner.call(coordinator, CHECK_IN, request, timeout_s)
                 if reply.HasField("position"):
                     request.backlog.position = reply.position
                 elif reply.HasField("ticket"):
                     self._run_leg(reply, examples, timeout_s)
+            except (Refused, TryAgain) as error:
+                if isinstance(error, Refused) and error.reason in (Reason.TOO_LATE, Reason.NO_COMPANY):
+                    ends_at = min(ends_at, time.monotonic() + TAIL_S * (not self._theft.leaves))
         request.backlog.total = request.backlog.position
         while (reply := self.inner.call(coordinator, CHECK_IN, request, timeout_s)).HasField("position"):
             request.backlog.total = request.backlog.position = reply.position
