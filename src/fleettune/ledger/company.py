@@ -50,7 +50,7 @@ def note_waiting(state: State, record: Waiting) -> str | None:
 
 def note_assignment(state: State, device: Device, record: Assignment) -> None:
     device.heard_at, device.waiting_since, device.lacks_company = state.time, None, record.lacks_company
-    device.is_late = record.is_late
+    device.is_late |= record.is_late
 
 
 def may_rehearse(state: State, cluster: Cluster) -> bool:

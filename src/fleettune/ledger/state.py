@@ -164,7 +164,7 @@ class Device(Struct, gc=False):
     lacks_company: bool = False
     """Whether its latest leg of this round began without."""
     is_late: bool = False
-    """Whether its latest leg of this round was a latecomer's."""
+    """Whether it has had a latecomer's leg in this round."""
     was_left_out: bool = False
     """Whether it was refused for want of company, in the last round in which it called."""
     rehearsed: int = 0

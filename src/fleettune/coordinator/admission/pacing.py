@@ -12,8 +12,7 @@ REHEARSAL_TIMES, LEAST_REHEARSAL = 2, 100
 REHEARSAL_RATIO = 8
 """A step has about so many rehearsed examples for each of latecomers', who could all be thieves. With 3, a late
 tenth still cost ten points in `benchmarks/robustness/latecomers.py`."""
-REHEARSAL_LENGTH = 0.25
-"""What a rehearsed example adds to a step's length, beside a new one. At 1, rehearsal overfits free text."""
+SHORTEST_REHEARSAL = 0.25
 
 
 class Load(NamedTuple):
@@ -74,6 +73,14 @@ def late_pass_examples(latecomers: int, finished: int, weight: float, load: Load
     """The most in a latecomer's pass. Together they get a fixed share of a step, so more of them take longer."""
     rehearsed = min(finished, MIXED_DEVICES) * rehearsal_pass_examples(math.ceil(load.mean), load, batch)
     return max(1, round(rehearsed / (REHEARSAL_RATIO * weight * min(max(latecomers, 1), MIXED_DEVICES))))
+
+
+def rehearsal_length(latecomers: int) -> float:
+    """What a rehearsed example adds to a step's length, beside a new one, once so many have come late in a round.
+
+    A lone latecomer has few steps, and needs them whole. Several have so many that whole ones would overfit free text.
+    """
+    return max(1 / max(latecomers, 1), SHORTEST_REHEARSAL)
 
 
 def rehearsal_left(own: int, rehearsed: int) -> int:

@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from fleettune.coordinator.admission import legs
-from fleettune.coordinator.admission.pacing import REHEARSAL_LENGTH
+from fleettune.coordinator.admission.pacing import rehearsal_length
 from fleettune.coordinator.admission.vacancies import Vacancies
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.fleet_view import FleetView
@@ -106,6 +106,8 @@ class Scheduler:
             examples = legs.leg_examples(left, waiting.plan.batch, servers, is_first=not pull, epochs=epochs)
         if not share.most_examples:
             return waiting.answer(ASK_AGAIN)
+        company = self._view.company(waiting.cluster) or Company()
+        most_rehearsals = company.rehearsers_wanted(self._view.slots), max(1, slots_for_rehearsal(server.slots))
         answer_tokens = min(usual.answer_tokens, self._context.token_limit)
         assignment = Assignment(
             device=waiting.name,
@@ -119,7 +121,7 @@ class Scheduler:
             coordinator=self._context.name,
             seen=state.sequence,
             weight=share.weight,
-            answer_tokens=answer_tokens * (REHEARSAL_LENGTH if request.rehearses else 1),
+            answer_tokens=answer_tokens * (rehearsal_length(company.ever_late) if request.rehearses else 1),
             examples=min(examples, share.most_examples),
             allowance=share.allowance,
             quorum=waiting.admission.quorum,
@@ -129,7 +131,7 @@ class Scheduler:
             epochs=epochs,
             is_replay=request.replays,
             is_late=waiting.late_weight is not None,
-            most_rehearsals=self._most_rehearsals(waiting.cluster, server) if request.rehearses else None,
+            most_rehearsals=most_rehearsals if request.rehearses else None,
         )
         verdict: Verdict = None
         with suppress(StoreUnavailable):
@@ -137,10 +139,6 @@ class Scheduler:
             if verdict == BEHIND:
                 await self._ledger.propose(Republish(waiting.cluster, state.clusters[waiting.cluster].head.number))
         waiting.answer(self._ticket(verdict, server) if isinstance(verdict, Leg) else ASK_AGAIN)
-
-    def _most_rehearsals(self, cluster: str, server: Member) -> tuple[int, int]:
-        company = self._view.company(cluster) or Company()
-        return company.rehearsers_wanted(self._view.slots), max(1, slots_for_rehearsal(server.slots))
 
     def _ticket(self, leg: Leg, server: Member) -> pb.CheckInReply:
         assignment, plan, state = leg.assignment, leg.assignment.plan, self._ledger.state
