@@ -79,6 +79,8 @@ The worse of the two timings fell from 0.90 to 0.39. What the quorum, the passes
 
 ## Open
 
+[Latecomers, and the roll call](latecomers.md) takes up the late thieves and the allowance.
+
 - A first night that most of the fleet begins after the first leg has the least allowance, so large devices train at a low weight, and steps are shorter.
 - The rule for the last 2% of a large cluster has been run with one late thief among 100, and otherwise only on the ledger's rules.
 - A night of a few examples a device still takes steps that can make the adapter worse. The verdict holds it.

@@ -294,6 +294,10 @@ The rest were found while those were mended, or were known limits. What is open 
 | 287 | [A retired cluster's successor was held, and another task's adapter stood in](287-a-successor-was-held-and-another-tasks-adapter-stood-in.md) | mended |
 | 300 | [`retrain` trained the wrong examples, or none](300-retraining-went-by-rounds.md) | mended |
 | 301 | [The inbox took a file that was being written](301-the-inbox-took-a-file-that-was-being-written.md) | mended |
+| 320 | [The allowance counted other clusters' callers](320-the-allowance-counted-other-clusters-callers.md) | mended |
+| 321 | [Late thieves outweighed the rehearsal](321-late-thieves-outweighed-the-rehearsal.md) | mended |
+| 322 | [Rehearsal kept out the work that it was for](322-rehearsal-kept-out-the-work-it-was-for.md) | mended |
+| 323 | [Tasks in different orders deadlocked](323-tasks-in-different-orders-deadlocked.md) | mended |
 | 380 | [A node with an empty disk said that it had caught up before it knew of a restore](380-a-rejoined-disk-lacked-a-restores-note.md) | mended |
 | 381 | [One damaged entry stopped the store, after a crash as a generation began](381-one-damaged-entry-stopped-the-store.md) | mended |
 | 382 | [A crash in a store's first moments needed an operator](382-a-crash-in-the-first-boot-needed-an-operator.md) | mended |

@@ -1,0 +1,55 @@
+# Latecomers, and the roll call
+
+All figures are of real nights on five busy cores, with the small model and one run each, unless said.
+
+## Late thieves
+
+[Company](company.md) left ten late thieves of a hundred costing 0.39. That understated it: the benchmark's thief went on at a falling weight, and the rehearsal beside it healed the harm.
+One that leaves after 300 examples (`ambushing`) took banking77 from 76 to 53% right, and was released. On Python lines it cost the whole night.
+
+Each change by itself, on 40 devices of skewed banking77 of which four come last (`benchmarks/robustness/latecomers.py`), in % right. Without those four it is 75.5.
+
+| | Fleet's intents, if they are thieves | If honest: the fleet's, and their own |
+| --- | --- | --- |
+| Before | 53.2 | 84.2, 86.2 |
+| Their passes are a third of those rehearsed | 65.5 | 85.0, 80.0 |
+| An eighth | 71.5 | 84.2, 90.0 |
+| And they weigh no more than the reserve can outweigh | 75.5 | 84.8, 83.8 |
+| The same with a sixteenth | 78.5, with 172 of their examples refused | 86.2, 82.5 |
+| **An eighth, weighed so, and steps a third as long** | **72.5** | **82.0, 80.0** |
+
+A guess that two or three to one would do was wrong. An honest pass that is answered well pulls little, a thief's pulls the most that it may, and Muon makes a whole step of whatever remains.
+A sixteenth was left out: the reserve would run out under an honest tenth.
+
+Labels hid two faults that free text showed. Added held-out loss, on 100 devices of Python lines (`thieves.py --one-in 10 -- --code --tasks=python=1`):
+
+| | Ten thieves: leaving, and going on | Ten honest latecomers |
+| --- | --- | --- |
+| Before | 1.44, 1.44: both held | 0.034 |
+| An eighth, and weighed | 1.20 released, 1.44 held | |
+| And no step without its rehearsers | 0.158, 0.163 | 0.063 |
+| **And rehearsal counts a quarter towards a step's length** | **0.057, 0.098** | **-0.011, -0.020** |
+
+- **Thieves outlasted the reserve**, and then had forty steps to themselves. A late leg now names the rehearsers that its steps must have.
+- **Rehearsal overfitted.** A quarter for everyone then failed a lone latecomer of 48 examples: 37 of 64. So the share falls with the number of latecomers, and that one got 64 of 64 on three fresh seeds.
+- **A quorum that follows the share present lost.** It was the turn-taking of the last 2%, widened to a quarter by its constant. It waited on silent legs for 35 s, and then refused devices beside idle rehearsers.
+  "Outweigh latecomers by rehearsal" removes it.
+
+What remains: a thief that does over half of its claim on time is no latecomer, and nobody rehearses once the fleet has left.
+An honest device with several times the usual examples can count as late, and then keeps some for the next night.
+
+## The roll call
+
+Three programs each estimated the median behind an allowance, and differed ([bug 320](bugs/320-the-allowance-counted-other-clusters-callers.md)). The rules now count, and the transcript names each device.
+
+It is not fixed by the record that opens the round, when nobody has yet called. That could go only by the last round, and was not built:
+a first night has none, a trial of 50 examples would hold the next night of 3,000 at a tenth of its weight, and an imported month would allow the next night's thief 120 devices' pull.
+
+## Idle waits
+
+| Wait | Cause | Now |
+| --- | --- | --- |
+| 20 s for a first ticket | A small cluster waited for every enrolled device | Only while the missing could double the median, and never for one that missed the last round |
+| 5 minutes for company, each night | Devices that were gone for good counted as members | The same fact leaves them out |
+| 10 to 35 s at the end | [Rehearsal took the slots](bugs/322-rehearsal-kept-out-the-work-it-was-for.md) | The rules bound it |
+| 34 s more at the end, on SmolLM2 | Small devices' last legs had one example a pass, among rehearsal of four times the usual size | On the small model, 115 rehearsed examples for 426, at the same loss |
