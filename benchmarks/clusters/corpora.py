@@ -9,6 +9,7 @@ import gzip
 import re
 import subprocess
 import sysconfig
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import cache
 from pathlib import Path
@@ -39,6 +40,21 @@ class StyledTask:
 
     def heldout(self, rng: Random, count: int) -> list[Example]:
         return [(rng.choice(self._styles)(rng, prompt), answer) for prompt, answer in self._task.heldout(rng, count)]
+
+
+class DealtTask(CorpusTask):
+    """Each depot's shares of the labels are drawn from Dirichlet(0.1), so it has a few of them and never the rest."""
+
+    def __init__(self, corpus: Corpus, seed: int, depots: int) -> None:
+        super().__init__(corpus, seed, depots)
+        by_label, rng = defaultdict(list), Random(seed)
+        for example in self._all:
+            by_label[example[1]].append(example)
+        self._labels = list(by_label.values())
+        self._shares = [[rng.gammavariate(0.1, 1) for _ in by_label] for _ in range(depots)]
+
+    def examples(self, rng: Random, depot: int, count: int, taken: int = 0) -> list[Example]:
+        return list(map(rng.choice, rng.choices(self._labels, self._shares[depot], k=count)))
 
 
 def _style(rng: Random) -> Callable[[Random, str], str]:

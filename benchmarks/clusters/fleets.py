@@ -43,6 +43,13 @@ PUBLIC = {
     "summaries": ("summary",),
     "questions": ("question",),
 }
+FRESH = {
+    "labels": ("assistant",),
+    "many labels": ("assistant",),
+    "other labels": ("snips",),
+    "summaries": ("abstract",),
+    "questions": ("fact",),
+}
 THREE = ("labels", "summaries", "questions")
 
 
@@ -68,6 +75,8 @@ CASES = {
     "four, two of them labelling": Case((*THREE, "other labels")),
     "three tasks, with many labels": Case(("many labels", *THREE[1:])),
     "many labels alone": Case(("many labels",)),
+    "... dealt to depots by Dirichlet(0.1)": Case(("dealt",)),
+    "... so dealt, beside two tasks": Case(("dealt", *THREE[1:])),
     "labels alone": Case(("labels",)),
     "other labels alone": Case(("other labels",)),
     "questions alone": Case(("questions",)),
@@ -84,6 +93,9 @@ def _corpus(name: str, data: Path | None) -> list:
 
 
 def load(name: str, seed: int, data: Path | None) -> Task:
+    if name.endswith("-dealt"):
+        dealt = corpora.DealtTask(_corpus(name.removesuffix("-dealt"), data), seed, DEPOTS)
+        return corpora.StyledTask(dealt, seed, DEPOTS)
     if name.startswith("long-"):
         return corpora.load(name, seed, DEPOTS)
     return corpora.StyledTask(CorpusTask(_corpus(name, data), seed, DEPOTS, corpora.LOCAL_SHARE), seed, DEPOTS)
@@ -114,9 +126,13 @@ def at_home(night: Night, devices: int) -> float:
     return matched / devices
 
 
-def play(case: Case, devices: int, seed: int, data: Path | None, folder: Path, losses: int, nights: int) -> list[float]:
-    names = {kind: random.Random(f"{seed}{kind}").choice(own) for kind, own in (PUBLIC if data else TUNING).items()}
+def play(
+    case: Case, devices: int, seed: int, data: Path | None, folder: Path, losses: int, nights: int, fresh: bool = False
+) -> list[float]:
+    sources = FRESH if fresh else PUBLIC if data else TUNING
+    names = {kind: random.Random(f"{seed}{kind}").choice(own) for kind, own in sources.items()}
     names["twin"] = names["labels"] + "-twin"
+    names["dealt"] = names["many labels"] + "-dealt"
     tasks = {kind: load(names[kind], seed, data) for kind in {*case.kinds, case.late} - {""}}
     model, adapters = Model(Sketcher(BaseModel(folder)), Encoder(folder, TOKEN_LIMIT)), None
     if losses:
@@ -145,6 +161,7 @@ def play(case: Case, devices: int, seed: int, data: Path | None, folder: Path, l
 
 @click.command()
 @click.option("--data", type=Path, help="The folder that public.py describes.")
+@click.option("--fresh", is_flag=True, help="The public text on which nothing was chosen.")
 @click.option("--model", default=SMALL_MODEL, type=Path)
 @click.option("--devices", default="10,40", show_default=True)
 @click.option("--nights", default=3, show_default=True)
@@ -155,6 +172,7 @@ def play(case: Case, devices: int, seed: int, data: Path | None, folder: Path, l
 @click.option("--cores", default=4, show_default=True)
 def main(
     data: Path | None,
+    fresh: bool,
     model: Path,
     devices: str,
     nights: int,
@@ -171,7 +189,7 @@ def main(
     click.echo(f"| fleet | devices | {columns} |\n{'| --- ' * 8}|")
     with Pool(cores) as pool:
         for name, size in ((name, int(size)) for name in CASES if re.search(only, name) for size in devices.split(",")):
-            runs = [(CASES[name], size, first_seed + n, data, model, losses, nights) for n in range(seeds)]
+            runs = [(CASES[name], size, first_seed + n, data, model, losses, nights, fresh) for n in range(seeds)]
             first, last, misplaced, trained, clusters, passes = zip(*pool.starmap(play, runs, 1), strict=True)
             cells = [f"{fmean(each):.0f} ({min(each):.0f})" for each in (first, last)]
             cells += [f"{fmean(misplaced):.1f}", f"{fmean(trained):.1f}", " ".join(map(str, clusters))]

@@ -1,8 +1,9 @@
-"""Labelling, summaries and questions from public data sets. Of these, only banking77 has shaped the clustering.
+"""Labelling, summaries and questions from public data sets. The last four tasks have shaped nothing, and only judge.
 
 The folder holds clones of PolyAI-LDN/task-specific-datasets (banking77 and NLU++, CC BY 4.0), cylnlp/dialogsum
-(CC BY-NC-SA 4.0), clinc/oos-eval (CC BY 3.0) and google-deepmind/xquad (CC BY-SA 4.0),
-each under its repository's name.
+(CC BY-NC-SA 4.0), clinc/oos-eval (CC BY 3.0), google-deepmind/xquad (CC BY-SA 4.0), xliuhw/NLU-Evaluation-Data
+(HWU64, CC BY 4.0), sonos/nlu-benchmark (SNIPS, CC0), allenai/scitldr (Apache 2.0) and
+brmson/dataset-factoid-webquestions (CC BY 4.0), each under its repository's name.
 """
 
 import csv
@@ -57,4 +58,32 @@ def question(data: Path) -> Corpus:
                 yield str(number % 4), (f"{passage} Q: {asked['question']}", answer["text"])
 
 
-TASKS = {each.__name__: each for each in (banking, clinc, hotels, summary, question)}
+def assistant(data: Path) -> Corpus:
+    """A request to a home robot -> one of 64 intents."""
+    for path in sorted((data / "NLU-Evaluation-Data").glob("**/CrossValidation/KFold_1/trainset/*.csv")):
+        for row in csv.DictReader(path.read_text().splitlines(), delimiter=";"):
+            yield path.stem, (row["answer_from_anno"], path.stem.replace("_", " "))
+
+
+def snips(data: Path) -> Corpus:
+    """A spoken command -> one of seven intents."""
+    for path in sorted((data / "nlu-benchmark/2017-06-custom-intent-engines").glob("*/train_*_full.json")):
+        for row in json.loads(path.read_text(errors="ignore"))[intent := path.parent.name]:
+            yield intent, ("".join(part["text"] for part in row["data"]).strip(), intent)
+
+
+def abstract(data: Path) -> Corpus:
+    """The start of a paper's abstract -> the start of its summary. Topics are dealt in turn."""
+    for number, line in enumerate((data / "scitldr/SciTLDR-Data/SciTLDR-A/train.jsonl").open()):
+        paper = json.loads(line)
+        yield str(number % 4), (_words(" ".join(paper["source"]), 40), _words(paper["target"][0], 16))
+
+
+def fact(data: Path) -> Corpus:
+    """A question from the web -> its first answer. A topic is a question's first word."""
+    for part in ("trainmodel", "val", "test"):
+        for row in json.loads((data / f"dataset-factoid-webquestions/main/{part}.json").read_text()):
+            yield row["qText"].split()[0], (row["qText"], _words(row["answers"][0], 12))
+
+
+TASKS = {each.__name__: each for each in (banking, clinc, hotels, summary, question, assistant, snips, abstract, fact)}

@@ -4,9 +4,8 @@ from random import Random
 
 import pytest
 
-from fleettune.coordinator.clusters.clustering import awaits_census
+from fleettune.coordinator.clusters.clustering import awaits_census, is_census_due
 from fleettune.coordinator.clusters.fingerprints import Report
-from fleettune.coordinator.clusters.proposing import propose
 from fleettune.coordinator.clusters.regrouping import HEARING_S, awaits_callers
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
@@ -74,7 +73,7 @@ def test_a_census_waits_to_hear_a_stray_but_only_once_for_one_that_has_gone():
     (fleet := Fleet()).begin_night(["here", "gone"])
     stray(fleet, "here"), stray(fleet, "gone")
     state, regrouper = fleet.state, fleet.regrouper
-    reports = {"here": Report(noised(tokens(day_of("damage", 200)), 0))}
+    reports = {"here": Report(noised(tokens(day_of("damage", 200)), 0), is_stray=True)}
     assert not regrouper.next_record(state, reports, 0) and awaits_census(state, state.devices["here"])
     fleet.write(regrouper.next_record(state, reports, HEARING_S))
     assert not regrouper.next_record(state, reports, HEARING_S)
@@ -85,8 +84,7 @@ def test_a_census_waits_to_hear_a_stray_but_only_once_for_one_that_has_gone():
 
 def test_a_stray_that_calls_during_a_census_waits_for_the_next():
     (fleet := Fleet()).begin_night(["early", "late"])
-    stray(fleet, "early")
-    fleet.reports["early"] = Report(noised(tokens(day_of("damage", 200)), 0))
+    fleet.stray("early", noised(tokens(day_of("damage", 200)), 0))
     fleet.regroup(), stray(fleet, "late"), fleet.regroup()
     assert [awaits_census(fleet.state, each) for each in fleet.state.devices.values()] == [False, True]
     fleet.regroup()
@@ -101,10 +99,32 @@ def test_a_blurred_proposal_for_one_task_keeps_no_other_from_its_cluster():
         assert f"route{seed}" not in night.unplaced and night.largest("route") != night.largest("damage")
 
 
-def test_two_strays_of_different_tasks_are_not_proposed_as_one():
+def test_two_strays_of_different_tasks_found_no_cluster_together():
     declare(fleet := Fleet(), "damage", day_of("damage", 200))
-    strays = [noised(tokens(day_of(task, 200)), seed) for seed, task in enumerate(("chat", "route"))]
-    assert not propose(fleet.state, strays, quorum=2)
+    night = fleet.night({task: day_of(task, 200) for task in ("chat", "route")})
+    assert len(night.unplaced) == 2 and len(fleet.state.all_centres) == 1
+
+
+def test_a_census_is_ended_though_the_stray_that_asked_for_it_has_found_a_cluster_meanwhile():
+    declare(fleet := Fleet(), "damage", day_of("damage", 200))
+    fleet.begin_night(["van"])
+    stray(fleet, "van")
+    fleet.write(records.BacklogReport("van", 1, "", 200, "c1"))
+    assert is_census_due(fleet.state) and fleet.regroup() and not is_census_due(fleet.state)
+
+
+@pytest.mark.parametrize("is_first_night", [True, False])
+@pytest.mark.parametrize("count", [24, 64, 99])
+@pytest.mark.parametrize("task", ["damage", "chat", "route", "booking", "repair"])
+def test_a_task_with_too_few_examples_for_a_cluster_trains_in_no_other_tasks(task, count, is_first_night):
+    fleet, others = Fleet(), sorted({"damage", "chat", "route"} - {task})
+    days = {f"{other}{row}": day_of(other, 200, row) for other in others for row in range(3)}
+    if not is_first_night:
+        fleet.night(days)
+    night = fleet.night(days | {"small": day_of(task, count)})
+    assert night.unplaced.keys() == {"small"} and not night.misplaced
+    night = fleet.night(days | {"small": day_of(task, 120)})
+    assert not night.unplaced and not night.misplaced and len(fleet.state.centres) == len(others) + 1
 
 
 def test_a_centre_that_blends_two_tasks_founds_no_empty_cluster():
@@ -169,7 +189,7 @@ def test_a_depot_whose_labels_are_also_words_of_its_prompts_trains_with_its_task
         return [("kind", (f"Help, {' '.join(words)} {rng.randrange(999)}?", label)) for label, words in asked]
 
     (fleet := Fleet()).night({"big": day(["card not working now", "cash was not given", "lost my new phone"], 400)})
-    own = ["wrong rate of exchange for money sent abroad", "change the personal details on an old account"]
+    own = ["wrong rate of exchange", "change my old details"]
     assert fleet.night({"small": day(own, 60)}).trained == {("kind", "c1"): 60}
 
 

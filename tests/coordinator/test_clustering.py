@@ -6,8 +6,7 @@ import pytest
 
 from fleettune.coordinator.clusters.clustering import centres_for, centres_message, cluster_for
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache, Report
-from fleettune.coordinator.clusters.founding import Sighting
-from fleettune.coordinator.clusters.proposing import MOST_CENTRES, propose
+from fleettune.coordinator.clusters.proposing import MOST_CENTRES
 from fleettune.coordinator.clusters.regrouping import EMPTY_ROUNDS, MOST_FOUNDINGS
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.choosing import Chooser
@@ -16,7 +15,7 @@ from fleettune.lab.workloads.fleet import Scenario
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
-from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice, days_of, noised
+from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice, days_of
 from tests.support.states import Script
 
 CALM = Scenario(devices=40, examples=100, drift=0, broken=0, tasks=kestrel.SHARES)
@@ -199,13 +198,7 @@ def conspire(fleet: Fleet, liars: int, turns: int) -> None:
     for _ in range(turns):
         mean_D = np.zeros(wire.WIDTH)
         mean_D[wire.ANSWERS] = rng.normal(0, 0.09, 40)
-        for liar in range(liars):
-            fleet.reports[f"eve{liar}"] = Report(wire.encode(rng.normal(512 * mean_D), 512))
-        fleet.regroup()
-        sighting, grouping = Sighting(len(fleet.state.all_centres) - 1, [], 512), fleet.state.grouping
-        for liar in range(liars):
-            fleet.reports[f"eve{liar}"] = fleet.reports[f"eve{liar}"]._replace(sighting=sighting, grouping=grouping)
-        fleet.regroup()
+        fleet.claim({f"eve{liar}": wire.encode(rng.normal(512 * mean_D), 512) for liar in range(liars)})
         assert len(fleet.state.all_centres) <= MOST_CENTRES
 
 
@@ -242,8 +235,9 @@ def test_no_fleet_gets_more_centres_than_the_most():
     rng, fleet = np.random.default_rng(0), Fleet()
     means = wire.NORMS_D * rng.normal(0, 0.07, (MOST_CENTRES + 12, wire.WIDTH))
     sums = [500 * mean_D + rng.normal(0, wire.noise(500)) for mean_D in means for _ in range(4)]
-    fleet.reports = {str(index): Report(wire.encode(sum_D, 500)) for index, sum_D in enumerate(sums)}
-    fleet.regroup(), fleet.regroup()
+    fleet.begin_night([])
+    for first in range(0, len(sums), 48):
+        fleet.claim({str(index): wire.encode(sums[index], 500) for index in range(first, first + 48)})
     assert MOST_CENTRES / 2 < len(fleet.state.all_centres) <= MOST_CENTRES
 
 
@@ -265,7 +259,6 @@ def test_only_the_latest_fingerprint_of_an_enrolled_device_is_held_and_no_record
 
 def test_a_lone_device_of_a_known_task_is_not_blended_into_a_new_tasks_centre():
     declare(fleet := Fleet(), "damage", day_of("damage", 400))
-    working = [day_of("damage", 400, 1), *(day_of("route", 100, seed) for seed in range(5))]
-    record = propose(fleet.state, [noised(tokens(day), seed) for seed, day in enumerate(working)], quorum=2)
-    (centre_D,) = wire.decode_centres(record.proposed)
-    assert np.linalg.norm((centre_D - SKETCHER.mean(tokens(day_of("route", 400))))[wire.FORM]) < wire.NEAR
+    fleet.night({"big": day_of("damage", 400, 1)} | {f"van{row}": day_of("route", 100, row) for row in range(5)})
+    centres_CD = wire.decode_centres(fleet.state.centres["c2"]) - SKETCHER.mean(tokens(day_of("route", 400)))
+    assert np.linalg.norm(centres_CD[0, wire.FORM]) < 0.22 and len(fleet.state.centres) == 2

@@ -6,17 +6,15 @@ import numpy as np
 import pytest
 
 from fleettune.coordinator.clusters import founding
-from fleettune.coordinator.clusters.clustering import centres_message
-from fleettune.coordinator.clusters.fingerprints import Report
-from fleettune.coordinator.clusters.founding import Sighting
+from fleettune.coordinator.clusters.founding import Sighting, Witness
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.choosing import Chooser
 from fleettune.lab.workloads import kestrel
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
-from tests.coordinator.test_clustering import LABELS, day_of, days, declare, favouring, tokens
-from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice
+from tests.coordinator.test_clustering import day_of, days, declare, tokens
+from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, noised
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -45,25 +43,29 @@ def test_a_centre_that_is_all_noise_takes_no_declared_tasks_devices_and_keeps_no
     assert night.largest("chat") == "c2" and len(fleet.state.clusters) == 3 and night.misplaced < 0.01
 
 
-def test_one_device_cannot_give_a_new_task_to_a_cluster_whose_devices_are_away():
+def witness(task: str, seed: int, nearest: int, *evidence: float) -> Witness:
+    sighting = Sighting(nearest, 100, wire.encode_evidence(np.array(evidence)))
+    return Witness(noised(tokens(day_of(task, 100)), seed), sighting)
+
+
+def judged(fleet: Fleet, proposed: list[str], witnesses: list[Witness]) -> records.Regroup:
+    centres = [wire.encode_centre(SKETCHER.mean(tokens(day_of(task, 100)))) for task in proposed]
+    fleet.write(records.Regroup(fleet.state.grouping, {}, [], "by hand", centres))
+    named = {f"van{row}": each for row, each in enumerate(witnesses)}
+    return founding.judge(fleet.state, named, [], quorum=2).record
+
+
+@pytest.mark.parametrize(("nearest", "honest"), [(0, 60), (1, 2)])
+def test_one_device_cannot_give_a_new_task_to_a_cluster_whose_devices_are_away(nearest, honest):
     declare(fleet := Fleet(), "chat", day_of("chat", 20))
-    centre = wire.encode_centre(SKETCHER.mean(tokens(day_of("damage", 100))))
-    fleet.write(records.Regroup(fleet.state.grouping, {}, [], "a new task", [centre]))
-    witnesses = {f"van{row}": Sighting(1, [], 100) for row in range(60)}
-    for nearest, heard in (0, witnesses), (1, dict(list(witnesses.items())[:2])):
-        lie = Sighting(nearest, [1 - nearest], 100)
-        assert founding.judge(fleet.state, heard | {"eve": lie}, quorum=2).record.founded
+    witnesses = [witness("damage", seed, 1, -6, 6) for seed in range(honest)]
+    assert judged(fleet, ["damage"], [*witnesses, witness("damage", 99, nearest, 99, 99)]).founded
 
 
-@pytest.mark.parametrize(("repeats", "clusters"), [(0.0, 1), (0.2, 2)])
-def test_labels_and_short_free_answers_of_the_same_form_are_two_tasks(repeats, clusters):
-    fleet, free_D, near_D = Fleet(), np.zeros(wire.WIDTH), np.zeros(wire.WIDTH)
-    near_D[wire.FORM.start], near_D[wire.REPEATS] = 0.2, repeats
-    first = records.NewCluster(wire.encode_centre(free_D), None)
-    fleet.write(records.Regroup(0, {}, [first], "by hand", [wire.encode_centre(near_D)]))
-    witnesses = {f"van{row}": Sighting(1, [], 100) for row in range(5)}
-    fleet.write(founding.judge(fleet.state, witnesses, quorum=2).record)
-    assert len(fleet.state.centres) == clusters
+def test_one_device_cannot_add_another_tasks_centre_to_a_cluster():
+    declare(fleet := Fleet(), "chat", day_of("chat", 20))
+    honest = [witness("chat", seed, 0, 6, -6) for seed in range(5)]
+    assert not judged(fleet, ["damage"], [*honest, witness("damage", 99, 1, 99, 99)]).kept
 
 
 JOINED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="so many labels repeat too seldom to stand out")
@@ -84,38 +86,6 @@ def test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answer
     fleet |= {f"label{seed}.{row}": day("label", words[:labels], weights) for row in range(10)}
     night = Fleet().night(fleet)
     assert night.together == 1 and not night.misplaced
-
-
-def test_a_third_tasks_devices_do_not_join_labels_to_the_free_answers_that_they_are_nearest():
-    """Devices at work are silent, so those that wait may be all that is heard of a centre."""
-    fleet, third = Fleet(), favouring(LABELS, 3)
-    free_D = SKETCHER.mean(tokens([each for day in third.values() for each in day]))
-    labelled_D, free_D[wire.REPEATS], free_D[wire.LABELS] = free_D.copy(), 0, 0
-    labelled_D[wire.PROMPT_LENGTH] += 0.3
-    first = records.NewCluster(wire.encode_centre(free_D), None)
-    fleet.write(records.Regroup(0, {}, [first], "by hand", [wire.encode_centre(labelled_D)]))
-    centres = centres_message(fleet.state)
-    heard = {name: Report.of(SimulatedDevice(day, 0).check_in(centres), 0).sighting for name, day in third.items()}
-    assert {each.nearest for each in heard.values()} == {0}
-    heard |= {f"own{row}": Sighting(1, [1], 100) for row in range(5)}
-    assert founding.judge(fleet.state, heard, quorum=2).record.founded
-
-
-@pytest.mark.parametrize(("overlaps", "is_founded"), [([1, 2, 3], True), ([], False)])
-def test_labels_that_could_be_a_clusters_found_their_own_only_if_their_depots_overlap(overlaps, is_founded):
-    fleet, (first, *others) = Fleet(), map(wire.encode_centre, 0.1 * np.eye(4, wire.WIDTH) + [[0], [0.1], [0.1], [0.1]])
-    fleet.write(records.Regroup(0, {}, [records.NewCluster(first, None)], "by hand", others))
-    witnesses = {f"van{row}": Sighting(1 + row % 3, overlaps, 100, fits=[0]) for row in range(9)}
-    assert bool(founding.judge(fleet.state, witnesses, quorum=2).record.founded) == is_founded
-
-
-def test_twins_are_not_joined_by_the_labels_that_they_share():
-    fleet, (one_D, other_D) = Fleet(), np.zeros((2, wire.WIDTH))
-    one_D[wire.PAIRING], other_D[wire.PAIRING] = 0.005, -0.005
-    first = records.NewCluster(wire.encode_centre(one_D), None)
-    fleet.write(records.Regroup(0, {}, [first], "by hand", [wire.encode_centre(other_D)]))
-    witnesses = {f"van{row}": Sighting(row % 2, [0, 1], 100) for row in range(30)}
-    assert founding.judge(fleet.state, witnesses, quorum=2).record.founded
 
 
 @pytest.mark.parametrize("task", ["repair", "route"])
@@ -160,13 +130,3 @@ def test_twins_on_a_few_devices_share_a_cluster_until_they_are_declared(are_decl
         declare(fleet, task, day_of(task, 40))
     night = fleet.night(days(devices=12, examples=200, tasks=twins))
     assert len({*map(night.largest, twins)}) == 1 + are_declared and night.together == 1
-
-
-def test_one_devices_fingerprint_does_not_withdraw_a_proposal_before_its_own_devices_have_called():
-    fleet = Fleet()
-    fleet.night({f"d{row}": day_of("damage", 200, row) for row in range(4)})
-    centre = wire.encode_centre(-wire.decode_centres(fleet.state.centres["c1"])[0])
-    fleet.write(records.Regroup(fleet.state.grouping, {}, [], "a new task has appeared", [centre]))
-    fleet.reports = {"d0": Report(fleet.reports["d0"].fingerprint)}
-    fleet.regroup()
-    assert len(fleet.state.proposed) == 1

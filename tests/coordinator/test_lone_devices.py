@@ -3,8 +3,6 @@
 import numpy as np
 import pytest
 
-from fleettune.coordinator.clusters.fingerprints import Report
-from fleettune.coordinator.clusters.founding import Sighting
 from fleettune.coordinator.clusters.proposing import SMALL_FLEET
 from fleettune.coordinator.clusters.regrouping import MOST_FOUNDINGS
 from fleettune.ledger import records
@@ -61,8 +59,5 @@ def test_a_liar_founds_only_a_few_in_a_night():
     fleet.begin_night([])
     state, dice = fleet.state, np.random.default_rng(0)
     for _ in range(3 * MOST_FOUNDINGS):
-        made_up = wire.encode(512 * dice.normal(0, 0.05, wire.WIDTH), 512)
-        for _ in range(2):
-            fleet.reports["van0"] = Report(made_up, state.grouping, Sighting(len(state.all_centres) - 1, [], 512))
-            fleet.regroup()
+        fleet.claim({"van0": wire.encode(512 * dice.normal(0, 0.05, wire.WIDTH), 512)})
     assert len(state.centres) == 1 + MOST_FOUNDINGS

@@ -9,7 +9,7 @@ from itertools import islice
 import numpy as np
 import pytest
 
-from fleettune.coordinator.clusters import clustering
+from fleettune.coordinator.clusters import clustering, proposing
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.ledger import records
@@ -331,9 +331,11 @@ async def test_no_fingerprints_break_the_clustering():
         kinds, fleet = [odd_fingerprint(dice) for _ in range(dice.choice((1, 2, 3, 30)))], Fleet()
         for _ in range(3):
             fleet.reports.clear()
+            fleet.write(records.Regroup(fleet.state.grouping, {}, [], "", proposing.propose(kinds)))
             for index, kind in enumerate(dice.choices(kinds, k=dice.choice((1, 2, 3, 7, 60)))):
-                nearest, *overlaps = dice.choices((0, 1, 2, 3, 47, 2**32 - 1), k=dice.randrange(1, 4))
-                sighting = pb.Sighting(nearest=nearest, overlaps=overlaps, fits=overlaps[1:], examples=2**32 - 1)
+                nearest, size = dice.choice((0, 1, 2, 3, 47, 2**32 - 1)), len(fleet.state.all_centres)
+                evidence = dice.randbytes(dice.choice((0, 1, 999, size, size, size)))
+                sighting = pb.Sighting(nearest=nearest, evidence=evidence, examples=2**32 - 1)
                 request = pb.CheckInRequest(fingerprint=kind, grouping=fleet.state.grouping, sighting=sighting)
                 fleet.reports[str(index)] = Report.of(request, fleet.state.grouping)
             fleet.regroup(), fleet.regroup()

@@ -13,6 +13,7 @@ import numpy as np
 
 from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.clusters.fingerprints import Report
+from fleettune.coordinator.clusters.founding import Sighting
 from fleettune.coordinator.clusters.regrouping import Regrouper
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training import voting
@@ -141,6 +142,24 @@ class Fleet:
         if record:
             self.write(record)
         return bool(record)
+
+    def stray(self, name: str, fingerprint: bytes) -> None:
+        """A device asks for a census."""
+        self.write(records.BacklogReport(name, self.state.round.number, "", 200, None, is_stray=True))
+        self.reports[name] = Report(fingerprint, self.state.grouping, is_stray=True)
+
+    def claim(self, fingerprints: dict[str, bytes]) -> None:
+        """A census of these devices, each of which swears that only the proposal nearest to it is of its task."""
+        self.write(records.Enroll(list(fingerprints)))
+        for name, fingerprint in fingerprints.items():
+            self.stray(name, fingerprint)
+        self.regroup()
+        centres_CD = wire.decode_centres(centre for _, centre in self.state.all_centres)
+        for name, fingerprint in fingerprints.items():
+            apart_C = np.linalg.norm((centres_CD - wire.decode([fingerprint]).means_ND)[:, wire.FORM], axis=1)
+            sighting = Sighting(int(apart_C.argmin()), 512, wire.encode_evidence(np.where(apart_C < 0.2, 99, -99)))
+            self.reports[name] = Report(fingerprint, self.state.grouping, sighting, is_stray=True)
+        self.regroup()
 
     def begin_night(self, names: Iterable[str]) -> None:
         if self.state.round.open:

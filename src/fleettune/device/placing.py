@@ -32,7 +32,7 @@ TRIES = 8
 class _Latest(NamedTuple):
     """An example of the device's latest work, as the night's first placing found it. The device ends in its cluster."""
 
-    grouping: int
+    key: int | None
     digest: int
     cluster: str
 
@@ -62,14 +62,15 @@ class Placing:
     @property
     def key(self) -> int | None:
         """Changes whenever `clusters_of` may. None while there is no cluster."""
-        return self.centres.grouping if any(self.centres.clusters) else None
+        owned = tuple(each for each in zip(self.centres.clusters, self.centres.centres, strict=True) if each[0])
+        return hash((owned, frozenset(self.centres.labels.items()))) if owned else None
 
     def clusters_of(self, examples: Examples, tasks: Sequence[str]) -> list[str]:
         """The cluster of each of some consecutive examples, which is blank if its work is surely no cluster's."""
         chooser = Chooser(self._sketcher, examples, tasks, self._losses, self._ballots)
         clusters, latest = chooser.clusters(self.centres), self._latest
-        if (index := chooser.latest_work) is not None and (not latest or latest.grouping == self.centres.grouping):
-            self._latest = _Latest(self.centres.grouping, examples.digests[index], clusters[index])
+        if (index := chooser.latest_work) is not None and (not latest or latest.key == self.key):
+            self._latest = _Latest(self.key, examples.digests[index], clusters[index])
         elif latest and latest.digest in examples.digests:
             self._latest = latest._replace(cluster=clusters[examples.digests.index(latest.digest)])
         return clusters

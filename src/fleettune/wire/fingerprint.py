@@ -37,16 +37,16 @@ TELLING = 16
 """A run of fewer examples is no evidence of a new task."""
 SAME_FORM = 0.125
 """Centres this close in form are twins: only the pairing tells them apart."""
-NEAR = 0.22
-"""The distance in form within one task. Depots of free text are within 0.14, and most tasks 0.25 apart."""
 NEAR_DECLARED = 0.3
 """The distance that counts as near to a declared centre, which is the mean of only a few examples."""
 LABELLED = 0.13
 """The repeats above which answers are labels, and not free text. A dozen even labels have twice that."""
-EXCUSED = 0.6
-"""The share of a centre's blur that is taken off its distance. With all, a blurred one would win by luck."""
-LUCK = 1.75
-"""How many times its expected square the noise between two means may come to. That is four standard deviations."""
+MOST_BLUR = 0.4
+"""About the square of a form's length. A centre with more blur is mostly noise."""
+SURE = 4.0
+"""The log-odds, in nats, that settle whether a centre is of a run's task: 55 to 1."""
+MOST_EVIDENCE = 6.0
+"""The most that one device's word counts for."""
 
 _STEPS = 64
 """Values are int16, in this many steps to the unit."""
@@ -111,9 +111,28 @@ def blurs(centres: Iterable[bytes]) -> np.ndarray:
     return _values(centres)[:, WIDTH]
 
 
-def may_be_labelled(centres: Sequence[bytes]) -> np.ndarray:
-    """C: whether its answers are labels, or within two standard deviations of being so."""
-    return decode_centres(centres)[:, REPEATS.start] + 2 * np.sqrt(blurs(centres) / FORM.stop) > LABELLED
+def excused(blurs_C: np.ndarray) -> np.ndarray:
+    """What is taken off a centre's squared distance for its blur. With all of it, a blurred one would win by luck."""
+    return np.where(blurs_C < MOST_BLUR, 0.6 * blurs_C, 0)
+
+
+def encode_evidence(evidence_C: np.ndarray) -> bytes:
+    return np.rint(4 * evidence_C.clip(-MOST_EVIDENCE, MOST_EVIDENCE)).astype(np.int8).tobytes()
+
+
+def decode_evidence(evidence: bytes) -> np.ndarray:
+    return (np.frombuffer(evidence, np.int8) / 4).clip(-MOST_EVIDENCE, MOST_EVIDENCE)
+
+
+def pooled(evidence: np.ndarray) -> np.ndarray:
+    """The evidence for a cluster, from that for each of its centres along a last axis.
+
+    One centre that is surely of the run's task settles it, since an operator may have united unlike work.
+    One that surely is not does not, since it may be an odd depot.
+    """
+    best = evidence.max(axis=-1)
+    others = np.sort(evidence, axis=-1)[..., :-1].clip(-SURE / 2).sum(axis=-1)
+    return np.where(best >= SURE, best, best + others).clip(-MOST_EVIDENCE, MOST_EVIDENCE)
 
 
 def _values(centres: Iterable[bytes]) -> np.ndarray:
@@ -122,7 +141,7 @@ def _values(centres: Iterable[bytes]) -> np.ndarray:
 
 def nearest(means_ND: np.ndarray, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
     """Each mean's centre: the nearest in form, or whichever of its twins pairs most like it."""
-    by_form_N = (squared_distances(means_ND[:, FORM], centres_CD[:, FORM]) - EXCUSED * blurs_C).argmin(axis=1)
+    by_form_N = (squared_distances(means_ND[:, FORM], centres_CD[:, FORM]) - excused(blurs_C)).argmin(axis=1)
     twins_CC = squared_distances(centres_CD[:, FORM], centres_CD[:, FORM]) < SAME_FORM**2
     return np.where(twins_CC[by_form_N], means_ND[:, PAIRING] @ pairing_directions(centres_CD).T, -np.inf).argmax(
         axis=1

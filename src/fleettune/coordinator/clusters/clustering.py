@@ -62,6 +62,10 @@ def awaits_census(state: State, device: Device) -> bool:
     return device.stray_since > max(state.counted, state.round.opened_in) and not device.revoked
 
 
+def is_census_due(state: State) -> bool:
+    return state.latest_stray > max(state.counted, state.round.opened_in)
+
+
 def is_first_call(request: pb.CheckInRequest) -> bool:
     """Whether it asks for a census for these examples, and has not before."""
     return request.is_stray and not request.has_waited
@@ -75,8 +79,7 @@ def why_wait(
         return None
     if not state.centres or is_first_call(request) or (request.is_stray and awaits_census(state, device)):
         return FOR_CENSUS
-    is_census_due = state.latest_stray > max(state.counted, state.round.opened_in)
-    return FOR_FOUNDERS if request.is_surely_stray and (may_founders_come or is_census_due) else None
+    return FOR_FOUNDERS if request.is_surely_stray and (may_founders_come or is_census_due(state)) else None
 
 
 def may_founders_come(state: State, census: FleetCensus, close_at_share: float) -> bool:

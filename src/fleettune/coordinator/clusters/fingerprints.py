@@ -22,13 +22,13 @@ class Report(NamedTuple):
     grouping: int = 0
     """Of the centres that it held."""
     sighting: Sighting | None = None
+    is_stray: bool = False
 
     @classmethod
     def of(cls, request: pb.CheckInRequest, grouping: int) -> "Report":
         seen = request.sighting
-        overlaps, fits = sorted(set(seen.overlaps)), sorted(set(seen.fits))
-        sighting = Sighting(seen.nearest, overlaps, seen.examples, fits, seen.has_rare_labels)
-        return cls(request.fingerprint, grouping, sighting if request.HasField("sighting") else None)
+        sighting = Sighting(seen.nearest, seen.examples, seen.evidence[:256]) if request.HasField("sighting") else None
+        return cls(request.fingerprint, grouping, sighting, request.is_stray)
 
 
 _decode = msgspec.msgpack.Decoder(dict[str, Report]).decode

@@ -1,36 +1,37 @@
-"""Decides whether a proposed centre is another task or only another depot, from what devices see. Pure functions.
+"""Decides which of the proposed centres are new tasks, from the evidence that devices give. Pure functions.
 
-Depots of one task lie near one another, unless they favour different labels. Then they lie as far apart as tasks do,
-but each has a few examples with the others' favourite labels: they *overlap*. Centres that are near or that overlap
-belong to one cluster, and only those that are joined to no cluster's found a new one.
+Each *witness* is a device that has weighed the centres. Witnesses of one centre begin as a group, and so does each
+cluster. Groups are joined, the likeliest first, until the evidence between any two says that they are different tasks.
 """
 
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 
+from fleettune.coordinator.clusters.bisection import mean_of, twins
+from fleettune.coordinator.clusters.proposing import MOST_CENTRES, centre_of, distinct
 from fleettune.ledger.records import NewCluster, Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
-from fleettune.wire.fingerprint import FORM, NEAR, NEAR_DECLARED
 
-OVERLAPPING = 0.3
-"""How often, at least, a device of one group has a given favourite of the other's. Tasks may share a label or two."""
 ENOUGH_EXAMPLES = 100
 """The fewest with which a group founds a cluster. With fewer, an adapter of its own is worse than a shared one."""
 
 
 class Sighting(NamedTuple):
-    """What a device saw of its own examples. Centres are named by their index."""
+    """What a device makes of the centres, which are named by their index."""
 
     nearest: int
-    overlaps: list[int]
     examples: int
-    fits: Sequence[int] = ()
-    """Those that could be its task's, for all that noise and its own few examples can tell."""
-    has_rare_labels: bool = False
-    """Its task has so many labels that it may lack another depot's favourites by chance."""
+    evidence: bytes
+    """For each centre, as `wire.encode_evidence` gives it."""
+
+
+class Witness(NamedTuple):
+    fingerprint: bytes
+    sighting: Sighting
 
 
 class Founding(NamedTuple):
@@ -39,65 +40,145 @@ class Founding(NamedTuple):
     """The devices on whose word its new clusters are founded."""
 
 
-def judge(state: State, sightings: Mapping[str, Sighting], quorum: int) -> Founding:
-    """Gives proposed centres to clusters, old or new. Those with too little evidence behind them stay proposed.
+@dataclass
+class _Task:
+    centres: list[bytes]
+    name: str = ""
+    """Of its cluster, unless that is to be founded."""
+    founders: list[str] = field(default_factory=list)
 
-    A fleet that has no cluster gets one for its largest group, whatever the evidence.
+
+def judge(state: State, witnesses: Mapping[str, Witness], fingerprints: Sequence[bytes], quorum: int) -> Founding:
+    """Ends a census. Each group with a quorum joins a cluster or founds one, and no centre stays proposed.
+
+    A fleet that has no cluster gets one for its largest group, whatever its size, or else for all the `fingerprints`.
     """
-    if not state.proposed:
-        return Founding(Regroup(state.grouping, {}, [], _why(0, 0)), [])
-    owners, centres = zip(*state.all_centres, strict=True)
-    witnesses = [[name for name in sorted(sightings) if sightings[name].nearest == at] for at in range(len(centres))]
-    forms_CF, owned = wire.decode_centres(centres)[:, FORM], [index for index, owner in enumerate(owners) if owner]
-    apart_CC = np.linalg.norm(forms_CF[:, None] - forms_CF, axis=2)
-    reaches_C = np.array([NEAR_DECLARED if _is_only_declared(state, owner) else NEAR for owner in owners])
-    is_twin_C, has_twin_C = np.tril(apart_CC == 0, -1).any(axis=1), (apart_CC == 0).sum(axis=1) > 1
-    is_near_CC = (apart_CC < NEAR) & ~is_twin_C & ~is_twin_C[:, None]
-    may_overlap_C = ~is_twin_C | np.array(list(map(bool, owners)))  # a new twin has its sibling's labels
-    overlap_CC = _overlapping(owners, list(sightings.values()), quorum) & may_overlap_C & may_overlap_C[:, None]
-
-    def examples_of(group: Sequence[int]) -> int:
-        return sum(sightings[name].examples for index in group for name in witnesses[index])
-
-    def has_rare_labels(index: int) -> bool:
-        said = [sightings[name].has_rare_labels for name in witnesses[index]]
-        return 2 * sum(said) > len(said)
-
-    kept, founded, founders, proposed = dict[str, list[bytes]](), list[NewCluster](), list[str](), list[int]()
-    taken = set(owned)
-    for group in sorted(_connected(is_near_CC | overlap_CC), key=examples_of, reverse=True):
-        new, old = [index for index in group if not owners[index]], [index for index in group if owners[index]]
-        heard, own = [name for index in new for name in witnesses[index]], [centres[index] for index in new]
-        if heard and not old and not is_twin_C[new].any():  # depots that all favour labels surround their task's mean
-            middle_F = forms_CF[[sightings[name].nearest for name in heard]].mean(axis=0)
-            is_within_C = np.linalg.norm(forms_CF - middle_F, axis=1) < reaches_C
-            old = [index for index in owned if is_within_C[index]]
-        is_rare = any(has_rare_labels(index) for index in taken)
-        doubters = sum(_doubts(sightings[name], new, taken, is_rare) for name in heard)
-        is_apart = 2 * doubters <= len(heard) or has_twin_C[new].any()
-        if old:
-            for index in new:
-                owner = owners[old[apart_CC[index, old].argmin()]]
-                kept.setdefault(owner, list(state.centres[owner])).append(centres[index])
-        elif not taken or (is_apart and len(heard) >= quorum and examples_of(new) >= ENOUGH_EXAMPLES):
-            parent = owners[owned[apart_CC[new][:, owned].min(axis=0).argmin()]] if owned else None
-            founded.append(NewCluster(own[0], parent, own[1:]))
-            founders, taken = founders + heard, taken | {*new}
-        else:
-            proposed += new
-    why = _why(len(founded), len(founders))
-    return Founding(Regroup(state.grouping, kept, founded, why, [centres[at] for at in sorted(proposed)]), founders)
+    tasks = [_Task(list(centres), name) for name, centres in state.centres.items()]
+    for cluster, group in sorted(_groups(state, witnesses, quorum), key=lambda each: -_examples(each[1])):
+        centres = _centres_of(state, group, quorum if tasks else 1)
+        if cluster:
+            next(task for task in tasks if task.name == cluster).centres += centres
+        elif centres and (not tasks or _examples(group) >= ENOUGH_EXAMPLES):
+            tasks.append(_Task(centres, founders=[*group]))
+    if fingerprints and not tasks:
+        tasks.append(_Task([centre_of(distinct(fingerprints))]))
+    tasks = [*tasks, *_twins_of(state, tasks, {name: each.fingerprint for name, each in witnesses.items()}, quorum)]
+    tasks = _within_the_limit(state, tasks)
+    kept = {task.name: task.centres for task in tasks if task.name and task.centres != state.centres[task.name]}
+    founded = [NewCluster(task.centres[0], _parent(state, task), task.centres[1:]) for task in tasks if not task.name]
+    founders = sorted({name for task in tasks for name in task.founders})
+    return Founding(Regroup(state.grouping, kept, founded, _why(len(founded), len(founders))), founders)
 
 
-def _doubts(sighting: Sighting, own: Sequence[int], taken: Set[int], has_rare_labels: bool) -> bool:
-    """Whether a witness of the centres `own` could be of a cluster that has those `taken`.
+def _groups(state: State, witnesses: Mapping[str, Witness], quorum: int) -> list[tuple[str, dict[str, Witness]]]:
+    """Each task's witnesses, after its cluster or "". Two clusters are never joined.
 
-    With rare labels, it could be of any that `has_rare_labels` too, since an overlap may not have shown.
-    One that has the favourite labels of two more of its own group's centres, and of none of theirs, could not.
+    Those that are probably not of the cluster which they join are left out, so that a later census hears them again.
     """
-    has_shown = taken.isdisjoint(sighting.overlaps) and len({*own} & {*sighting.overlaps} - {sighting.nearest}) >= 2
-    could_be = not taken.isdisjoint(sighting.fits) or (sighting.has_rare_labels and has_rare_labels)
-    return could_be and not has_shown
+    owners = [owner for owner, _ in state.all_centres]
+    names = [name for name in sorted(witnesses) if witnesses[name].sighting.nearest < len(owners)]
+    names = [name for name in names if len(witnesses[name].sighting.evidence) == len(owners)]
+    if not (names and state.proposed):
+        return []
+    evidence_NC = np.stack([wire.decode_evidence(witnesses[name].sighting.evidence) for name in names])
+    nearest_N = np.array([witnesses[name].sighting.nearest for name in names])
+    groups = [[index for index, owner in enumerate(owners) if owner == name] for name in state.centres]
+    groups += [[index] for index in np.unique(nearest_N).tolist() if not owners[index]]
+    clusters, doubtful = len(state.centres), []
+    while len(groups) > clusters:
+        members_GN = np.stack([np.isin(nearest_N, group) for group in groups])
+        said_NG = np.stack([wire.pooled(evidence_NC[:, group]) for group in groups]).T
+        said_GG = np.stack([np.median(said_NG[own_N] if own_N.any() else 0 * said_NG, axis=0) for own_N in members_GN])
+        counts_G1 = members_GN.sum(axis=1, keepdims=True)
+        # A cluster's devices may be at work, and one that is heard must not give it a task against that task's word.
+        said_GG[:clusters] = said_GG.clip(max=np.where(counts_G1 > quorum, np.inf, 0))[:clusters]
+        links_GG = np.where(np.tri(len(groups), k=-1), said_GG + said_GG.T, -np.inf)[clusters:]
+        if links_GG.max() <= -wire.SURE:
+            break
+        likeliest = np.where(links_GG > -wire.SURE, links_GG + np.log(counts_G1[clusters:]), -np.inf).argmax()
+        later, earlier = np.unravel_index(likeliest, links_GG.shape)
+        if earlier < clusters and links_GG[later, earlier] < 0:
+            doubtful += groups[clusters + later]
+        groups[earlier] += groups.pop(clusters + later)
+    return [
+        (
+            owners[group[0]],
+            {name: witnesses[name] for name in names if witnesses[name].sighting.nearest in {*group} - {*doubtful}},
+        )
+        for group in groups
+    ]
+
+
+def _examples(group: Mapping[str, Witness]) -> int:
+    return sum(each.sighting.examples for each in group.values())
+
+
+def _centres_of(state: State, group: Mapping[str, Witness], quorum: int) -> list[bytes]:
+    """For each proposed centre, the mean of its own witnesses, the sharpest first.
+
+    One is left out unless a quorum think that it may be their task's, or a liar could claim another task's place.
+    """
+    first, centres = len(state.all_centres) - len(state.proposed), []
+    said = [wire.decode_evidence(each.sighting.evidence) for each in group.values()]
+    for index in sorted({each.sighting.nearest for each in group.values()}):
+        if index >= first and sum(evidence_C[index] > -wire.SURE for evidence_C in said) >= quorum:
+            own = (each.fingerprint for each in group.values() if each.sighting.nearest == index)
+            centres.append(centre_of(distinct(own)))
+    return sorted(centres, key=_blur)
+
+
+def _twins_of(state: State, tasks: Sequence[_Task], fingerprints: Mapping[str, bytes], quorum: int) -> list[_Task]:
+    """Parts each task whose devices give the same prompts two kinds of answers, and returns the new sides."""
+    if not fingerprints:
+        return []
+    names, found = sorted(fingerprints), []
+    centres = [centre for task in tasks for centre in task.centres]
+    means_ND = wire.decode([fingerprints[name] for name in names]).means_ND
+    tasks_C = np.repeat(np.arange(len(tasks)), [len(task.centres) for task in tasks])
+    homes_N = wire.nearest(means_ND, wire.decode_centres(centres), wire.blurs(centres))
+    for index, task in enumerate(tasks):
+        commonest = np.argmax((1 + np.bincount(homes_N, minlength=len(centres))) * (tasks_C == index))
+        members = [names[row] for row in np.flatnonzero(homes_N == commonest)]
+        sides = twins(distinct(fingerprints[name] for name in members))
+        if len(sides) == 2 and min(map(len, sides)) >= quorum and state.retired_centres.isdisjoint(task.centres):
+            old_P = wire.decode_centres(task.centres)[0, wire.PAIRING]
+            other_P, own_P = sorted((mean_of(side, wire.PAIRING) for side in sides), key=lambda each: each @ old_P)
+            found.append(_Task(_paired(task.centres, other_P), founders=members))
+            task.centres = _paired(task.centres, own_P)
+    return found
+
+
+def _paired(centres: Sequence[bytes], pairing_P: np.ndarray) -> list[bytes]:
+    means_CD = wire.decode_centres(centres)
+    means_CD[:, wire.PAIRING] = pairing_P
+    return list(map(wire.encode_centre, means_CD, wire.blurs(centres)))
+
+
+def _within_the_limit(state: State, tasks: Sequence[_Task]) -> list[_Task]:
+    """The tasks with the most centres lose their most blurred, but never their first, or a retired cluster's."""
+    tasks, taken = list(tasks[: max(MOST_CENTRES, len(state.centres))]), state.retired_centres
+
+    def spares(task: _Task) -> list[bytes]:
+        return [centre for centre in task.centres[1:] if centre not in taken]
+
+    for task in tasks:
+        task.centres = [*dict.fromkeys(task.centres)]
+    while sum(len(task.centres) for task in tasks) > MOST_CENTRES and any(map(spares, tasks)):
+        task = max(tasks, key=lambda task: len(spares(task)))
+        task.centres.remove(max(spares(task), key=_blur))
+    return tasks
+
+
+def _parent(state: State, task: _Task) -> str | None:
+    """The cluster from whose adapter a new one begins."""
+    if not state.centres:
+        return None
+    names, centres = zip(*(each for each in state.all_centres if each[0]), strict=True)
+    return names[wire.nearest(wire.decode_centres(task.centres), wire.decode_centres(centres), wire.blurs(centres))[0]]
+
+
+def _blur(centre: bytes) -> float:
+    return float(wire.blurs([centre])[0])
 
 
 def _why(clusters: int, devices: int) -> str:
@@ -105,38 +186,3 @@ def _why(clusters: int, devices: int) -> str:
         return "a census found no new task"
     found = "a new task" if clusters == 1 else f"{clusters} new tasks"
     return f"a census found {found}" + (f", on {devices:,} device{'s' if devices > 1 else ''}" if devices else "")
-
-
-def _is_only_declared(state: State, name: str) -> bool:
-    return bool(name) and state.clusters[name].is_declared and len(state.clusters[name].centres) == 1
-
-
-def _overlapping(owners: Sequence[str], sightings: Sequence[Sighting], quorum: int) -> np.ndarray:
-    """C x C, by average linkage: beginning with the clusters as they are, joins the two groups that overlap most.
-
-    It takes a quorum of devices to join two, as it does to found one.
-    """
-    count = len(owners)
-    heard = [each for each in sightings if each.nearest < count]
-    homes_NC, seen_NC = np.zeros((2, len(heard), count), np.float32)
-    for row, each in enumerate(heard):
-        homes_NC[row, each.nearest] = seen_NC[row, [other for other in each.overlaps if other < count]] = 1
-    names_C = np.array([owner or index for index, owner in enumerate(owners)], str)
-    groups_GC = np.unique(names_C)[:, None] == names_C
-    while len(groups_GC) > 1:
-        homes_GN, seen_NG = groups_GC @ homes_NC.T, seen_NC @ groups_GC.T
-        asked_GG, witnesses_GG = np.outer(homes_GN.sum(axis=1), groups_GC.sum(axis=1)), homes_GN @ (seen_NG > 0)
-        shares_GG = np.where(witnesses_GG + witnesses_GG.T >= quorum, homes_GN @ seen_NG / np.maximum(asked_GG, 1), 0)
-        np.fill_diagonal(shares_GG, 0)
-        if shares_GG.max() < OVERLAPPING:
-            break
-        one, other = np.unravel_index(shares_GG.argmax(), shares_GG.shape)
-        groups_GC[one] |= groups_GC[other]
-        groups_GC = np.delete(groups_GC, other, axis=0)
-    return groups_GC.T @ groups_GC
-
-
-def _connected(joined_CC: np.ndarray) -> list[tuple[int, ...]]:
-    """The connected components of a graph."""
-    reached_CC = np.linalg.matrix_power(joined_CC | np.eye(len(joined_CC), dtype=bool), len(joined_CC))
-    return sorted({tuple(np.flatnonzero(row_C).tolist()) for row_C in reached_CC})

@@ -4,14 +4,14 @@ import asyncio
 import logging
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 from dataclasses import dataclass
 from typing import NoReturn
 
 from msgspec.structs import replace
 
 from fleettune.coordinator.clusters import founding, proposing
-from fleettune.coordinator.clusters.clustering import awaits_census
+from fleettune.coordinator.clusters.clustering import is_census_due
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
@@ -21,6 +21,7 @@ from fleettune.ledger.records import Regroup, Retire
 from fleettune.ledger.rules import Rejected
 from fleettune.ledger.state import State
 from fleettune.store.errors import StoreUnavailable
+from fleettune.wire.fingerprint import BLANK
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +30,8 @@ ENOUGH_CALLERS = 2000
 HEARING_S = 20.0
 """The longest wait for a stray to say what it makes of the centres. It calls at least every few seconds."""
 CENSUS_EVERY_S = 1.0
+NEW_STRAYS = 0.1
+"""The share of the strays that must be new for centres to be proposed again, since every caller is then sent them."""
 MOST_FOUNDINGS = 3
 """The clusters that one device's word counts towards in a night, so that a few liars cannot use up the centres."""
 EMPTY_ROUNDS = 3
@@ -56,6 +59,8 @@ class _Census:
     strays: list[str]
     deadline: float
     has_proposed: bool = False
+    fingerprints: Set[bytes] = frozenset()
+    """Of the strays for which it has proposed centres."""
 
 
 class Regrouper:
@@ -65,12 +70,17 @@ class Regrouper:
         self._discovers, self._night, self._foundings = discovers, 0, Counter[str]()
         self._silent: dict[str, int] = {}
         """The strays that missed a hearing, each with its `stray_since`. No later one waits for them."""
+        self._weighed: Set[bytes] = frozenset()
+        """The fingerprints for which a census has founded nothing, among these clusters on this night."""
+        self._among: object = None
         self.census: _Census | None = None
 
     def next_record(self, state: State, reports: Mapping[str, Report], now: float) -> Regroup | Retire | None:
         """Takes a census one step further, or begins one. Set `census` to None if the record does not land."""
         if state.round.number != self._night:
             self._night, self._foundings, self._silent, self.census = state.round.number, Counter(), {}, None
+        if self._among != (among := (self._night, [*state.centres])):
+            self._among, self._weighed = among, frozenset()
         if not self.census:
             if retirement := _retirement(state):
                 return retirement
@@ -84,21 +94,28 @@ class Regrouper:
         placed = sum(bool(each.cluster) and not each.revoked for each in state.devices.values())
         fleet_size = max(len(reports), placed)
         quorum = proposing.quorum(fleet_size) if _needs_company(state) else 1
-        if reports and not census.has_proposed:
+        trusted = {name: each for name, each in reports.items() if self._foundings[name] < MOST_FOUNDINGS}
+        is_awaited = is_census_due(state)
+        if self._discovers and is_awaited and not census.has_proposed:
             census.has_proposed, census.deadline = True, now + HEARING_S
-            fingerprints = [each.fingerprint for each in reports.values()]
-            if proposal := proposing.propose(state, fingerprints, quorum, self._discovers):
-                return proposal
+            unplaced = {each.fingerprint for name, each in trusted.items() if name in heard and each.is_stray}
+            unplaced -= {BLANK}
+            is_news = len(unplaced - self._weighed) >= NEW_STRAYS * len(unplaced)
+            if len(unplaced) >= (quorum if state.centres else 1) and is_news:
+                census.fingerprints = unplaced
+                why = "some devices' work may be of no cluster"
+                return Regroup(state.grouping, {}, [], why, proposing.propose(unplaced))
         self.census = None
-        trusted = {
-            name: each.sighting
-            for name, each in heard.items()
-            if self._foundings[name] < MOST_FOUNDINGS and each.sighting
+        witnesses = {
+            name: founding.Witness(each.fingerprint, each.sighting)
+            for name, each in trusted.items()
+            if self._discovers and name in heard and each.sighting
         }
-        record, founders = founding.judge(state, trusted if self._discovers else {}, quorum)
+        fingerprints = [each.fingerprint for each in reports.values()]
+        record, founders = founding.judge(state, witnesses, fingerprints, quorum)
         self._foundings.update(founders)
-        is_awaited = any(awaits_census(state, state.devices[name]) for name in census.strays)
-        return replace(record, counted=census.began_in) if is_awaited or record.proposed != state.proposed else None
+        self._weighed = frozenset() if record.founded else self._weighed | census.fingerprints
+        return replace(record, counted=census.began_in) if is_awaited or record.founded or state.proposed else None
 
 
 def _needs_company(state: State) -> bool:

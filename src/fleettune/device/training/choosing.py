@@ -8,7 +8,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.device.examples.encoding import Examples
-from fleettune.device.training.gradient import Sketcher, label_directions, labels_of, repeats
+from fleettune.device.training.evidence import evidence
+from fleettune.device.training.gradient import Sketcher, labels_of
 from fleettune.device.training.likeness import Likeness, nearest_to_each
 from fleettune.device.training.runs import SHORTEST, Run, runs_of
 from fleettune.device.training.voting import Ballots
@@ -23,18 +24,11 @@ PIECE, MOST_PIECES = 128, 8
 """A run in doubt is placed in pieces of so many examples or more, since no run ends between a task and its twin."""
 PROBES = 8
 """The examples of a piece whose losses place it."""
-DOUBT = 2.0
-"""A cluster is a candidate if it is no more than so many times as far as the nearest."""
+DOUBT, TIE = 3.0, 1.0
+"""Loss chooses among the clusters whose evidence is within so many nats of the best. Failing that, distance does."""
+AT_HOME = 2.0
+"""A run with less evidence for every cluster asks for a census. It takes as much against a declared one."""
 AT_ONCE = 256
-FAVOURED = 1 / 8
-"""A run has favourite labels if its commonest answer is this share of it."""
-FAVOURITE = 0.44
-"""The cosine with a centre's labels that makes a label one of its favourites. Chance gives 0 ± 0.125."""
-STOCK = 1 / 25
-"""An answer that is this share of a run may be its depot's own."""
-MORE_REPEATS = 0.04
-"""Answers that repeat this much more than a centre's are not its. In all else, rare labels look like free text."""
-FAR = 2 * wire.SAME_FORM
 
 Losses = Callable[[Sequence[str], Sequence[Tokens]], Mapping[str, Sequence[float]] | None]
 """Each example's loss under each of these clusters' releases. None if they cannot be measured now."""
@@ -48,6 +42,8 @@ class Choice(NamedTuple):
     sighting: pb.Sighting | None = None
     is_stray: bool = False
     is_surely_stray: bool = False
+    tied: Sequence[str] = ()
+    """The candidates that the evidence cannot tell apart, such as twins."""
 
 
 def nearest_cluster(likeness: Likeness, centres: pb.Centres, among: Sequence[str] = ()) -> str:
@@ -59,23 +55,6 @@ def nearest_cluster(likeness: Likeness, centres: pb.Centres, among: Sequence[str
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
     pairing_P = sketcher.mean(examples)[wire.PAIRING]
     return nearest_cluster(Likeness(sketcher.forms(examples), labels_of(examples), pairing_P, len(examples)), centres)
-
-
-def favouring(labels_L: np.ndarray, centres_CD: np.ndarray) -> list[int]:
-    """The centres that favour any of these labels."""
-    favoured_CH = centres_CD[:, wire.LABELS]
-    is_favourite_LC = label_directions(labels_L) @ favoured_CH.T > FAVOURITE * np.linalg.norm(favoured_CH, axis=1)
-    return np.flatnonzero(is_favourite_LC.any(axis=0)).tolist()
-
-
-def like(rare_EF: np.ndarray, centres: Sequence[bytes]) -> np.ndarray:
-    """C: whether it could be the mean of the examples whose answers occur once: free text, beside stock answers."""
-    if len(rare_EF) < wire.TELLING:
-        return np.zeros(len(centres), bool)
-    rare_EF = rare_EF.astype(np.float32)
-    chance_C = rare_EF.var(axis=0).sum() / len(rare_EF) + wire.blurs(centres)
-    apart_C = np.linalg.norm(wire.decode_centres(centres)[:, wire.OWN_FORM] - rare_EF.mean(axis=0), axis=1)
-    return apart_C**2 - chance_C < wire.SAME_FORM**2
 
 
 class Chooser:
@@ -166,29 +145,26 @@ class Chooser:
             return Choice([self._elected(centres)], is_stray=not any(centres.clusters))
         if not centres.centres:
             return Choice(is_stray=True)
-        likeness, names_C = self._likeness(run, range(run.start, run.stop)), np.array(centres.clusters)
-        reaches_C = np.where(np.isin(names_C, [*centres.labels.values()]), wire.NEAR_DECLARED, FAR)
-        nearest, fits_C = likeness.nearest(centres.centres), likeness.could_be(centres.centres, reaches_C)
-        sighting = self._sighting(run, likeness, centres.centres, nearest, fits_C)
+        # The examples beside a change may be of the other task.
+        edge, count = min(SHORTEST, (run.stop - run.start) // 4), run.stop - run.start
+        start, stop = run.start + edge * (run.start > 0), run.stop - edge * (run.stop < len(self._examples))
+        rows = slice(start, stop, 1 + count // wire.MOST_EXAMPLES)
+        names_C, centres_CD = np.array(centres.clusters), wire.decode_centres(centres.centres)
+        blurs_C = wire.blurs(centres.centres)
+        evidence_C = evidence(self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C)
+        said = pb.Sighting(nearest=evidence_C.argmax(), examples=count, evidence=wire.encode_evidence(evidence_C))
+        sighting = said if count >= wire.TELLING and np.ptp(self._labels_E[rows]) else None  # one answer shows nothing
         if not any(centres.clusters):
             return Choice(sighting=sighting, is_stray=True)
-        is_owned_C = names_C != ""
-        apart_C = np.linalg.norm(likeness.form_F - wire.decode_centres(centres.centres)[:, wire.FORM], axis=1)
-        fits_C[[*sighting.overlaps] if sighting else []] = True
-        is_eligible_C = is_owned_C
-        if likeness.form_F[wire.REPEATS] > wire.LABELLED and not (fits_C & is_owned_C).any():
-            fits_C |= wire.may_be_labelled(centres.centres)  # a depot with its own labels is as far as any task
-            is_eligible_C = fits_C & is_owned_C if (fits_C & is_owned_C).any() else is_owned_C
-        is_candidate_C = is_eligible_C & (fits_C | (apart_C <= DOUBT * apart_C[is_eligible_C].min()))
-        others = [str(names_C[index]) for index in apart_C.argsort() if is_candidate_C[index]]
-        best = nearest_cluster(likeness, centres, names_C[is_eligible_C].tolist())
-        candidates = [*dict.fromkeys([best, *others])][:MOST_CANDIDATES]
-        is_at_an_end = run.start == 0 or run.stop == len(self._examples)  # so more of it may lie beyond
-        if not (sighting or (is_at_an_end and run.stop - run.start >= wire.TELLING)):
-            return Choice(candidates, is_stray=not is_owned_C[nearest])
-        is_sure = not (fits_C & is_owned_C).any()
-        is_stray = is_sure or not is_owned_C[nearest] or (sighting and apart_C[nearest] > FAR)
-        return Choice(candidates, sighting, bool(is_stray), is_sure)
+        names = [*dict.fromkeys(str(names_C[index]) for index in np.argsort(-evidence_C) if names_C[index])]
+        odds = {name: float(wire.pooled(evidence_C[names_C == name])) for name in names}
+        most = max(odds.values())
+        likely, tied = ([name for name in names if odds[name] >= most - margin] for margin in (DOUBT, TIE))
+        best = nearest_cluster(self._likeness(run, range(*run[:2])), centres, tied) if tied[1:] else tied[0]
+        is_declared = not blurs_C[names_C == best].all()
+        is_stray = bool(sighting) and most < (-AT_HOME if is_declared else AT_HOME)
+        is_sure = is_stray and bool(evidence_C[names_C != ""].max() <= -wire.SURE)
+        return Choice([*dict.fromkeys([best, *likely])][:MOST_CANDIDATES], sighting, is_stray, is_sure, tied)
 
     def _elected(self, centres: pb.Centres) -> str:
         clusters = sorted({*centres.clusters} - {""})
@@ -224,46 +200,23 @@ class Chooser:
             else:
                 edges = np.linspace(run.start, run.stop, min(max(1, count // PIECE), MOST_PIECES) + 1).astype(int)
                 pieces = [range(*ends) for ends in pairwise(edges.tolist())]
-                names = self._settle(run, pieces, choice.candidates, centres)
+                names = self._settle(run, pieces, choice, centres)
                 self._clusters[run] = [name for name, piece in zip(names, pieces, strict=True) for _ in piece]
         return self._clusters[run]
 
-    def _settle(self, run: Run, pieces: list[range], candidates: Sequence[str], centres: pb.Centres) -> list[str]:
+    def _settle(self, run: Run, pieces: list[range], choice: Choice, centres: pb.Centres) -> list[str]:
         """For each piece, the candidate under whose release its loss is least.
 
         Sketches decide if the nearest has no release yet, since it would lose to any that has.
         """
-        released = [name for name in candidates if name in centres.released]
-        if self._losses and released[1:] and released[0] == candidates[0]:
+        released = [name for name in choice.candidates if name in centres.released]
+        if self._losses and released[1:] and released[0] == choice.candidates[0]:
             probes = min(PROBES, len(pieces[0]))
             probes_PK = np.linspace([each[0] for each in pieces], [each[-1] for each in pieces], probes).T
             if losses := self._losses(released, [self._examples[int(index)] for index in probes_PK.flat]):
                 losses_CPK = np.reshape([losses[name] for name in released], (len(released), *probes_PK.shape))
                 return [released[index] for index in np.nan_to_num(losses_CPK, nan=np.inf).mean(axis=2).argmin(axis=0)]
-        return [nearest_cluster(self._likeness(run, piece), centres, candidates) for piece in pieces]
-
-    def _sighting(
-        self, run: Run, likeness: Likeness, centres: Sequence[bytes], nearest: int, fits_C: np.ndarray
-    ) -> pb.Sighting | None:
-        """What a run says of the centres. None if it is no evidence: it is short, or has only one answer."""
-        # The examples beside a change may be of the other task.
-        start, stop = run.start + SHORTEST * (run.start > 0), run.stop - SHORTEST * (run.stop < len(self._examples))
-        labels_E = self._labels_E[start : max(start, stop)][: wire.MOST_EXAMPLES]
-        labels_L, firsts_L, counts_L = np.unique(labels_E, return_index=True, return_counts=True)
-        if len(labels_E) < wire.TELLING or len(labels_L) == 1:
-            return None
-        centres_CD = wire.decode_centres(centres)
-        rest_E = labels_E[np.isin(labels_E, labels_L[counts_L < max(2, STOCK * len(labels_E))])]
-        repeats_C, (own_repeats,) = centres_CD[:, wire.REPEATS.start], likeness.form_F[wire.REPEATS]
-        repeats_so_C = repeats_C > repeats(rest_E) / max(1, len(rest_E)) - MORE_REPEATS
-        fits = np.flatnonzero(fits_C & (repeats_so_C | wire.may_be_labelled(centres))).tolist()
-        sighting = pb.Sighting(nearest=nearest, examples=run.stop - run.start, fits=fits)
-        sighting.has_rare_labels = bool(own_repeats > wire.LABELLED and 2 * np.sum(counts_L == 1) > len(rest_E))
-        # One whose answers repeat far more than its nearest centre's is not that centre's, so it shows no overlap.
-        if counts_L.max() >= FAVOURED * len(labels_E) and own_repeats < repeats_C[nearest] + wire.LABELLED:
-            alike = np.flatnonzero(repeats_so_C & like(self._forms_EF[start + firsts_L[counts_L == 1]], centres))
-            sighting.overlaps.extend({*favouring(labels_L, centres_CD), *alike.tolist()})
-        return sighting
+        return [nearest_cluster(self._likeness(run, piece), centres, choice.tied) for piece in pieces]
 
     def _likeness(self, run: Run, piece: range) -> Likeness:
         """The form is the whole run's, and the pairing that of the piece."""

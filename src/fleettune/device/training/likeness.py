@@ -17,7 +17,6 @@ HABITS = 0.01
 """How far each value of the form strays within a task, in the ways that a device's own examples do not."""
 CHANCE_REPEATS = 0.08
 """How far the repeats of a few declared examples stray from their task's."""
-RARE = 3
 PAIRING_WEIGHT = 0.4
 FAINTEST = 0.1
 """The least weight of a pairing that is mostly chance. It still decides between twins of one form."""
@@ -26,7 +25,7 @@ FAINTEST = 0.1
 def nearest_to_each(sketches_ED: np.ndarray, centres: Sequence[bytes]) -> np.ndarray:
     """E: the centre nearest to each single example."""
     apart_EC = wire.squared_distances(sketches_ED[:, wire.OWN_FORM], wire.decode_centres(centres)[:, wire.OWN_FORM])
-    return (apart_EC - wire.EXCUSED * wire.blurs(centres)).argmin(axis=1)
+    return (apart_EC - wire.excused(wire.blurs(centres))).argmin(axis=1)
 
 
 class Likeness:
@@ -35,31 +34,15 @@ class Likeness:
         mean_F, stride = forms_EF.mean(axis=0, dtype=np.float32), 1 + len(forms_EF) // wire.MOST_EXAMPLES
         some_EF, labels_E = forms_EF[::stride], labels_E[::stride]
         self.form_F, strays_EF = np.append(mean_F, repeats(labels_E) / len(labels_E)), some_EF - mean_F
-        self._some_EF, self._labels_E = some_EF, labels_E
         spread_FF = np.pad(strays_EF.T @ strays_EF / len(strays_EF) / DECLARED_EXAMPLES, (0, 1))
         self._weights_FF = np.linalg.inv(np.eye(len(spread_FF)) + spread_FF / HABITS**2)
         chance = wire.NORMS_D[PAIRING.start] ** 2 / paired
         self._pairing_P = pairing_P * PAIRING_WEIGHT * max(FAINTEST, 1 - chance / max(pairing_P @ pairing_P, chance))
 
-    def could_be(self, centres: Sequence[bytes], reaches_C: np.ndarray) -> np.ndarray:
-        """C: whether it is within reach, as far as chance and the centre's blur can tell.
-
-        A depot that favours some labels is like its task once each answer counts once. Its rare answers then stand for
-        those that it has not had. A single answer shows nothing.
-        """
-        _, firsts_L, counts_L = np.unique(self._labels_E, return_index=True, return_counts=True)
-        could_be_C = np.full(len(centres), len(firsts_L) == 1)
-        for forms_EF, unseen in (self._some_EF, 1), (self._some_EF[firsts_L], np.mean(counts_L <= RARE)):
-            form_F = np.append(forms_EF.mean(axis=0, dtype=np.float32), self.form_F[wire.REPEATS])
-            chance_C = unseen * forms_EF.var(axis=0, dtype=np.float32).sum() / len(forms_EF) + wire.blurs(centres)
-            apart_CF = wire.decode_centres(centres)[:, FORM] - form_F
-            could_be_C |= np.vecdot(apart_CF, apart_CF) < reaches_C**2 + wire.LUCK * chance_C
-        return could_be_C
-
     def nearest(self, centres: Sequence[bytes]) -> int:
         centres_CD = wire.decode_centres(centres)
         apart_CF = centres_CD[:, FORM] - self.form_F
         apart_CF[:, wire.REPEATS] -= apart_CF[:, wire.REPEATS].clip(-CHANCE_REPEATS, CHANCE_REPEATS)
-        blurs_C = wire.EXCUSED * wire.blurs(centres) * np.diag(self._weights_FF).mean()
+        blurs_C = wire.excused(wire.blurs(centres)) * np.diag(self._weights_FF).mean()
         forms_C = np.vecdot(apart_CF @ self._weights_FF, apart_CF) - blurs_C
         return int(np.argmin(forms_C - wire.pairing_directions(centres_CD) @ self._pairing_P))
