@@ -5,6 +5,7 @@ import math
 import numpy as np
 import pytest
 
+from fleettune.coordinator.clusters.clustering import centres_message
 from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.measurements import HIGHEST_LOSS
 from fleettune.coordinator.releases.verdict import Verdict
@@ -183,6 +184,18 @@ def test_the_cluster_that_takes_a_retired_ones_devices_is_not_held_for_being_beh
     del fleet.knowledge[fleet.c1.head.sha256]["chat"]
     assert fleet.judge() == "released" and fleet["d2"].folder.preferred() == "c2" and fleet["d2"].knows(OTHER)
     assert fleet.night(RIGHT, {"d2": OTHER, "d3": OTHER}) == "released" and fleet["d2"].folder.preferred() == "c1"
+
+
+def test_a_task_that_is_retired_into_another_gets_that_ones_later_releases_under_its_own_name(new_fleet):
+    fleet = new_fleet(devices=4)
+    fleet.night(RIGHT, {"d2": f"{OTHER}@c2", "d3": f"{OTHER}@c2"})
+    fleet.propose(r.NameCluster("c2", "chat")), fleet.propose(r.Retire("c2", "", "c1"))
+    assert fleet["d2"].fetch("chat") and fleet["d2"].has("c2") == fleet.state.clusters["c2"].released.sha256
+    for _ in range(2):
+        assert fleet.night(RIGHT, {"d2": OTHER, "d3": OTHER}) == "released"
+        assert fleet["d3"].has("c2") == fleet["d2"].has("c2") == fleet.c1.released.sha256
+        assert fleet["d2"].fetch("chat").cluster == "chat" and not fleet.warnings()
+    assert centres_message(fleet.state).labels == {"chat": "c1"} and not fleet.breaches()
 
 
 def test_wrong_answers_in_a_cluster_whose_own_devices_are_gone_are_never_released(new_fleet):

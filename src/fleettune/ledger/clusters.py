@@ -36,7 +36,7 @@ def declare(state: State, record: Declare) -> str | None:
     else:
         cluster = _branch(state, record.parent)
     cluster.centres = [record.centre, *(centre for centre in cluster.centres if centre in taken)]
-    cluster.label, cluster.is_declared, cluster.ended = record.label, True, False
+    cluster.label, cluster.is_declared, cluster.ended, cluster.into = record.label, True, False, ""
     for each in (state.clusters[name] for name in state.centres if state.clusters[name] is not cluster):
         first, *others = each.centres
         each.centres = [first, *(c for c in others if c not in freed and (c in taken or not each.is_declared))]
@@ -65,7 +65,7 @@ def retire(state: State, record: Retire) -> str | None:
     if record.cluster not in state.centres or record.nearest not in {None, *state.centres} - {record.cluster}:
         return "there is no such cluster, or it has been retired"
     cluster = state.clusters[record.cluster]
-    cluster.ended = True
+    cluster.ended, cluster.into, cluster.ended_in = True, record.nearest or "", state.round.number
     if record.nearest:
         state.clusters[record.nearest].centres = state.clusters[record.nearest].centres + cluster.centres
     for device in state.devices.values():

@@ -113,6 +113,10 @@ class Cluster(Versions):
     """Why the head's lineage began."""
     founded_at: float = 0.0
     """By the store's clock. It tells this cluster from one of the same name in another history."""
+    into: str = ""
+    """The cluster that the operator has retired it into, as being the same task."""
+    ended_in: int = 0
+    """The latest round when it was retired."""
 
 
 class Taught(Struct, frozen=True, array_like=True, gc=False):
@@ -300,6 +304,18 @@ class State(Struct):
     def retired_centres(self) -> set[bytes]:
         """Another cluster may have taken them, so that theirs is not founded again."""
         return {centre for cluster in self.clusters.values() if cluster.ended for centre in cluster.centres}
+
+    def heir(self, name: str) -> str:
+        """The cluster that trains this one's work: itself, unless it was retired into another."""
+        return self.heir(into) if (into := self.clusters[name].into) else name
+
+    def serving(self, name: str) -> str:
+        """The cluster whose release devices get under this one's name: an heir, once it has released a later night."""
+        if not (into := self.clusters[name].into):
+            return name
+        heir = self.clusters[serving := self.serving(into)]
+        review = heir.review_of(heir.released)
+        return serving if review and review.round > self.clusters[name].ended_in else name
 
     def mergeable(self, cluster: Cluster) -> list[Saved]:
         """Its pending updates, less those that are carried into a round which has not opened."""

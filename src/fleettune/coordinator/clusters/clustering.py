@@ -19,7 +19,8 @@ FOR_FOUNDERS = "more devices with its work, which is like no cluster's"
 
 def centres_message(state: State) -> pb.Centres:
     names, centres = zip(*state.all_centres, strict=True) if state.all_centres else ((), ())
-    labels = {label: name for name in state.centres if (label := state.clusters[name].label)}
+    heirs = {each.label: state.heir(name) for name, each in state.clusters.items() if each.label}
+    labels = {label: name for label, name in heirs.items() if name in state.centres}
     released = [name for name in state.centres if state.clusters[name].released.weights]
     return pb.Centres(grouping=state.grouping, centres=centres, clusters=names, labels=labels, released=released)
 

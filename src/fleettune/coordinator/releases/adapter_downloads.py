@@ -44,7 +44,7 @@ class AdapterDownloads:
         hello.cluster, hello.reviewed = own.cluster or "", state.reviewed
         hello.serving.extend(own.adapters.keys() | own.pulls.keys())
         for name, cluster in state.clusters.items() if hello.reviewed or state.round.open else ():
-            if number := cluster.offered_to(device).number:
+            if number := state.clusters[state.serving(name)].offered_to(device).number:
                 hello.released[name], hello.labels[name] = number, cluster.label
         if not hello.reviewed:  # split servers, which a device needs to choose its adapter, may go with the window
             until_close_s = max(0.0, state.round.closes_at - now) * state.round.open
@@ -61,10 +61,13 @@ class AdapterDownloads:
         asker, state = await self._enrolled(device), self._state
         in_use = next((name for name, each in asker.adapters.items() if each.is_in_use), None)
         wanted = request.cluster or asker.cluster or in_use
-        name = next((name for name, each in state.clusters.items() if wanted in (name, each.label or name)), "")
+        asked = next((name for name, each in state.clusters.items() if wanted in (name, each.label or name)), "")
+        name = asked and state.serving(asked)
         if name and request.HasField("floor"):
             await self._reissue_above(max(request.floor, asker.highest_version), name, device)
         reply = self._offer(device, request, name) if name in state.clusters else pb.AdapterReply()
+        if asked in state.clusters:
+            reply.cluster, reply.label = asked, state.clusters[asked].label
         reply.model, reply.era = state.terms.model if state.terms else "", state.era
         if reply.version and reply.sha256 and request.sha256 == reply.sha256:
             blob = await self._read(state.clusters[name].offered_to(device).weights)

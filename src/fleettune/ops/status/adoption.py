@@ -72,8 +72,13 @@ def _adoption(state: State, name: str, version: Version, share: float) -> Adopti
         worse_on=_some([each for each, own in kept.items() if own.is_worse]),
         unmeasured_on=_some([each for each, own in kept.items() if not own.examples]),
         answered_badly=_some([each for each, own in findings.items() if own.is_answered_badly]),
-        linked_elsewhere=_some([each for each in guests if any(e.is_in_use for e in devices[each].adapters.values())]),
+        linked_elsewhere=_some([each for each in guests if _uses_another_task(state, each, name)]),
     )
+
+
+def _uses_another_task(state: State, device: str, cluster: str) -> bool:
+    adapters = state.devices[device].adapters
+    return any(own.is_in_use and state.heir(name) != cluster for name, own in adapters.items())
 
 
 def _mean(measured: Sequence[Holding]) -> Loss:
@@ -105,7 +110,7 @@ def warnings(adoption: Adoption, task: str) -> list[str]:
         (
             adoption.answered_badly,
             f"The examples of {{}} are answered badly by {version}. Check their answers, or, if they are of another "
-            "task, declare both with `fleettune task`.",
+            "task that has no name, declare it with `fleettune task`.",
         ),
         (
             adoption.linked_elsewhere,

@@ -194,7 +194,7 @@ def _set_aside(cluster: Cluster) -> dict[str, int]:
 
 
 def _clusters(state: State, trend: Trend) -> list[ClusterView]:
-    sizes = Counter(device.cluster for device in state.devices.values() if not device.revoked)
+    sizes = Counter(name for own in state.devices.values() if not own.revoked for name in {own.cluster, *own.pulls})
     views = []
     for name, cluster in state.clusters.items():
         if cluster.pending or not cluster.ended:
