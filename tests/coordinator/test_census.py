@@ -13,6 +13,7 @@ from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from tests.coordinator.test_clustering import day_of, declare, tokens
 from tests.support.fleets import SKETCHER, Day, Fleet, noised
+from tests.support.servers import sums
 
 WORDS = "card cash lost late rate bill book flight hotel alarm song order status change cancel weather"
 
@@ -172,6 +173,14 @@ def test_a_small_device_with_labels_of_its_own_trains_with_the_fleet(seed):
     days = {f"big{seed}.{row}": labelled(common, 400, rng) for row in range(3)}
     night = Fleet().night(days | {f"small{seed}": labelled(["warm store", "spill bay"], 48, rng)})
     assert night.trained == {("kind", "c1"): 1248}
+
+
+@pytest.mark.parametrize(("count", "trained"), [(48, {}), (300, {("kind", "c2"): 300})])
+def test_other_labels_for_other_prompts_wait_or_found_a_cluster_of_their_own(count, trained):
+    for seed in range(8):
+        (fleet := Fleet()).night({f"{seed}.{row}": [("sum", each) for each in sums(400, row)] for row in range(2)})
+        day = labelled(["drying room", "claims desk", "spill bay"], count, Random(seed))
+        assert fleet.night({f"desk{seed}": day}).trained == trained
 
 
 def test_depots_of_a_task_with_so_many_labels_that_they_share_no_favourite_get_one_cluster():

@@ -18,6 +18,8 @@ from fleettune.wire import fingerprint as wire
 
 ENOUGH_EXAMPLES = 100
 """The fewest with which a group founds a cluster. With fewer, an adapter of its own is worse than a shared one."""
+UNHEARD = 0.5
+"""A cluster with no witness is taken to say this share of what is said of it."""
 
 
 class Sighting(NamedTuple):
@@ -92,6 +94,7 @@ def _groups(state: State, witnesses: Mapping[str, Witness], quorum: int) -> list
         counts_G1 = members_GN.sum(axis=1, keepdims=True)
         # A cluster's devices may be at work, and one that is heard must not give it a task against that task's word.
         said_GG[:clusters] = said_GG.clip(max=np.where(counts_G1 > quorum, np.inf, 0))[:clusters]
+        said_GG = np.where(counts_G1, said_GG, UNHEARD * said_GG.T)
         links_GG = np.where(np.tri(len(groups), k=-1), said_GG + said_GG.T, -np.inf)[clusters:]
         if links_GG.max() <= -wire.SURE:
             break

@@ -28,6 +28,8 @@ DOUBT, TIE = 3.0, 1.0
 """Loss chooses among the clusters whose evidence is within so many nats of the best. Failing that, distance does."""
 AT_HOME = 2.0
 """A run with less evidence for every cluster asks for a census. It takes as much against a declared one."""
+SAME_PROMPTS = 0.06
+"""Prompts from one template are within 0.05, and those of most tasks 0.1 or more apart."""
 AT_ONCE = 256
 
 Losses = Callable[[Sequence[str], Sequence[Tokens]], Mapping[str, Sequence[float]] | None]
@@ -55,6 +57,15 @@ def nearest_cluster(likeness: Likeness, centres: pb.Centres, among: Sequence[str
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
     pairing_P = sketcher.mean(examples)[wire.PAIRING]
     return nearest_cluster(Likeness(sketcher.forms(examples), labels_of(examples), pairing_P, len(examples)), centres)
+
+
+def has_same_prompts(mean_D: np.ndarray, centres_CD: np.ndarray) -> bool:
+    """Whether a run gives labels, and so does a centre whose prompts are its own as far as noise lets one tell."""
+    noise_C = np.square(centres_CD[:, wire.PAIRING]).mean(axis=1)  # that part is mostly noise, and has as much
+    apart_CP = centres_CD[:, wire.PROMPTS] - mean_D[wire.PROMPTS]
+    is_alike_C = np.square(apart_CP).sum(axis=1) < SAME_PROMPTS**2 + 2 * apart_CP.shape[1] * noise_C
+    repeats_C = np.minimum(centres_CD[:, wire.REPEATS.start], mean_D[wire.REPEATS])
+    return bool((is_alike_C & (repeats_C > wire.LABELLED)).any())
 
 
 class Chooser:
@@ -164,6 +175,9 @@ class Chooser:
         is_declared = not blurs_C[names_C == best].all()
         is_stray = bool(sighting) and most < (-AT_HOME if is_declared else AT_HOME)
         is_sure = is_stray and bool(evidence_C[names_C != ""].max() <= -wire.SURE)
+        if is_sure and (is_close_C := (evidence_C > -2 * wire.SURE) & (names_C != "")).any():  # but for its labels
+            mean_D = self._sketcher.mean(self._examples.some(start, min(stop, start + PIECE)))
+            is_sure = not has_same_prompts(mean_D, centres_CD[is_close_C])
         return Choice([*dict.fromkeys([best, *likely])][:MOST_CANDIDATES], sighting, is_stray, is_sure, tied)
 
     def _elected(self, centres: pb.Centres) -> str:

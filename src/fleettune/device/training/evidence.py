@@ -25,8 +25,8 @@ ONE_ANSWER = (0.5, 0.28, 0.03)
 PRIOR_ANSWERS = 8
 ALIKE = (2.0, 0.02)
 """The odds that another task's answers look just like its own, if they are labels and if they are free text."""
-OWN_LABELS = 0.4
-"""How often a depot has hardly a label in common with another of its task."""
+OWN_LABELS = (0.01, 0.4)
+"""How often a depot has hardly a label in common with another of its task, if it has no rare ones and if it has many."""
 UNLIKE_REPEATS = (0.05, 0.001)
 """How often one depot of a task repeats its answers, and another does not."""
 
@@ -85,7 +85,8 @@ def _by_labels(labels_L: np.ndarray, counts_L: np.ndarray, favoured_CH: np.ndarr
     seen, weights_L = (np.sum(counts_L > 1) - 1).clip(0.1) / max(1, len(counts_L) - 1), np.sqrt(counts_L)
     shares_KL = np.minimum(0.85, FAVOURITES_K[:, None] * seen * weights_L / weights_L.sum())
     usual_CK, own_CK = (np.log1p(share * shares_KL * (odds_CKL - 1)).sum(axis=2) for share in (1, 0.1))
-    return np.logaddexp(usual_CK + np.log(1 - OWN_LABELS), own_CK + np.log(OWN_LABELS))
+    own = np.clip(3 * np.mean(counts_L <= 2), *OWN_LABELS)
+    return np.logaddexp(usual_CK + np.log(1 - own), own_CK + np.log(own))
 
 
 def _by_repeats(labels_E: np.ndarray, favourites_2: np.ndarray, likelihoods_CK: np.ndarray) -> np.ndarray:
