@@ -258,7 +258,7 @@ class Disk:
             self._history.replace(self._history.with_suffix(".old"))
 
     def record_fetch(self, night: int, offer: pb.AdapterReply) -> None:
-        self.record(night, "handed", cluster=offer.cluster, version=offer.version, to_use=True)
+        self.record(night, "handed", cluster=offer.heir or offer.cluster, version=offer.version, to_use=True)
 
     def record(self, night: int, event: str, **fields: Any) -> None:
         """Adds a line to the history, from which an audit can check what the servers promised."""

@@ -599,6 +599,7 @@ class AdapterReply(_message.Message):
 
     CLUSTER_FIELD_NUMBER: _builtins.int
     LABEL_FIELD_NUMBER: _builtins.int
+    HEIR_FIELD_NUMBER: _builtins.int
     VERSION_FIELD_NUMBER: _builtins.int
     RANK_FIELD_NUMBER: _builtins.int
     SHA256_FIELD_NUMBER: _builtins.int
@@ -618,6 +619,8 @@ class AdapterReply(_message.Message):
     cluster: _builtins.str
     label: _builtins.str
     """the operator's name for the cluster"""
+    heir: _builtins.str
+    """the cluster that it was retired into, if the version is that one's"""
     version: _builtins.int
     """0 if none has been released, or the device has trained on a later one"""
     rank: _builtins.int
@@ -656,6 +659,7 @@ class AdapterReply(_message.Message):
         *,
         cluster: _builtins.str = ...,
         label: _builtins.str = ...,
+        heir: _builtins.str = ...,
         version: _builtins.int = ...,
         rank: _builtins.int = ...,
         sha256: _builtins.bytes = ...,
@@ -675,7 +679,7 @@ class AdapterReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "counted", b"counted", "data", b"data", "era", b"era", "examined", b"examined", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_unconfirmed", b"is_unconfirmed", "label", b"label", "model", b"model", "ordered_in", b"ordered_in", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "counted", b"counted", "data", b"data", "era", b"era", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_unconfirmed", b"is_unconfirmed", "label", b"label", "model", b"model", "ordered_in", b"ordered_in", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -66,8 +66,8 @@ class AdapterDownloads:
         if name and request.HasField("floor"):
             await self._reissue_above(max(request.floor, asker.highest_version), name, device)
         reply = self._offer(device, request, name) if name in state.clusters else pb.AdapterReply()
-        if asked in state.clusters:
-            reply.cluster, reply.label = asked, state.clusters[asked].label
+        if name != asked:
+            reply.cluster, reply.label, reply.heir = asked, state.clusters[asked].label, name
         reply.model, reply.era = state.terms.model if state.terms else "", state.era
         if reply.version and reply.sha256 and request.sha256 == reply.sha256:
             blob = await self._read(state.clusters[name].offered_to(device).weights)
