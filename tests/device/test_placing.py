@@ -6,6 +6,7 @@ import math
 from contextlib import asynccontextmanager
 from pathlib import Path
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -16,7 +17,7 @@ from fleettune.device.examples.encoding import Examples
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Stopped
 from fleettune.device.servers import Servers
-from fleettune.device.training import choosing, voting
+from fleettune.device.training import choosing, fingerprint, voting
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire.refusals import TryAgain
@@ -93,7 +94,8 @@ async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_follo
         assert min(losses, key=losses.get) == f"c{1 + row % 2}"
 
 
-async def test_a_change_to_other_labels_in_mid_queue_waits_for_a_census_and_founds_their_cluster(tmp_path):
+async def test_a_change_to_other_labels_in_mid_queue_waits_for_a_census_and_founds_their_cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(fingerprint, "SystemRandom", Mock(return_value=Random(0)))  # one draw in 30 hides the labels
     desks = [(f"Box {n} arrived wet. Desk?", ("drying room", "claims desk", "spill bay")[n % 3]) for n in range(300)]
     async with running_servers(tmp_path) as servers:
         await servers.start_all()

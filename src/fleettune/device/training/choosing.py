@@ -163,7 +163,7 @@ class Chooser:
         names_C, centres_CD = np.array(centres.clusters), wire.decode_centres(centres.centres)
         blurs_C = wire.blurs(centres.centres)
         evidence_C = evidence(self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C)
-        said = pb.Sighting(nearest=evidence_C.argmax(), examples=count, evidence=wire.encode_evidence(evidence_C))
+        said = pb.Sighting(nearest=int(evidence_C.argmax()), examples=count, evidence=wire.encode_evidence(evidence_C))
         sighting = said if count >= wire.TELLING and np.ptp(self._labels_E[rows]) else None  # one answer shows nothing
         if not any(centres.clusters):
             return Choice(sighting=sighting, is_stray=True)

@@ -26,7 +26,7 @@ PRIOR_ANSWERS = 8
 ALIKE = (2.0, 0.02)
 """The odds that another task's answers look just like its own, if they are labels and if they are free text."""
 OWN_LABELS = (0.01, 0.4)
-"""How often a depot has hardly a label in common with another of its task, if it has no rare ones and if it has many."""
+"""How often a depot has hardly a label in common with another of its task: without rare ones, and with many."""
 UNLIKE_REPEATS = (0.05, 0.001)
 """How often one depot of a task repeats its answers, and another does not."""
 
