@@ -101,10 +101,21 @@ Aligning the two lists had seemed a guess. It is not: the inventory has a checks
 | 1,000,000 queued | 46 MB | 41 s | 85 s | 87 s | 0.5 s | 149 MB |
 | 1,000,000 in a file | 47 MB | | 96 s | 85 s | 0.5 s | 68 MB |
 
-Every waiting row is tokenized each night, and again whenever the clusters change. Storing that would help only a device that is far behind.
+Those were the first figures. The worst gap was the start: a device tokenized every row before its first call, so one with a long queue missed the census, and then tokenized them all again to place them.
+
+| Change, each measured apart, one run | Before | After |
+| --- | --- | --- |
+| Find unusable rows as they are loaded: a million queued, until the first call | 85 s | 2.4 s |
+| Do not parse a file whose bytes are unchanged: 100,000 lines of banking77 | 2.4 s | 0.13 s |
+| Fetch each token's row once for 256 sketches: placing those with SmolLM2-135M | 25 s | 17 s |
+| Parse a line once in `add`, and check only fields that it has: a million of banking77 | 42 s | 29 s |
+
+The last also speeds placing a little. The inbox takes that million in 26 s and 34 MB. `fleettune add` of 100 lines takes 0.27 s, nearly all of it imports.
+Every waiting row is still tokenized and placed each night, and again whenever the clusters change: about three minutes a million, projected. Storing that would help only a device that is far behind.
 At first SQLite chose the index of states, and sorted all the rest again for each window.
 And a million queued took 65 MB, because two statements with `OR` each held every row's number. Mending one showed no gain until both were.
 
 ## Wrong guesses
 
 The design expected about 550 lines in place of 1,500. About 2,000 came, with the inbox, retraining, retention and the converter, so the package is no shorter. What went is the thresholds.
+A second reading found no unused function, and no repeated logic of four lines or more. It has 7,700 lines against 6,053, so only dropping a feature, such as followed files or the converter, would close that gap.

@@ -203,3 +203,12 @@ def test_a_bookmark_shows_nothing_to_a_server_that_guesses_the_examples(tmp_path
     plain = bookmark.Bookmark.decrypt(machine.ledger.bookmark, KEY)
     assert plain.spans[0].tail.to_bytes(6) in plain.to_bytes()
     assert plain.spans[0].tail.to_bytes(6) not in machine.ledger.bookmark
+
+
+def test_a_skipped_line_is_counted_once_however_often_its_disk_catches_up(tmp_path):
+    machine = Machine(tmp_path / "one", encoder=Numbers([7]))
+    machine.write("day.jsonl", range(30))
+    machine.night(most_legs=0)
+    old = machine.clone(tmp_path / "old")
+    machine.night()
+    assert (old.night(), old.counts) == ([], {"skipped": 1})

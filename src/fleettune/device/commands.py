@@ -311,7 +311,7 @@ def forget(state: Path, waiting_too: bool) -> None:
     try:
         count = forget_examples(state, waiting_too)
     except OSError as error:
-        raise UserError(f"Cannot erase {error.filename} ({error.strerror}): run this as the device's user.") from None
+        raise UserError(f"Cannot erase {error.filename} ({error.strerror}): make room, or be its owner.") from None
     click.echo(f"Erased {count:,} examples. Adapters may still remember examples that were trained.")
 
 

@@ -294,7 +294,7 @@ class Backlog:
         """Finds all the rows that must be skipped tonight. Otherwise each is found when it is first loaded."""
         is_there = f"queue IN (SELECT id FROM queues WHERE {_IS_THERE})"
         for rows in self._parts(f"state BETWEEN {first} AND {Row.SKIPPED} AND {is_there}"):
-            self._load(rows)
+            self._load([row for row in rows if not self._is_counted[row]])
 
     def _load(self, rows: Sequence[int]) -> Window:
         """The usable ones. Others are skipped, or if their file has changed, left out until the next reading."""
