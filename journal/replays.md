@@ -34,6 +34,7 @@ Validity was first tied to the head's lineage. Any revocation begins a new one a
 
 - A replay's passes first joined the open step, and were only left out of its quorum. Beside two rehearsers that step had no new work, so it was dropped every 10 s and the round never ended. Three real devices with kills showed it in their first night. Such passes are now counted at once, in no step.
   The same run then had 7 kills in two nights: 466 examples were replayed, 3,552 taught and 3,552 saved.
+- With 10 kills the counts were as exact, but `audit` called promise 3 broken: replayed passes had been published while an earlier step stood open. They move no weights, so it now leaves them out of that order.
 - A replay of a device's only leg held nothing back, and left those rows waiting while it said that nothing was left. The promise check found it. A leg's held-back rows are now kept with its others.
 
 ## What no design can tell

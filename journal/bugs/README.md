@@ -68,7 +68,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 61 | [Secrets passed the replacement](61-secrets-passed-the-replacement.md) | mended |
 | 62 | [The replacement garbled other words](62-the-replacement-garbled-words.md) | mended |
 | 63 | [A rotated file lost its task](63-a-rotated-file-lost-its-task.md) | mended |
-| 64 | [Saved examples were trained again](64-saved-examples-were-trained-again.md) | mended for the queue |
+| 64 | [Saved examples were trained again](64-saved-examples-were-trained-again.md) | mended |
 | 65 | [Accepted model folders were computed unlike transformers](65-models-computed-unlike-transformers.md) | mended |
 | 66 | [Tokens differed from AutoTokenizer's](66-tokens-differed-from-transformers.md) | mended |
 | 67 | [Earlier calls to tools were not scored](67-earlier-tool-calls-were-not-scored.md) | mended |

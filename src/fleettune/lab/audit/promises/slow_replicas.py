@@ -11,8 +11,10 @@ MOST_AGE = 2048
 def check_run(evidence: Evidence) -> Findings:
     latest: dict[tuple[str, int], int] = {}
     seen: dict[tuple[str, int], set[int]] = defaultdict(set)  # a step that is named twice breaks promise 1
+    replays = {number for number, leg in evidence.legs.items() if leg.is_replay}  # their passes move no weights
     for update in evidence.ledger.of(lines.ReplicaUpdate):
-        steps, key = {step for leg in update.legs for step in leg.steps}, (update.cluster, update.replica)
+        steps = {step for leg in update.legs if leg.leg not in replays or leg.pull for step in leg.steps}
+        key = update.cluster, update.replica
         quick = steps - {each.step for each in update.slow_steps} - seen[key]
         seen[key] |= steps
         if quick and min(quick) < latest.get(key, -1):
