@@ -15,8 +15,8 @@ bucket. The other way was for each server to open the folder or the bucket itsel
 for each MB, and the client's TLS). It was not built. A lent machine would need the bucket's keys and could not reach the folder at all, the
 emulator's cables could not cut it, and there would be three clients to make patient on slow links, not one.
 
-**The gate's port, chosen by ALPN.** An old `cluster.toml` gives each node three ports and the next node the next three,
-and firewalls and relays were set up for those. The price is that transfers share an event loop with the log's
+**The clients' port, chosen by ALPN.** It was the gate's at first. But 0.1.0's clients used only the first port, so a firewall or a relay
+that was made for them carried no blobs. The node now listens there itself, and passes NATS's callers on, undecrypted. The price is that transfers share an event loop with the log's
 confirmations: at full speed an append takes 50 ms, against 9 ms with a folder, where two nodes are idle.
 
 **A small protocol of our own, not HTTP.** An uploader cannot see its own progress, since the kernel takes megabytes at

@@ -91,6 +91,20 @@ A failover is NATS's, as before: 4.1 to 7.5 s in 20, each just after another nod
 NATS logged that its catch-up would retry. As I read its source, a deposed leader gives up one uncommitted entry in each such round, which takes seconds when nothing else is written.
 One of the two ended by the 18 s rule. My first guess, that a node with an empty memory is slow to vote, was wrong: see the 20 failovers.
 
+### That pause, reproduced
+
+`benchmarks.store.return_as_another_dies` cuts the leader off under load, and lets it back as another node is killed. Three runs of eight cases each, at once on three busy cores.
+
+| | Median, s | Longest, s |
+| --- | --- | --- |
+| As it was | 11.6 | 24.2 |
+| A write that adds nothing every 20 ms, to hurry the rounds (not kept) | | 118, and all three runs then gave up at 120 |
+| The two begin a generation alone after 10 s | 8.6 | 18.5 |
+
+My guess was that each write starts a round. But the writes also reached the deposed leader, which then had more to undo. That showed that the pause has no bound: it grows
+with what was in flight. So the two no longer wait for NATS. A process that has caught up and never ended knows that its disk is not old, which is all that `vouch` says.
+**The aim of 10 s is missed.** Giving up sooner would turn ordinary elections, of up to 9 s, into new generations, and those interrupt the bus.
+
 ## What I got wrong
 
 - **The gate's watch for a stall wrote to the stream every second**, so it fed a cut-off leader with entries to undo. It now writes only while nothing moves and both peers answer.
@@ -103,4 +117,4 @@ One of the two ended by the 18 s rule. My first guess, that a node with an empty
 
 ## Not tried
 
-Separate machines, a model check of the generations (the rule for three disks has a property test), and any other release of NATS, although nothing reads its files now.
+Separate machines, and any other release of NATS, although nothing reads its files now.

@@ -28,8 +28,11 @@ It assumes NATS's Raft, and has its own copy of a node's writing loop. A client'
 **The lineage** is the list of generations behind a disk's log, each with how many entries it took over. A node used to ask a running peer for its own last entry, and compare.
 That needed the peer to have it, and had a short cut that guessed. Now the gate decides from the reports, and a disk of another history fills no hole.
 
-A diverged disk is set aside whole. Cutting it back to the shared entries would need a way to take a write back, and was not built. So a node that a vouched pair
-has given up is the one bad disk until it has caught up.
+A diverged disk is set aside whole. Cutting it back to the shared entries would need a way to take a write back, and was not built. At first the model
+excused that, by calling a node that a pair had given up the one bad disk. Once [pairs formed with no operator](log-segments.md#that-pause-reproduced) that would not do. Such a disk is
+now kept until both others have caught up. With the excuse gone, the model found two more ways to wait needlessly, in 2 of 1,500 runs and in 4 of 15,000: a pair pruned the
+absent node's lineage, and a damaged newest disk was not passed over beside a diverged one.
 
-To show that the search can find anything, the test plants seven mistakes in the rules, and each must be found. At first two were not, in 1,000 runs:
-an abandoned disk came back too seldom, and the check of notes was too weak.
+To show that the search can find anything, the test plants six mistakes in the rules, and each must be found. At first two were not, in 1,000 runs:
+an abandoned disk came back too seldom, and the check of notes was too weak. A seventh, ranking a disk without its last entry's generation, was found only
+until diverged disks were kept, so that rule may now be needless.

@@ -4,6 +4,6 @@
 
 **Found by.** A tester.
 
-**Mended.** The mark names the backup's last entry, and is void once the log has passed it. The sweep then removes it.
+**Mended.** The mark names the restore's last entry, and is void once the log has passed it. Until then the restore can be run again. The sweep then removes it.
 
 **Test.** `test_a_restore_that_is_killed_while_it_checks_the_backup_is_not_served`.

@@ -231,7 +231,7 @@ async def test_calls_wait_for_a_bucket_that_pauses(tmp_path, settings, s3):
 async def through_a_slow_link(nodes, bytes_per_s: float):
     with ExitStack() as claims:
         near = [Address("127.0.0.1", reserve_ports(claims)) for _ in NODES]
-        ways = {each.gate_port: node.address.gate_port for each, node in zip(near, nodes.nodes, strict=True)}
+        ways = {each.port: node.address.port for each, node in zip(near, nodes.nodes, strict=True)}
         async with slow_link(ways, bytes_per_s):
             yield list(map(str, near))
 

@@ -1,6 +1,7 @@
 """A node that returns with an old or empty disk, and one that never returns."""
 
 import asyncio
+import os
 import shutil
 
 import pytest
@@ -19,6 +20,11 @@ KEEPER, FORGETFUL, LAGGARD = 0, 1, 2
 async def assert_that_it_waits(trio: Trio) -> None:
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(trio.connect(), 15)
+
+
+async def append_one(trio: Trio) -> list[bytes]:
+    await (await trio.connect()).log.append(entry := os.urandom(10))
+    return [entry]
 
 
 async def forget_confirmed_entries(trio: Trio, disk: str) -> list[bytes]:
@@ -92,6 +98,20 @@ async def test_servers_that_order_nothing_for_long_are_replaced_by_a_new_generat
         entries = await fill(trio, 3, 10)
         async with trio.stream() as stream:
             await stream.call("DELETE", {})
+        await assert_every_node_holds(trio, entries)
+
+
+async def test_any_two_nodes_that_never_stopped_go_on_alone_when_their_servers_order_nothing(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        entries = await fill(trio, 3, 10)
+        async with trio.stream() as stream:
+            await stream.call("DELETE", {})
+        trio.pause(0)
+        entries += await asyncio.wait_for(append_one(trio), 120)
+        trio.kill(1)
+        trio.resume(0)
+        entries += await asyncio.wait_for(append_one(trio), 120)
+        trio.start(1)
         await assert_every_node_holds(trio, entries)
 
 

@@ -6,12 +6,15 @@ import itertools
 import socket
 import time
 from contextlib import suppress
+from dataclasses import replace
 
 import uvloop
 
+from fleettune.store.blobs.calls import Peer, Request, Status, tls_for
+from fleettune.store.blobs.node import running_blob_node
+from fleettune.store.node import listening
 from fleettune.store.replica import Disk
 from fleettune.store.startup.gate import Gate
-from fleettune.store.startup.rules import Report
 from tests.support.store import Trio
 
 
@@ -22,7 +25,7 @@ def test_a_peer_that_hangs_up_as_the_call_is_given_up_leaves_no_traceback(tmp_pa
     async def call_at_every_turn() -> None:
         asyncio.get_running_loop().set_exception_handler(lambda _, complaint: complaints.append(complaint["message"]))
         for hangs_up, gives_up in itertools.product(range(6), repeat=2):
-            call = asyncio.create_task(gate._ask(peer))
+            call = asyncio.create_task(gate._ask(gate._peers[0]))
             for turn in range(10):
                 if turn == gives_up:
                     call.cancel()
@@ -35,7 +38,7 @@ def test_a_peer_that_hangs_up_as_the_call_is_given_up_leaves_no_traceback(tmp_pa
         del call
         gc.collect()
 
-    with trio.claims, socket.create_server((peer.host, peer.gate_port)) as listener:
+    with trio.claims, socket.create_server((peer.host, peer.port)) as listener:
         listener.setblocking(False)
         uvloop.run(call_at_every_turn())
     assert not complaints
@@ -43,12 +46,13 @@ def test_a_peer_that_hangs_up_as_the_call_is_given_up_leaves_no_traceback(tmp_pa
 
 def test_a_node_that_stops_while_it_answers_a_peer_leaves_no_traceback(tmp_path):
     trio, complaints = Trio(tmp_path, 1 << 30, 0, False, None), []
-    gate, peer = (Gate(node, Disk(node)) for node in trio.nodes[:2])
-    gate._report = Report(0, "spell")
+    (node := trio.nodes[0]).folder.mkdir()
+    peer = Peer(node.address, tls_for(trio.credentials_folder))
 
     async def stop_in_mid_answer() -> None:
         asyncio.get_running_loop().set_exception_handler(lambda _, complaint: complaints.append(complaint["message"]))
-        async with gate.listening(), peer._call(trio.nodes[0].address):
+        async with running_blob_node(replace(node, blobs="folder")) as blobs, listening(node, blobs):
+            assert (await peer.call(Request("report"))).status is Status.OK
             for task in (others := asyncio.all_tasks() - {asyncio.current_task()}):
                 task.cancel()  # as at the end of `run`
             await asyncio.wait(others)

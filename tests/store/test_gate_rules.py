@@ -23,7 +23,7 @@ def empty(index: int) -> Report:
 
 
 def running(index: int, generation: Generation = OF_THREE, **details) -> Report:
-    return stopped(index, 0, generation=generation, **details)
+    return stopped(index, 0, generation.number, generation=generation, **details)
 
 
 def agreed(*reports: Report) -> Decision:

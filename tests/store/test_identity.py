@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Iterable
 from dataclasses import replace
-from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -147,8 +147,8 @@ async def test_a_node_that_was_replaced_does_not_run_beside_its_successor(tmp_pa
         gate = Gate(node := replace(trio.nodes[2], folder=folder, listen_host="127.0.0.2"), disk := Disk(node))
         if was_running:
             await disk.open()
-            gate._report = Report(2, "its spell", generation=Generation(1, 0))
-            await asyncio.wait_for(gate.wait_for_call_to_stop(SimpleNamespace(progress=0, confirmed=0)), 60)
+            gate._me = Report(2, "its spell", generation=Generation(1, 0))
+            await asyncio.wait_for(gate.wait_for_call_to_stop(AsyncMock()), 60)
         else:
             starting = asyncio.create_task(gate.wait_for_leave_to_start())
             while not starting.done() and "another node at its address" not in caplog.text:

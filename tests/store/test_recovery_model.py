@@ -24,12 +24,11 @@ def trusting_every_disk(me, peers):
 
 
 MISTAKES = {
-    "the longest log wins": (rules, "_newness", lambda report: report.marks.last),
+    "the longest log wins": (rules, "_newness", lambda report: (0, report.marks.last)),
     "any disk keeps its entries": (rules, "_begins", lambda marks, lineage: True),
     "two nodes may start alone": (rules, "decide", trusting_every_disk),
     "a joiner learns no note": (rules, "entering", lambda me, it: entering(me, replace(it, replaces=frozenset()))),
     "a laggard is level": (Generation, "credited", lambda it, marks, _: marks.merged(Marks(level=it.number))),
-    "only its own mark ranks a disk": (rules, "_newness", lambda report: (report.marks.level, report.marks.last)),
     "holes are overlooked": (rules, "gaps", lambda spans, within: ()),
 }
 

@@ -36,7 +36,7 @@ async def test_the_peers_of_a_replaced_node_do_not_hear_it_when_it_wakes(tmp_pat
         start_a_successor(trio, 2)
         await trio.wait_until_level()
 
-        own, *peers = links = [Link(node.local_address, tls) for node in (stray, *trio.nodes)]
+        own, *peers = links = [Link(node.server_address, tls) for node in (stray, *trio.nodes)]
         heard, before = [], refusals(trio)
         for peer in peers:
             await peer.listen("awake", heard.append)

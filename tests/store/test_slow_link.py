@@ -22,3 +22,4 @@ async def test_a_reply_that_takes_longer_than_every_timeout_arrives(tmp_path, mo
                 far = await Store.connect([[f"127.0.0.1:{port}" for port in ports]], trio.credentials_folder)
                 trio.stores.append(far)
                 assert sorted(entry.data for entry in await read_log(far, 2)) == sorted(entries)
+                assert await far.blobs.get(await near.blobs.put("half.1", b"by the same port")) == b"by the same port"

@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from fleettune.errors import UserError
+from fleettune.store.blobs.calls import PROTOCOL, Request, frame
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull
 from fleettune.store.node import run_store_node
@@ -103,20 +104,22 @@ async def test_a_full_quota_refuses_keeps_what_it_has_and_leaves_the_log_its_sha
         await store.blobs.put("half.2", os.urandom(500_000))
 
 
-@pytest.mark.parametrize("port_offset", [0, 2], ids=["clients", "gate"])
-async def test_only_servers_get_in(tmp_path, port_offset):
+@pytest.mark.parametrize(("port_offset", "protocol"), [(0, "nats"), (0, PROTOCOL), (2, "nats")])
+async def test_only_servers_get_in(tmp_path, port_offset, protocol):
     async def greeting(role: str | None) -> bytes:
         trio.authority.issue(role or "split", "visitor").save(tmp_path / "visitor")
         tls = tls_context(tmp_path / "visitor")
         if role is None:
             tls = ssl.create_default_context(cafile=tmp_path / "visitor" / "servers-ca.pem")
+        tls.set_alpn_protocols([protocol])
         address = trio.nodes[0].address
         try:
             reader, writer = await asyncio.open_connection(
                 address.host, address.port + port_offset, ssl=tls, server_hostname=STORE_NAME
             )
             try:
-                return await reader.readline()
+                writer.write(frame(Request("report")) if protocol == PROTOCOL else b"")
+                return await reader.read(1)
             finally:
                 writer.transport.abort()
         except OSError:

@@ -77,7 +77,7 @@ class BlobNodes:
                     task.cancel()
 
             tls = tls_context(node.credentials_folder, listening=True)
-            server = await asyncio.start_server(accept, "127.0.0.1", node.address.gate_port, ssl=tls)
+            server = await asyncio.start_server(accept, "127.0.0.1", node.address.port, ssl=tls)
             started.set()
             await stop.wait()
             server.close()

@@ -143,7 +143,7 @@ class World:
     def _fellows(self, node: Node) -> list[Node]:
         return [each for each in self._in_touch(node) if each.generation == node.generation]
 
-    def _wait(self, node: Node, is_vouched: bool = False) -> None:
+    def _wait(self, node: Node, is_vouched: bool = False, has_run: bool = False) -> None:
         node.decision, node.heard, node.notes_due = None, {}, self._replaced
         node.report = Report(
             index=node.index,
@@ -153,6 +153,7 @@ class World:
             marks=node.disk.marks,
             holes=tuple((each, each) for each in node.disk.holes),
             is_vouched=is_vouched,
+            has_run=has_run,
         )
 
     def _use_the_gate(self, node: Node) -> None:
@@ -166,20 +167,17 @@ class World:
             if decision.step is Step.FOUND or (decision.step is Step.JOIN and self._hold_all(self._in_touch(node))):
                 node.decision = decision
         elif rules.must_stop(me, peers):
-            self._wait(node, rules.may_pair(me, peers))
+            self._stall(node)
         elif me.invited and len(self._fellows(node)) == len(me.generation.members) - 1:
             self._streams.setdefault(me.generation, [])
 
     def _enter(self, node: Node, decision: Decision) -> None:
         keeps, marks = rules.entering(node.report, decision)
         self.seen.update([decision.step.name, *["pair"] * decision.generation.is_pair])
-        if decision.generation.is_pair:  # the node that is given up is the one bad disk, until it has caught up
-            self._bad |= {each for each in self._nodes if each.index not in decision.generation.members}
         if not keeps:
             self.seen["set aside"] += bool(node.disk.entries)
             node.disk = Disk(decision.identity)
-        running = {"identity": decision.identity, "generation": decision.generation, "invited": decision.invited}
-        node.decision, node.report = None, replace(node.report, is_vouched=False, **running)
+        node.decision, node.report = None, rules.started(node.report, decision)
         node.write(marks)
 
     def _hold_all(self, pair: Sequence[Node]) -> bool:
@@ -267,7 +265,7 @@ class World:
 
     def _stall(self, node: Node | None = None) -> None:
         if (node := node or self._dice.choice(self._nodes)).generation:
-            self._wait(node, rules.may_pair(node.report, []))
+            self._wait(node, has_run=node.report.is_level or node.report.has_run)
 
     def _restore(self) -> None:
         if not self._bad:

@@ -7,6 +7,7 @@ from contextlib import ExitStack, asynccontextmanager, suppress
 
 import pytest
 
+from fleettune.store.blobs.calls import PROTOCOL
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Authority
@@ -118,9 +119,9 @@ async def test_devices_that_do_no_work_keep_no_other_out(authority, port, manner
         assert await is_answered(authority, port)
 
 
-async def count_greeted(port: int, callers: int) -> int:
+async def count_greeted(port: int, callers: int, *knock: str) -> int:
     """How many of those that say hello at once the server begins a handshake with."""
-    lines, hello = [await asyncio.open_connection("127.0.0.1", port) for _ in range(callers)], client_hello()
+    lines, hello = [await asyncio.open_connection("127.0.0.1", port) for _ in range(callers)], client_hello(*knock)
     for _, writer in lines:
         writer.write(hello)
     answered, waiting = await asyncio.wait([asyncio.create_task(reader.read(1)) for reader, _ in lines], timeout=2)
@@ -146,4 +147,4 @@ async def test_a_peer_port_shakes_hands_with_few_strangers_at_once_and_still_ser
 async def test_a_gate_shakes_hands_with_few_strangers_at_once(tmp_path):
     async with running_trio(tmp_path) as trio:
         await trio.connect()
-        assert await count_greeted(trio.nodes[0].address.gate_port, 300) < 300
+        assert await count_greeted(trio.nodes[0].address.port, 300, PROTOCOL) < 300

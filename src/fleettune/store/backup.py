@@ -143,7 +143,7 @@ async def restore(
     store, and the `earlier` ones.
     """
     backup = await asyncio.to_thread(verified, folder)
-    label, content = str(Label(RESTORING, backup.last_sequence)), json.dumps(asdict(backup)).encode()
+    label, content = str(Label(RESTORING, backup.last_sequence + 1)), json.dumps(asdict(backup)).encode()
     mark, present = await key_of(label, content), await store.log.extent()
     keys = {key for key in await store.blobs.keys() if Label.of(key).kind != RESTORING}
     is_untrimmed = present.first == backup.first_sequence or not present.last

@@ -20,7 +20,7 @@ class Generation:
     base: int
     """The log's last entry when it began."""
     ancestors: Lineage = Marks().lineage
-    """As far back as any founder's disk needs."""
+    """As far back as any of the three disks may need."""
     members: tuple[int, ...] = tuple(range(NODES_PER_GROUP))
 
     @property

@@ -39,7 +39,7 @@ def server_name(group: int, index: int) -> str:
 
 @dataclass(frozen=True)
 class Address:
-    """A node listens on three ports in a row: for clients, for its peers' routes, and for its peers' gates."""
+    """A node listens on three ports in a row: for clients and gates, for its peers' routes, and for its own use."""
 
     host: str
     port: int
@@ -59,5 +59,5 @@ class Address:
         return self.port + 1
 
     @property
-    def gate_port(self) -> int:
+    def server_port(self) -> int:
         return self.port + 2

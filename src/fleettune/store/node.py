@@ -3,17 +3,21 @@
 import asyncio
 import fcntl
 import logging
+import os
 import re
 import shutil
 import signal
 import socket
 import subprocess
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, closing, suppress
 from typing import IO
 
 from fleettune.errors import UserError, first_of
+from fleettune.store.blobs.calls import PIECE_BYTES, PROTOCOL
 from fleettune.store.blobs.node import BlobNode, check_blobs_place, running_blob_node
 from fleettune.store.disk_probe import LEAST_ROOM, DiskProbe
+from fleettune.store.errors import StoreUnavailable
 from fleettune.store.folder_format import check_format, note_format
 from fleettune.store.generation import create_stream
 from fleettune.store.identity import identity_of, join_store, new_stamp
@@ -24,6 +28,7 @@ from fleettune.store.startup.gate import Gate
 from fleettune.store.startup.routes import Routes
 from fleettune.store.stream import Stream
 from fleettune.store.tls import tls_context
+from fleettune.wire.door import Door
 from fleettune.wire.files import replace_file
 
 __all__ = ["StoreNode", "check_place", "run_store_node"]
@@ -32,7 +37,8 @@ logger = logging.getLogger(__name__)
 
 _LOCK_WAIT_S = 10.0
 _RELOAD_S = 0.5
-_CREATE_S = 0.5
+_ATTEMPT_S = 0.5
+_MAX_STRANGERS = 32
 _PLACE_FILE = "place"
 _PLACE = re.compile(r"node [1-3] of group \d+ of \d+")
 
@@ -46,7 +52,8 @@ async def run_store_node(node: StoreNode, probe: DiskProbe | None = None) -> Non
         _check_ports(node)
         check_place(node)
         gate = Gate(node, disk := Disk(node))
-        async with running_blob_node(node) as blobs, gate.listening(blobs.serve):
+        async with running_blob_node(node) as blobs, listening(node, blobs):
+            blobs.report = gate.report
             with (probe or DiskProbe(node.folder)).running():
                 await _wait_for_room(node)
                 if node.group:  # the log is the first group's
@@ -62,6 +69,24 @@ async def run_store_node(node: StoreNode, probe: DiskProbe | None = None) -> Non
                     await _wait_for_room(node)
 
 
+@asynccontextmanager
+async def listening(node: StoreNode, blobs: BlobNode) -> AsyncIterator[None]:
+    """The node's first port. A caller whose handshake does not name the node's own protocol is passed on to NATS."""
+    server_at = socket.gethostbyname(node.server_address.host), node.server_address.port
+    door = Door(_MAX_STRANGERS, diverted_to=lambda hello: None if PROTOCOL.encode() in hello else server_at)
+
+    async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        door.trust(os.fsdecode(writer.get_extra_info("peername") or ""))
+        with suppress(asyncio.CancelledError):  # Python 3.11 logs a traceback for a handler that ends so
+            await blobs.serve(reader, writer)
+
+    (inside := socket.socket(socket.AF_UNIX)).bind(f"\0{door.inside}")
+    tls = tls_context(node.credentials_folder, listening=True)
+    server = await asyncio.start_unix_server(answer, sock=inside, ssl=tls, limit=PIECE_BYTES)
+    with closing(server), closing(door), door.open(f"{node.listen_host}:{node.address.port}"):
+        yield
+
+
 async def _serve(node: StoreNode, gate: Gate, disk: Disk, blobs: BlobNode, lock: IO[bytes]) -> None:
     """Runs in one generation, from the gate's leave until there is a reason to stop."""
     generation, is_founder = await gate.wait_for_leave_to_start()
@@ -73,17 +98,22 @@ async def _serve(node: StoreNode, gate: Gate, disk: Disk, blobs: BlobNode, lock:
     gate.routes.changed.clear()
     await asyncio.to_thread(configure)
     async with running_server(node, lock) as server:
-        link = Link(node.local_address, tls_context(node.credentials_folder))
-        replica = Replica(node, disk, generation, link)
+        link = Link(node.server_address, tls_context(node.credentials_folder))
+        replica, stream = Replica(node, disk, generation, link), Stream([link], _ATTEMPT_S)
+
+        async def is_idle() -> bool:
+            with suppress(StoreUnavailable):
+                return await stream.end(_ATTEMPT_S) == replica.confirmed
+            return False
 
         async def replicate() -> None:
             if is_founder:
-                await create_stream(Stream([link], _CREATE_S), generation)
+                await create_stream(stream, generation)
             await replica.run()
 
         try:
             async with asyncio.TaskGroup() as tasks:
-                endings = list(map(tasks.create_task, [wait_for_exit(server), gate.wait_for_call_to_stop(replica)]))
+                endings = list(map(tasks.create_task, [wait_for_exit(server), gate.wait_for_call_to_stop(is_idle)]))
                 chores = list(
                     map(tasks.create_task, [replicate(), _follow_peers(configure, gate.routes, link, server)])
                 )
@@ -161,7 +191,7 @@ def check_place(node: StoreNode) -> None:
 
 
 def _check_ports(node: StoreNode) -> None:
-    for port in (node.address.port, node.address.route_port, node.address.gate_port):
+    for port in (node.address.port, node.address.route_port, node.address.server_port):
         try:
             socket.create_server((node.listen_host, port)).close()
         except OSError as error:

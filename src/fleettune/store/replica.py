@@ -71,11 +71,6 @@ class Replica:
         self._lately_confirmed = deque([0], maxlen=round(_HEARD_WITHIN_S / BEAT_S))
         self._to_write, self._to_tell, self._written = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
-    @property
-    def progress(self) -> int:
-        """The newest entry on two disks, as far as it has heard. That grows during a catch-up too."""
-        return sorted([0, self._marks.last, *(status.last for _, status in self._peers.values())])[-2]
-
     async def run(self) -> NoReturn:
         """Ends only with `OSError`, in a group, if the disk fails."""
         for peer in set(self._generation.members) - {self._node.index}:

@@ -58,6 +58,11 @@ class StoreNode:
         return Address("127.0.0.1" if self.listen_host == "0.0.0.0" else self.listen_host, self.address.port)
 
     @property
+    def server_address(self) -> Address:
+        """Where NATS takes clients. Others reach it through the node's first port."""
+        return Address(self.local_address.host, self.address.server_port)
+
+    @property
     def log_bytes(self) -> int:
         return int(self.max_bytes * _LOG_SHARE)
 
@@ -87,7 +92,7 @@ class StoreNode:
         return self.folder / "nats.log"
 
 
-def _configuration(node: StoreNode, identity: str, generation: Generation, route_tls: dict[str, Any]) -> dict[str, Any]:
+def write_configuration(node: StoreNode, identity: str, generation: Generation, route_tls: dict[str, Any]) -> None:
     credentials = node.credentials_folder.resolve()
     tls = {
         "cert_file": str(credentials / CERTIFICATE_FILE),
@@ -99,9 +104,9 @@ def _configuration(node: StoreNode, identity: str, generation: Generation, route
     # Kept off the routes: a client chooses the node that it reads, and is itself connected to all three nodes.
     local_only = {"deny": [READ, NOTE, ECHO, f"{BUS_PREFIX}.>"]}
     peers = [Address.parse(node.addresses[index]) for index in generation.members if index != node.index]
-    return {
+    settings = {
         "server_name": server_name(node.group, node.index),
-        "listen": f"{node.listen_host}:{node.address.port}",
+        "listen": str(node.server_address),
         "tls": tls | {"handshake_first": True},
         "max_payload": LARGEST_MESSAGE,
         "max_pending": 256 << 20,
@@ -123,10 +128,6 @@ def _configuration(node: StoreNode, identity: str, generation: Generation, route
             "ping_max": 3,
         },
     }
-
-
-def write_configuration(node: StoreNode, identity: str, generation: Generation, route_tls: dict[str, Any]) -> None:
-    settings = _configuration(node, identity, generation, route_tls)
     node.server_settings.write_text(json.dumps(settings, indent=2, ensure_ascii=False))
 
 

@@ -55,11 +55,15 @@ class Door:
         lobby: int = ROOM,
         may_be_proxied: bool = False,
         knock: str = "",
+        diverted_to: Callable[[bytes], tuple[str, int] | None] = lambda hello: None,
     ) -> None:
-        """A device that `has_business` here keeps its place between calls, however long."""
+        """A device that `has_business` here keeps its place between calls, however long.
+
+        A caller that is `diverted_to` another server, which must bound its own, takes up no place.
+        """
         self.inside = f"fleettune-{secrets.token_hex(8)}"
         """The abstract name on which the server is to listen."""
-        self._places, self._has_business = places, has_business
+        self._places, self._has_business, self._diverted_to = places, has_business, diverted_to
         self._loop, self._numbers, self._lobby = (
             asyncio.get_running_loop(),
             itertools.count(),
@@ -132,12 +136,14 @@ class Door:
     def _let_in(self) -> None:
         while self._lobby.queued and len(self._guests) < self._places:
             caller, number = self._lobby.take(), str(next(self._numbers))
+            other = self._diverted_to(caller.hello)
             try:
-                inner = self._dial_inside(number)
+                inner = _dial(other) if other else self._dial_inside(number)
             except OSError:
                 caller.socket.close()
             else:
-                self._guests[number] = Guest(Splice(caller.socket, inner, caller.hello, partial(self._left, number)))
+                guests = self._trusted if other else self._guests
+                guests[number] = Guest(Splice(caller.socket, inner, caller.hello, partial(self._left, number)))
 
     def _dial_inside(self, number: str) -> socket.socket:
         inner = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
@@ -154,6 +160,14 @@ class Door:
         if self._latest.get(guest.name) is guest:
             del self._latest[guest.name]
         self._let_in()
+
+
+def _dial(address: tuple[str, int]) -> socket.socket:
+    """It does not wait. A refusal shows at the first write."""
+    inner = socket.socket(socket.AF_INET, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    inner.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    inner.connect_ex(address)
+    return inner
 
 
 def _number_of(peer: str) -> str:

@@ -84,7 +84,7 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
     with suppress(asyncio.CancelledError):
         if server.role == "store":
             node = store_node_of(deployment, server, wiring)
-            link, disk = Link(node.local_address, tls_context(keys)), DiskProbe(node.folder)
+            link, disk = Link(node.server_address, tls_context(keys)), DiskProbe(node.folder)
             monitor.examine = partial(examine_store_node, node, link, disk)
             try:
                 return await run_store_node(node, disk)

@@ -1,4 +1,4 @@
-"""The calls that a blob node answers, and a connection to one.
+"""The calls that a node answers of its blobs and its gate, and a connection to one.
 
 A call is a request and its bytes, then a reply and its bytes. While the node works it sends empty frames, so a call
 fails only by silence, however slow the link.
@@ -22,7 +22,7 @@ from fleettune.store.tls import STORE_NAME, tls_context
 T = TypeVar("T")
 
 PROTOCOL = "blobs/1"
-"""Named in the TLS handshake, since the port is also the gate's."""
+"""Named in the TLS handshake, since the port is also the NATS server's."""
 SILENCE_S = 10.0
 BEAT = bytes(4)
 PIECE_BYTES = 1 << 20
@@ -44,7 +44,7 @@ _IDLE_CONNECTIONS = 16
 class Request(msgspec.Struct, frozen=True):
     """A blob's name is STORE/KEY. Each put of it on replicas makes a copy named STORE/KEY@ID."""
 
-    verb: Literal["place", "health", "put", "has", "get", "check", "list", "deleted", "delete"]
+    verb: Literal["report", "place", "health", "put", "has", "get", "check", "list", "deleted", "delete"]
     place: str = ""
     """Where the caller believes the blobs to be. A node that keeps them elsewhere refuses."""
     name: str = ""
@@ -101,7 +101,7 @@ async def pieces_of(reader: asyncio.StreamReader, size: int, moved: Callable[[],
 
 
 class Peer:
-    """One blob node."""
+    """One node."""
 
     def __init__(self, address: Address, tls: ssl.SSLContext) -> None:
         self.address = address
@@ -110,17 +110,19 @@ class Peer:
         self._tls = tls
         self._idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
 
-    async def call(self, request: Request, data: bytes = b"", moved: Callable[[], None] = lambda: None) -> Reply:
+    async def call(
+        self, request: Request, data: bytes = b"", moved: Callable[[], None] = lambda: None, silence_s: float = 0
+    ) -> Reply:
         """One attempt, which never raises for the node or the link. It calls `moved` at each sign of progress."""
-        loop = asyncio.get_running_loop()
+        loop, silence_s = asyncio.get_running_loop(), silence_s or SILENCE_S
 
         def on_progress() -> None:
             if not silence.expired():
-                silence.reschedule(loop.time() + SILENCE_S)
+                silence.reschedule(loop.time() + silence_s)
             moved()
 
         try:
-            async with asyncio.timeout(SILENCE_S) as silence:
+            async with asyncio.timeout(silence_s) as silence:
                 return await self._exchange(request, data, on_progress)
         except (OSError, EOFError, RuntimeError, msgspec.DecodeError) as error:
             self.troubled_at = time.monotonic()
@@ -152,7 +154,7 @@ class Peer:
             if not (reader.at_eof() or writer.is_closing()):
                 return reader, writer
             writer.transport.abort()
-        reader, writer = await asyncio.open_connection(self.address.host, self.address.gate_port, limit=PIECE_BYTES)
+        reader, writer = await asyncio.open_connection(self.address.host, self.address.port, limit=PIECE_BYTES)
         try:
             await writer.start_tls(self._tls, server_hostname=STORE_NAME)
         except BaseException:

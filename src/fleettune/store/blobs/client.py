@@ -7,7 +7,7 @@ import random
 import secrets
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 
 from fleettune.store.blobs.calls import (
@@ -169,16 +169,9 @@ class Blobs:
 
     async def answering(self, first_group: int) -> set[str]:
         """The addresses of the nodes that answer at once, from that group on."""
-
-        async def answers(peer: Peer) -> bool:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(1):
-                    return (await peer.call(Request("place"))).status is Status.OK
-            return False
-
         peers = [peer for group in self._groups[first_group:] for peer in group]
-        heard = await asyncio.gather(*map(answers, peers))
-        return {str(peer.address) for peer, is_heard in zip(peers, heard, strict=True) if is_heard}
+        replies = await asyncio.gather(*(peer.call(Request("place"), silence_s=1) for peer in peers))
+        return {str(peer.address) for peer, reply in zip(peers, replies, strict=True) if reply.status is Status.OK}
 
     async def close(self) -> None:
         """Lets third copies that are on their way arrive."""

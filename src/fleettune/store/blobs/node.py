@@ -61,6 +61,8 @@ class BlobNode:
         self._usage: dict[str, _Usage] = {}
         self._arriving: Counter[str] = Counter()
         self._puts = 0
+        self.report: Callable[[], object] = lambda: None
+        """The start gate's, which peers ask for on the same connections."""
 
     def use(self, store: str) -> None:
         """Repairs that store's copies from now on, without waiting for a client to name it."""
@@ -127,6 +129,8 @@ class BlobNode:
     async def _answer(
         self, request: Request, pieces: AsyncIterator[bytes]
     ) -> tuple[Reply, AsyncGenerator[bytes, None] | None]:
+        if request.verb == "report":
+            return Reply(text=msgspec.json.encode(self.report()).decode()), None
         if request.verb == "place":
             return Reply(text=self._place), None
         if request.verb == "health":

@@ -28,16 +28,16 @@ class Routes:
         self.certificate = draft.add_extension(hosts, False).sign(key, SHA256()).public_bytes(Encoding.PEM).decode()
         self.changed = asyncio.Event()
         self._key = key_pem(key).decode()
-        self._peers: dict[int, str] = {}
+        self.peers: dict[int, str] = {}
 
     def trust(self, index: int, certificate: str) -> None:
-        if self._peers.get(index) != certificate:
-            self._peers = self._peers | {index: certificate}
+        if self.peers.get(index) != certificate:
+            self.peers = self.peers | {index: certificate}
             self.changed.set()
 
     def write(self, folder: Path) -> dict[str, Any]:
         """Returns the server's settings for them. When it reloads those, it hangs up on any key that is not pinned."""
-        own, peers, trusted = folder / _OWN_FILE, folder / _PEERS_FILE, [self.certificate, *self._peers.values()]
+        own, peers, trusted = folder / _OWN_FILE, folder / _PEERS_FILE, [self.certificate, *self.peers.values()]
         own.touch(0o600)
         own.write_text(self._key + self.certificate)
         peers.write_text("".join(trusted))
