@@ -13,14 +13,18 @@ from fleettune.wire.steps import LONGEST_UNSTORED_S
 MB, RATE, TAKES_S = 10**6, 2 * 10**6, 0.5
 
 
-def versions(size: int, seconds: int, legs: int, closings: list[float]) -> tuple[list[float], list[float]]:
+def versions(
+    size: int, seconds: int, legs: int, closings: list[float], step_s: float = 0.1
+) -> tuple[list[float], list[float]]:
     """When each version began, and how long each leg that closed waited for one to begin."""
     cadence, began, waiting, waits, now, closings = Cadence(RATE), [], [], [], 0.0, list(closings)
     cadence.begin(now, size)
     while (now := now + 0.05) < seconds:
         while closings and closings[0] <= now:
             waiting.append(closings.pop(0))
-        if cadence.is_due(now, legs, len(waiting)):
+        if cadence.is_due(
+            now, stepped=legs, waiting=len(waiting), steps=int(now / step_s) - int(max([0, *began]) / step_s)
+        ):
             began.append(now)
             waits += [now - each for each in waiting]
             waiting, now = [], now + TAKES_S
@@ -28,12 +32,19 @@ def versions(size: int, seconds: int, legs: int, closings: list[float]) -> tuple
     return began, waits
 
 
-@pytest.mark.parametrize(
-    "closings", [[], [each / 2 for each in range(1200)]], ids=["nobody waits", "someone always does"]
-)
-def test_a_large_cluster_writes_its_budget_and_no_more(closings):
-    began, _ = versions(40 * MB, 600, 1000, closings)
+def test_a_large_cluster_in_which_some_leg_always_waits_writes_its_budget_and_no_more():
+    began, _ = versions(40 * MB, 600, 1000, [each / 2 for each in range(1200)])
     assert 600 * RATE - 40 * MB <= len(began) * 40 * MB <= 600 * RATE + SAVED_VERSIONS * 40 * MB
+
+
+def test_versions_that_nobody_waits_for_take_a_third_of_the_budget():
+    began, _ = versions(10 * MB, 600, 1000, [])
+    assert len(began) * 10 * MB == pytest.approx(600 * RATE / SAVED_VERSIONS, rel=0.1)
+
+
+def test_legs_of_a_pilot_that_end_in_every_step_share_versions_and_wait_for_no_budget():
+    began, waits = versions(700 * MB, 100, 16, [5.0 * each for each in range(1, 17)], step_s=5)
+    assert len(began) == 8 and len(waits) == 16 and max(waits) < 5.1
 
 
 def test_a_failover_repeats_under_a_minute_however_large_a_version_is():

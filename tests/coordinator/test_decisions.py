@@ -135,9 +135,9 @@ def test_devices_that_claim_the_most_and_never_come_do_not_each_take_a_turn_at_a
     assert [device for device, _ in place(queue, Counter(s0=1), 1)] == queue[:1]
 
 
-def test_legs_differ_in_length_leave_no_scraps_and_lengthen_with_the_servers():
+def test_like_legs_end_together_leave_no_scraps_and_lengthen_with_the_servers():
     lengths = {legs.leg_examples(3000, 16, servers=8) for _ in range(100)}
-    assert len(lengths) > 5 and max(lengths) < 1500
+    assert len(lengths) == 1 and max(lengths) < 1500
     assert legs.leg_examples(300, 16, servers=8) == 300 and legs.leg_examples(2500, 16, servers=1000) == 2500
 
 

@@ -7,6 +7,8 @@ waiting for its receipt. The figures are in journal/versions-by-a-budget.md.
 from fleettune.wire.steps import FEW_ONE_IN, LONGEST_UNSTORED_S
 
 SAVED_VERSIONS = 3
+LEAST_STEPS = 2
+"""Legs that began together end over a few steps, so one step's wait halves their versions."""
 SHORTEST_REST_S, LONGEST_REST_S = 0.5, 5.0
 REST_TIMES = 8
 """An owner's rest between two versions, as a multiple of the time that the last took. So a loaded store gets fewer."""
@@ -25,14 +27,20 @@ class Cadence:
         self._began_at = self._ended_at = now
         self._version_bytes, self._saved_bytes, self._rest_s = size, (SAVED_VERSIONS - 1) * size, 0.0
 
-    def is_due(self, now: float, stepped: int, waiting: int) -> bool:
-        """`stepped` legs have passes that are in no version, and `waiting` of those can do nothing until they are."""
+    def is_due(self, now: float, stepped: int, waiting: int, steps: int) -> bool:
+        """`stepped` legs have passes that are in no version, and `waiting` of those can do nothing until they are.
+
+        The replica has taken `steps` since the last version.
+        """
         rested_s = now - self._ended_at
+        earned_bytes, has_rested = self._bytes_per_s * rested_s, rested_s >= self._rest_s
         if self.is_overdue(now):
             return True
-        if waiting and waiting * FEW_ONE_IN >= stepped:
+        if not waiting:
+            return has_rested and earned_bytes >= SAVED_VERSIONS * self._version_bytes
+        if stepped - waiting < FEW_ONE_IN or (steps >= LEAST_STEPS and (waiting + 1) * FEW_ONE_IN >= stepped):
             return rested_s >= self._ended_at - self._began_at
-        return rested_s >= self._rest_s and self._saved(now) >= self._version_bytes * (1 if waiting else SAVED_VERSIONS)
+        return has_rested and (self._saved(now) if steps >= LEAST_STEPS else earned_bytes) >= self._version_bytes
 
     def is_overdue(self, now: float) -> bool:
         return now >= self._began_at + LONGEST_UNSTORED_S

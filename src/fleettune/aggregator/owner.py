@@ -129,7 +129,8 @@ class Owner:
                 if self._is_due(draft, is_training, has_stacked_all) and is_current():
                     if not await self._publish(draft, await draft.stepper.snapshot()):
                         break
-                    return_freed_memory()
+                    if not self._waiting:  # faulting the pages in again would double the next version's time
+                        return_freed_memory()
                 await asyncio.sleep(0.05)
         if is_training and state.round.merging_in > night:
             await draft.stepper.end_legs(night)
@@ -161,7 +162,8 @@ class Owner:
             return False
         if not is_training:
             return has_stacked_all or self._cadence.is_overdue(now)
-        return self._cadence.is_due(now, stepper.unstored_legs, stepper.count_waiting(self._waiting))
+        waiting, steps = stepper.count_waiting(self._waiting), stepper.unstored_steps
+        return self._cadence.is_due(now, stepped=stepper.unstored_legs, waiting=waiting, steps=steps)
 
     async def _stack_pending(self, draft: Draft) -> bool:
         """Returns whether it has got through them all."""

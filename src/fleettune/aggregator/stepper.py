@@ -154,6 +154,10 @@ class Stepper:
         """How many have passes that are in no snapshot yet."""
         return len(self._unstored)
 
+    @property
+    def unstored_steps(self) -> int:
+        return len(self._turns)
+
     def count_waiting(self, asking: Mapping[int, Wait]) -> int:
         """How many of those a snapshot would free now: they have found no company, or want a receipt and have no pass
         still on its way. A pass that has not come by the leg's next call is lost."""

@@ -1,6 +1,5 @@
 """The terms of a device's next leg, and when a device that must wait should call again. Pure functions."""
 
-import random
 from typing import NamedTuple
 
 from fleettune.coordinator.admission.pacing import late_pull, rehearsal_left
@@ -29,7 +28,7 @@ def leg_examples(left: int, batch: int, servers: int, is_first: bool = False, ep
     """
     passes = max(0 if is_first else min(left / batch / 2, LONGEST_PASSES), SHORTEST_PASSES, servers * PASSES_A_SERVER)
     passes = max(passes, LONGEST_PASSES) if epochs > 1 else passes
-    examples = batch * round(passes * random.uniform(0.8, 1.2))  # or legs that began together would end together
+    examples = batch * round(passes)  # so legs that began together end together, and share a version
     return left if left < 1.5 * examples else examples
 
 
