@@ -249,6 +249,13 @@ def test_a_device_that_chooses_is_given_the_centres_until_it_has_the_latest():
     assert centres_for(pb.CheckInRequest(grouping=centres.grouping), state) is None
 
 
+def test_a_device_is_in_the_cluster_of_its_latest_work_as_soon_as_its_last_update_is_saved():
+    script = Script("a")
+    script.write(records.BacklogReport("a", 1, "", 8, "c2", home="c1"))
+    script.hand_in(script.assign("a", "c2"), at=0)
+    assert script.state.devices["a"].done and script.state.devices["a"].cluster == "c1"
+
+
 def test_only_the_latest_fingerprint_of_an_enrolled_device_is_held_and_no_record_has_room_for_one():
     script, held = Script("a", "b"), FingerprintCache()
     held.note("a", Report(b"old")), held.note("a", Report(b"new")), held.note("b", Report(b"any"))

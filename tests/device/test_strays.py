@@ -230,6 +230,15 @@ def test_a_first_run_of_a_few_lines_says_nothing_of_the_examples_behind_it():
     assert not device.check_in(centres_message(fleet.state)).HasField("sighting")
 
 
+async def test_examples_that_fit_no_cluster_wait_though_holding_one_back_leaves_only_a_few(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=8)
+        await declare(servers, "sums", sums(20))
+        await servers.open_round(["desk"])
+        await start(servers, "desk", chats(wire.TELLING))
+        assert trained(servers) == {"c1": 0} and servers.ledger.state.devices["desk"].excuse == "fits_no_cluster"
+
+
 async def test_nothing_is_held_back_from_examples_that_fit_no_cluster(tmp_path, monkeypatch):
     async with running_servers(tmp_path) as servers:
         await servers.start_all(held_back=8)

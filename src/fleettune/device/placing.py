@@ -53,9 +53,10 @@ class Placing:
         self._standing = 0, False
         """The digest of the next run's first example, and whether that run is surely no cluster's."""
         self._waiting: dict[tuple[int, bool], str] = {}
-        """For what each run last waited. One that a new cluster has left in doubt asks for another census."""
+        """For what each run last waited. One that turns out to be surely no cluster's asks for another census."""
         self._cluster = ""
         """That in which the examples in memory were placed, if any."""
+        self._has_strays = False
         self._latest: _Latest | None = None
         self.centres = pb.Centres()
 
@@ -69,6 +70,7 @@ class Placing:
         """The cluster of each of some consecutive examples, which is blank if its work is surely no cluster's."""
         chooser = Chooser(self._sketcher, examples, tasks, self._losses, self._ballots)
         clusters, latest = chooser.clusters(self.centres), self._latest
+        self._has_strays = not chooser.are_few(self.centres) and "" in clusters
         if (index := chooser.latest_work) is not None and (not latest or latest.key == self.key):
             self._latest = _Latest(self.key, examples.digests[index], clusters[index])
         elif latest and latest.digest in examples.digests:
@@ -90,10 +92,13 @@ class Placing:
         self.chooser.describe(request, self.centres, first)
         if self._cluster:
             request.cluster, request.is_surely_stray = self._cluster, False
-        if request.backlog.total == request.backlog.position and self._latest and self._latest.cluster:
-            request.cluster = self._latest.cluster  # earlier work that waited for a census was trained after it
+        elif self._has_strays and first < len(examples) and self.chooser.are_few(self.centres):
+            request.is_stray = request.is_surely_stray = True  # they were enough to tell before some were held back
+        request.home = self._latest.cluster if self._latest else ""
+        if request.backlog.total == request.backlog.position:
+            request.cluster = request.home or request.cluster
         self._standing = examples.digests[run.start], request.is_surely_stray
-        request.has_waited = self._standing in self._waiting
+        request.has_waited = self._standing in self._waiting or (self._standing[0], True) in self._waiting
         waits, are_few = request.is_surely_stray, run.stop - run.start < TELLING
         request.fingerprint = BLANK if are_few else fingerprints.latest(examples, first, run.stop, waits)
 

@@ -127,6 +127,8 @@ class BacklogReport(Record, frozen=True):
     """The scored tokens in one of its examples."""
     is_stray: bool = False
     """Whether it waits for a cluster to be founded."""
+    home: str = ""
+    """The cluster of its latest work. Earlier work that waited for a census is trained after that."""
 
 
 class NewCluster(msgspec.Struct, frozen=True, array_like=True):

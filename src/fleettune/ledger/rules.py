@@ -269,6 +269,8 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     releases.count_work(cluster, leg.assignment.device, record.work.examples)
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes, device.saved_leg, device.heard_at = 0, leg.number, state.time
+    if device.done and device.backlog_report and device.backlog_report.home in state.centres:
+        device.cluster = device.backlog_report.home
     allowance.forgive_lost_legs(device)
     replay.count_saved(device, record.work.examples)
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)

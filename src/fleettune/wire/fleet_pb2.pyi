@@ -1131,6 +1131,7 @@ class CheckInRequest(_message.Message):
     LINES_FIELD_NUMBER: _builtins.int
     GROUPING_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
+    HOME_FIELD_NUMBER: _builtins.int
     SIGHTING_FIELD_NUMBER: _builtins.int
     IS_STRAY_FIELD_NUMBER: _builtins.int
     HAS_WAITED_FIELD_NUMBER: _builtins.int
@@ -1167,6 +1168,8 @@ class CheckInRequest(_message.Message):
     """of the centres that it holds; unset if it has no examples"""
     cluster: _builtins.str
     """the one that it has chosen for its next examples"""
+    home: _builtins.str
+    """that of its latest work, in which it is once it has trained everything"""
     is_stray: _builtins.bool
     """its next examples may fit no cluster, so they wait for a census"""
     has_waited: _builtins.bool
@@ -1222,6 +1225,7 @@ class CheckInRequest(_message.Message):
         lines: Global___LineCounts | None = ...,
         grouping: _builtins.int | None = ...,
         cluster: _builtins.str = ...,
+        home: _builtins.str = ...,
         sighting: Global___Sighting | None = ...,
         is_stray: _builtins.bool = ...,
         has_waited: _builtins.bool = ...,
@@ -1237,7 +1241,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -1281,39 +1285,23 @@ class Sighting(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     NEAREST_FIELD_NUMBER: _builtins.int
-    OVERLAPS_FIELD_NUMBER: _builtins.int
     EXAMPLES_FIELD_NUMBER: _builtins.int
-    HAS_RARE_LABELS_FIELD_NUMBER: _builtins.int
-    FITS_FIELD_NUMBER: _builtins.int
     EVIDENCE_FIELD_NUMBER: _builtins.int
     nearest: _builtins.int
     examples: _builtins.int
     """how many it speaks for"""
-    has_rare_labels: _builtins.bool
-    """its answers are labels, and most of those beside its favourites occur once"""
     evidence: _builtins.bytes
     """for each centre, a signed byte: the log-odds that it is of their task, in quarters of a nat"""
-    @_builtins.property
-    def overlaps(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """if it favours a few answers: those that its other answers are like"""
-
-    @_builtins.property
-    def fits(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """those that could be the mean of its task, allowing for chance and for favourite answers"""
-
     def __init__(
         self,
         *,
         nearest: _builtins.int = ...,
-        overlaps: _abc.Iterable[_builtins.int] | None = ...,
         examples: _builtins.int = ...,
-        has_rare_labels: _builtins.bool = ...,
-        fits: _abc.Iterable[_builtins.int] | None = ...,
         evidence: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["evidence", b"evidence", "examples", b"examples", "fits", b"fits", "has_rare_labels", b"has_rare_labels", "nearest", b"nearest", "overlaps", b"overlaps"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["evidence", b"evidence", "examples", b"examples", "nearest", b"nearest"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -44,6 +44,7 @@ class BacklogReporter:
             request.measures,
             request.backlog.mean_answer if math.isfinite(request.backlog.mean_answer) else 0.0,
             request.is_stray,
+            home=request.home if request.home in self._ledger.state.centres else "",
         )
         try:
             await self._ledger.propose(backlog_report)

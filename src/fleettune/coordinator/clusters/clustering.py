@@ -11,7 +11,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 
 STRAY_WAIT_S, STRAY_CALLS_PER_S = 0.5, 10_000
-LONGEST_STRAY_WAIT_S = 5.0
+HEARING_WAIT_S, LONGEST_STRAY_WAIT_S = 0.05, 5.0
 
 FOR_CENSUS = "a census of the fleet, which may found a cluster for its work"
 FOR_FOUNDERS = "more devices with its work, which is like no cluster's"
@@ -95,4 +95,6 @@ def wait(state: State, why: str, now: float) -> pb.CheckInReply:
     wait_s = STRAY_WAIT_S + len(state.devices) / STRAY_CALLS_PER_S
     if why == FOR_FOUNDERS:  # this may last most of the night
         wait_s = max(wait_s, min((now - state.round.opened_at) / 100, LONGEST_STRAY_WAIT_S))
+    elif state.proposed:  # the census is under way, and ends as soon as the last stray has been heard
+        wait_s = min(wait_s, HEARING_WAIT_S + 10 * len(state.devices) / STRAY_CALLS_PER_S)
     return pb.CheckInReply(stray_wait_s=wait_s, why=why)
