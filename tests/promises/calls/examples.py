@@ -125,7 +125,7 @@ def in_one_fingerprint(run: Run) -> Cases:
     for (device, lines), is_twin in product(run.records.items(), (None, True)):
         made, entered = {line["fingerprint"]: line["of"] for line in lines if "of" in line}, {}
         sent = [c for c in run.calls[device] if c["call"] == "CheckIn" and "fingerprint" in c["sent"]]
-        sent = [call for call in sent if call.get("is_twin") == is_twin]
+        sent = [call for call in sent if call.get("is_twin") == is_twin and call["sent"]["fingerprint"] != "blank"]
         for before, call in pairwise(sent[:1] + sent):
             own, is_wiped = call["sent"]["fingerprint"], run.disks_lost(device, before["t0"], call["t"])
             if is_wiped:

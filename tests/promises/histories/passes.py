@@ -198,12 +198,15 @@ def gradients_meet_their_weights(record: Record) -> Breaches:
 
 
 def slow_steps_have_their_own_replicas(record: Record) -> Breaches:
-    """G7: steps are numbered as they begin, so one that is stored after a higher one had been overtaken."""
-    latest = Counter[tuple[str, int]]()
+    """G7: steps are numbered as they begin, so one that is stored after a higher one had been overtaken.
+
+    A replay's passes step nothing, and are stored at once.
+    """
+    latest, replays = Counter[tuple[str, int]](), record.replays()
     for line in record.replica_updates():
         ages = {each["step"]: each["merged_after"] - each["began_after"] for each in line.get("slow_steps", [])}
         quick, key = (
-            {step for part in line["legs"] for step in part["steps"]} - {*ages},
+            {step for part in line["legs"] if part["leg"] not in replays for step in part["steps"]} - {*ages},
             (line["cluster"], line["replica"]),
         )
         if any(step < latest[key] for step in quick):

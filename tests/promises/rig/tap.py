@@ -87,6 +87,8 @@ def plain_value(value, field: str, message: str):
         return plain((pb.Receipt if field == "receipt" else ticket).FromString(value.body))
     if isinstance(value, pb.Stamp):
         return [value.leg, value.version, value.step, value.replica, value.replica_step]
+    if field == "fingerprint" and not any(value):
+        return "blank"
     if isinstance(value, bytes):
         return value.hex() if field.endswith("sha256") else digest(value)
     if isinstance(value, str | int | float):
