@@ -42,15 +42,20 @@ def server_halves_first(record: Record) -> Breaches:
 
 
 def one_replica(record: Record) -> Breaches:
-    """V9. Lanes draw their steps' numbers from one counter, so a slow lane's may be stored after higher ones."""
-    seen: set[tuple[str, int, int]] = set()
+    """V9. Lanes draw their steps' numbers from one counter, so a slow lane's may be stored after higher ones.
+
+    A replay's pass is stored at once, ahead of the others of its step, so it is counted apart.
+    """
+    seen, apart = set[tuple](), {leg: leg for leg in record.replays()}
     latest, must_change = Counter[str](), set[str]()
     for line in record.ledger:
         if line["kind"] == "takeover" or line.get("cause") in ("hold", "release", "rollback", "revoke", "restore"):
             must_change.add(line["cluster"])
         elif line["kind"] == "update" and not line["device"]:
             cluster, replica = line["cluster"], line["replica"]
-            steps = {(cluster, replica, step) for part in line["legs"] for step in part["steps"]}
+            steps = {
+                (cluster, replica, step, apart.get(part["leg"])) for part in line["legs"] for step in part["steps"]
+            }
             if steps & seen:
                 yield f"{line['update']} holds a step that an earlier update of its replica had covered"
             if replica < latest[cluster] + (cluster in must_change):

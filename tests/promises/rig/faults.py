@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from tests.promises.rig import clocks, disks, feeds, habits, stores
-from tests.promises.rig.fleet import Fleet
+from tests.promises.rig.fleet import TAP_DIED, Fleet
 from tests.promises.rig.network import DEPOTS, HOSTS, HUBS, OPERATOR, PORTS, address_set
 from tests.promises.rig.processes import paused, send
 from tests.promises.rig.shell import wait
@@ -162,8 +162,12 @@ def device_kill(fleet: Fleet, blow: Blow) -> dict:
 
 
 def device_stop(fleet: Fleet, blow: Blow) -> dict:
-    """With SIGTERM."""
-    (process := fleet.processes[blow.target]).terminate()
+    """With SIGTERM. One that had ended by itself is noted as that."""
+    if (code := (process := fleet.processes[blow.target]).poll()) not in (None, TAP_DIED):
+        ended = {"fault": "ended", "code": code, "t": time.time()}
+        fleet.start_device(blow.target)
+        return ended
+    process.terminate()
     if not wait(lambda: process.poll() is not None, 90):
         process.kill()
     code, ended = process.wait(), time.time()
