@@ -11,6 +11,7 @@ from fleettune.coordinator.admission.pacing import (
     pass_examples,
     rehearsal_length,
     rehearsal_pass_examples,
+    rehearsal_ratio,
 )
 from fleettune.coordinator.rounds import company
 from fleettune.coordinator.rounds.census import FleetCensus
@@ -131,9 +132,9 @@ def test_latecomers_that_are_company_for_each_other_do_not_outlast_the_rehearsal
 @pytest.mark.parametrize(
     ("absent", "waits_s", "reason"), [(0, SUMMONS_S, Reason.TOO_LATE), (1, LONGEST_S, Reason.NO_COMPANY)]
 )
-def test_a_late_device_that_finds_no_company_is_refused_and_trains_alone_in_its_next_round(absent, waits_s, reason):
+def test_a_late_device_that_finds_no_company_is_refused_and_trains_alone_until_it_has_had_some(absent, waits_s, reason):
     night = Night(6)
-    for number, is_refused in (1, True), (2, False), (3, True):
+    for number, is_refused in (1, True), (2, False), (3, False), (4, True):
         night.finish(*(name for name in night.names[1:] if not (absent and name == f"d{number}")))
         night.call("d0")
         assert night.admit("d0", waits_s - 1) is None
@@ -143,6 +144,7 @@ def test_a_late_device_that_finds_no_company_is_refused_and_trains_alone_in_its_
             night.write(r.BacklogReport("d0", number, "scanner", 100, None, reason))
         else:
             assert night.admit("d0", waits_s) == Admission(1, lacks_company=True)
+            night.assign("d0", lacks_company=number == 2)
         night.write(r.CloseRound(number, "done")), night.write(r.OpenRound(number + 1, 1000))
 
 
@@ -188,8 +190,9 @@ def test_a_late_tenth_is_outweighed_in_each_step_and_for_as_long_as_it_trains(de
     night.call(*night.names[:late])
     counted, load = night.company, Load(100 * devices, devices)
     weight = legs.late_weight(claim, counted, allowance=400)
-    in_a_step = late * weight * late_pass_examples(late, counted.finished, weight, load, 16)
-    assert 16 * rehearsal_pass_examples(100, load, 16) >= 6 * in_a_step
+    pull = weight * rehearsal_ratio(late, counted.reserve)
+    in_a_step = late * weight * late_pass_examples(late, counted.finished, pull, load, 16)
+    assert 16 * rehearsal_pass_examples(100, load, 16) >= 4.5 * in_a_step
     assert 200 * counted.reserve >= 7.9 * late * weight * claim
 
 
@@ -198,6 +201,15 @@ def test_a_lone_latecomer_and_any_of_the_usual_size_train_at_full_weight(devices
     (night := Night(devices)).finish(*night.names[late:])
     night.call(*night.names[:late])
     assert legs.late_weight(examples, night.company, allowance=400) == 1
+
+
+@pytest.mark.parametrize(
+    ("devices", "late", "each"), [(4, 1, 57), (5, 1, 400), (8, 2, 100), (40, 10, 100), (300, 20, 900)]
+)
+def test_latecomers_of_the_usual_size_finish_before_the_rehearsal_runs_out(devices, late, each):
+    load, reserve = Load(devices * each, devices), min(devices - late, company.RESERVE)
+    size = late_pass_examples(late, devices - late, rehearsal_ratio(late, reserve), load, 16)
+    assert each / size * min(reserve, 16) * rehearsal_pass_examples(each, load, 16) < 0.8 * 2 * each * reserve
 
 
 def test_silent_and_paused_devices_are_no_company():

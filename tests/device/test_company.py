@@ -122,6 +122,19 @@ async def test_steps_keep_their_quorum_and_nothing_is_lost_though_servers_die_on
     assert min(map(len, steps)) >= 3
 
 
+async def test_the_rehearsal_of_a_small_fleet_lasts_for_all_of_a_latecomers_epochs(tmp_path, steps):
+    async with running_servers(tmp_path) as servers:
+        servers.recipe = replace(servers.recipe, epochs=3)
+        await servers.start_all(held_back=8, discover_tasks=False, quorum=3)
+        await servers.open_round(["late", *FLEET], window_s=36_000)
+        devices = servers.ledger.state.devices
+        nights = [start(servers, name, notes(COMMON, 60, seed)) for seed, name in enumerate(FLEET)]
+        await servers.until(lambda: all(devices[each].done for each in FLEET))
+        await asyncio.gather(*nights, start(servers, "late", notes(OWN, 60, 7)))
+    assert {device.position for device in devices.values()} == {57}
+    assert sum("late" in each for each in steps) >= sum("ann" in each and "late" not in each for each in steps) / 2
+
+
 async def test_each_epoch_is_trained_and_an_example_is_acknowledged_and_counted_once(tmp_path, monkeypatch):
     passed, move = Counter(), Stepper._move
 

@@ -45,7 +45,8 @@ class Repertoire:
     def batches(self, ticket: pb.Ticket) -> Iterator[Batch]:
         kept = self.kept[ticket.cluster]
         examples = chain.from_iterable(random.sample(kept, len(kept)) for _ in count())
-        return in_batches(islice(examples, ticket.max_examples), ticket.batch, ticket.max_positions)
+        drawn = [*islice(examples, ticket.max_examples)]
+        return chain(in_batches(drawn, ticket.batch, ticket.max_positions), later_epochs(drawn, ticket))
 
 
 def later_epochs(examples: Sequence[Tokens], ticket: pb.Ticket) -> Iterator[Batch]:

@@ -23,7 +23,8 @@ def begin_round(device: Device) -> None:
     """Called before the last round's facts are cleared. A round that it missed changes nothing."""
     if device.backlog_report:
         was_waiting = device.waiting_since is not None and device.remaining > 0
-        device.was_left_out = was_waiting or device.excuse in (Reason.NO_COMPANY, Reason.TOO_LATE)
+        went_without = device.was_left_out and device.lacks_company
+        device.was_left_out = was_waiting or went_without or device.excuse in (Reason.NO_COMPANY, Reason.TOO_LATE)
     if device.backlog:
         device.earlier_backlog, device.earlier_clusters = device.backlog, tuple(device.pulls)
     device.waiting_since, device.lacks_company, device.is_late, device.rehearsed = None, False, False, 0

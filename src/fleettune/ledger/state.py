@@ -170,7 +170,7 @@ class Device(Struct, gc=False):
     is_late: bool = False
     """Whether it has had a latecomer's leg in this round."""
     was_left_out: bool = False
-    """Whether it was refused for want of company, in the last round in which it called."""
+    """Whether it was left with examples for want of company in an earlier round, and has had none since."""
     rehearsed: int = 0
     """The saved examples that it has passed over again in this round."""
     mean_answer: float = 0.0

@@ -7,7 +7,12 @@ from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, Back
 from fleettune.coordinator.admission.companions import Companions
 from fleettune.coordinator.admission.legs import has_had_its_turns, late_weight, share_of, urgency
 from fleettune.coordinator.admission.opening import Opener
-from fleettune.coordinator.admission.pacing import closing_pass_examples, late_pass_examples, pass_examples
+from fleettune.coordinator.admission.pacing import (
+    closing_pass_examples,
+    late_pass_examples,
+    pass_examples,
+    rehearsal_ratio,
+)
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.validation import validate_check_in
@@ -259,8 +264,9 @@ class CheckInService:
             claimed = max(own, left + device.pulls.get(cluster, 0.0))  # it may own up to its examples a few at a time
             weight = late_weight(claimed, company, self._view.allowance(cluster))
             together = company.latecomers_in_a_step(self._view.slots)
-            most = late_pass_examples(together, company.finished, weight, load, recipe.batch)
-            examples = min(pass_examples(own, own, load, recipe.batch), most)
+            pull = weight * rehearsal_ratio(company.latecomers, company.reserve)
+            most = late_pass_examples(together, company.finished, pull, load, recipe.batch)
+            examples = min(pass_examples(own, own, load, recipe.batch), most, left)
         elif load.devices > MIXED_DEVICES and 2 * left <= own:
             examples = max(examples, closing_pass_examples(left, company.stored, load, recipe.batch))
         plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)

@@ -13,6 +13,8 @@ REHEARSAL_RATIO = 8
 """A step has about so many rehearsed examples for each of latecomers', who could all be thieves. With 3, a late
 tenth still cost ten points in `benchmarks/robustness/latecomers.py`."""
 SHORTEST_REHEARSAL = 0.25
+PLANNED_SHARE = 0.75
+"""Of the reserve's rehearsal, the most that large latecomers are planned to use: its last part is too thin."""
 
 
 class Load(NamedTuple):
@@ -66,13 +68,21 @@ def rehearsal_pass_examples(own: int, load: Load, batch: int, for_latecomers: bo
 
 def late_pull(latecomers: int, reserve: int, usual: float) -> float:
     """What a latecomer's examples may weigh in all: its part of what the reserve can outweigh, or a usual device's."""
-    return usual * max(1.0, REHEARSAL_TIMES * reserve / (REHEARSAL_RATIO * max(latecomers, 1)))
+    return usual * max(1.0, PLANNED_SHARE * REHEARSAL_TIMES * reserve / (REHEARSAL_RATIO * max(latecomers, 1)))
 
 
-def late_pass_examples(latecomers: int, finished: int, weight: float, load: Load, batch: int) -> int:
-    """The most in a latecomer's pass. Together they get a fixed share of a step, so more of them take longer."""
+def rehearsal_ratio(latecomers: int, reserve: int) -> float:
+    """Less than `REHEARSAL_RATIO` where latecomers of the usual size would otherwise use over half of the rehearsal."""
+    return min(REHEARSAL_RATIO, REHEARSAL_TIMES / 2 * reserve / max(latecomers, 1))
+
+
+def late_pass_examples(latecomers: int, finished: int, pull: float, load: Load, batch: int) -> int:
+    """The most in a latecomer's pass. Together they get a fixed share of a step, so more of them take longer.
+
+    `pull` is the rehearsed examples that each of its own is to have beside it.
+    """
     rehearsed = min(finished, MIXED_DEVICES) * rehearsal_pass_examples(math.ceil(load.mean), load, batch)
-    return max(1, round(rehearsed / (REHEARSAL_RATIO * weight * min(max(latecomers, 1), MIXED_DEVICES))))
+    return max(1, round(rehearsed / (pull * min(max(latecomers, 1), MIXED_DEVICES))))
 
 
 def rehearsal_length(latecomers: int) -> float:

@@ -92,17 +92,15 @@ class Scheduler:
         usual, pull = self._view.usual(waiting.cluster), device.pulls.get(waiting.cluster, 0.0)
         here = max(1, left - request.for_other_clusters) if request.cluster == waiting.cluster else left
         allowance, servers = self._view.allowance(waiting.cluster), len(self._view.servers)
+        epochs = self._view.load(waiting.cluster, self._context.recipe).epochs
         if request.rehearses:
-            share, epochs = legs.rehearsal_share(device, waiting.cluster, allowance), 1
+            share = legs.rehearsal_share(device, waiting.cluster, allowance)
             examples = share.most_examples
         elif request.replays:
             examples, epochs, weight = device.taught.unsaved, 1, min(max(device.taught.weight, LEAST_WEIGHT), 1.0)
             share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
         else:
-            share, epochs = (
-                legs.share_of(here, pull, allowance, waiting.late_weight or 1.0),
-                self._view.load(waiting.cluster, self._context.recipe).epochs,
-            )
+            share = legs.share_of(here, pull, allowance, waiting.late_weight or 1.0)
             examples = legs.leg_examples(left, waiting.plan.batch, servers, is_first=not pull, epochs=epochs)
         if not share.most_examples:
             return waiting.answer(ASK_AGAIN)
