@@ -6,9 +6,9 @@ import os
 import pytest
 
 from fleettune.errors import UserError
-from fleettune.store.backup import back_up, restore
+from fleettune.store.backup import restore
 from tests.support.store import running_trio
-from tests.support.store_traffic import read_log, traffic_on
+from tests.support.store_traffic import back_up, read_log, traffic_on
 
 
 async def test_a_restored_store_has_the_same_numbers_times_and_blobs(tmp_path):

@@ -9,7 +9,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from fleettune.errors import UserError
-from fleettune.store.backup import back_up, restore
+from fleettune.store.backup import restore
 from fleettune.store.generation import Generation
 from fleettune.store.identity import new_stamp
 from fleettune.store.replica import Disk
@@ -17,7 +17,7 @@ from fleettune.store.segments import Marks, Segments
 from fleettune.store.startup.gate import Gate
 from fleettune.store.startup.rules import Report, Step, decide, must_stop
 from tests.support.store import NODES, Trio, is_whole, running_trio
-from tests.support.store_traffic import get_when_served, read_log
+from tests.support.store_traffic import back_up, get_when_served, read_log
 
 
 def begin_anew(trio: Trio) -> None:

@@ -8,9 +8,11 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
+from pathlib import Path
 
 import psutil
 
+from fleettune.store import backup
 from fleettune.store.client import Store
 from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.log import Entry
@@ -117,6 +119,20 @@ async def read_log(store: Store, count: int | None = None) -> list[Entry]:
     count = await store.log.last_sequence() if count is None else count
     async with asyncio.timeout(120), aclosing(store.log.follow(0)) as entries:
         return [await anext(entries) for _ in range(count)]
+
+
+async def back_up(store: Store, folder: Path) -> backup.Backup:
+    """Of the log and every blob that any node holds, without asking what they mean."""
+
+    async def copy_everything(draft: backup.Draft) -> None:
+        first, last, *_ = await store.log.extent()
+        draft.begin_log(first)
+        async for _ in draft.copy_log(last):
+            pass
+        draft.wanted = set(await store.blobs.keys())
+        await draft.copy_blobs(draft.wanted)
+
+    return await backup.back_up(store, folder, copy_everything)
 
 
 async def crash_at_random(trio: Trio, traffic: Traffic, seed: int, crashes: int) -> Counter[str]:

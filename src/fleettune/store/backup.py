@@ -75,17 +75,7 @@ class Draft:
             self.copied.add(key)
 
 
-async def copy_everything(draft: Draft) -> None:
-    """Copies the log and every blob that any node holds, without asking what they mean."""
-    first, last, *_ = await draft.store.log.extent()
-    draft.begin_log(first)
-    async for _ in draft.copy_log(last):
-        pass
-    draft.wanted = set(await draft.store.blobs.keys())
-    await draft.copy_blobs(draft.wanted)
-
-
-async def back_up(store: Store, folder: Path, copy: Callable[[Draft], Awaitable[None]] = copy_everything) -> Backup:
+async def back_up(store: Store, folder: Path, copy: Callable[[Draft], Awaitable[None]]) -> Backup:
     """Safe while the store is in use. The manifest is written last, so a folder without one is not a backup."""
     with _claimed(folder):
         await copy(draft := Draft(store, folder))
