@@ -56,6 +56,8 @@ once, beside a version of 89 MB every 3.3 s that is also read back, 50 appends a
 | The same in memory | 185 | 24 | 4.2 | 12.8 |
 | One folder, through one node | 189 | 12 | 2.4 | 7.9 |
 
+With every client passing through the node's first port, and on three cores, two runs took 154 and 160 MB/s beside 30. An append alone took 3.9 ms, as before.
+
 The cores are the limit, not the disk, which takes 445 MB/s. A node spends its time on TLS, on the door's splice and on
 asyncio's copies. Sending two copies and leaving the third to repair would save a third, but a paused node would then
 cost each put a second. It was not tried.

@@ -118,3 +118,14 @@ with what was in flight. So the two no longer wait for NATS. A process that has 
 ## Not tried
 
 Separate machines, and any other release of NATS, although nothing reads its files now.
+
+## The package is not shorter
+
+`store/` was to end shorter than 0.1.0's 4,247 lines, and has about 5,100. Putting the gates on the blobs' calls took out a second protocol, and the fixes above added more.
+Going through it file by file, I found some 400 more lines that could go with nothing lost, which is not enough, and left them. The rest would each cost a fault test:
+
+| Could go | Lines, roughly | What would be lost |
+| --- | --- | --- |
+| Holes in segments, for SQLite and a disk that is sound or empty | 150 | Disks that are damaged in different places mending each other |
+| Each put's ID and the tombstones, leaving all to the sweep | 110 | A deleted blob staying deleted |
+| The blobs' own calls, for aiohttp | 45 | Nothing, but the frames and the limit on silence would stay |

@@ -46,11 +46,34 @@ six legs a cluster every closing gets one.
 **The aim of 2.5 GB is missed on four cores.** The budget alone is 2.0 GB in 337 s, and would be 1.4 GB in 240 s, so a night of that length may meet it. That is a
 projection. Three copies write three times as much. **And a device can still stand idle**: one leg of fourteen is under an eighth, and waited up to 17 s when the bucket was empty.
 
+## Where the bytes went, and the second rule
+
+A version is 18.9 MB of weights, 19.5 of lead, and the lower layers twice, 1.3. Updates and the log are under 2%. So only the count and the lead matter.
+The count follows from the legs, not from the clock: the night has about 60 steps for each cluster and 40 closings, spread over nearly half of those steps.
+So a faster machine would not have met the aim, and the projection above was wrong.
+
+The same night, on three cores, where a step takes about 5 s. One run each.
+
+| | Night, s | Written, GB | Versions | Outside steps, s: median | Longest |
+| --- | --- | --- | --- | --- | --- |
+| Lengths not randomized, and a version at once for every closing (not kept) | 350 | 3.27 | 84 | 4.9 | 9.4 |
+| **Those lengths, two steps a version, fewer unasked ones, and the lead in twelve bits** | 371 | 2.40 | 70 | 5.0 | 12.7 |
+| The same, with tests running on its cores | 532 | 2.58 | 75 | 6.7 | 20.5 |
+
+Of that gain, the twelve bits are 12%, and the count 17%. Other work landed between the first two rows, and made 127 legs of 119, so the 6% longer night is not all the rule's.
+The first row is the least that a leg can wait: the rest of its own step. **A leg may still wait one step more**, so the trade is bounded and not ended.
+In a cluster of over 16 legs, up to an eighth may still wait for the budget. Twelve bits err by 0.04%, inside the audit's 0.1%.
+
+A version's arithmetic takes under 0.1 s at this size. Page faults cost more: packing the weights took 70 ms straight after the heap was trimmed, and 6 ms otherwise.
+An owner no longer trims it while legs are asking for versions.
+
 ## Other options
 
-- *A version at once for every closing.* Nobody waits, but the larger night has 118 closings: up to 4.3 GB, and a large fleet would publish without a pause. Not run.
+- *A version at once for every closing.* Nobody waits, but the larger night has 118 closings: up to 4.3 GB, and a large fleet would publish without a pause. See the first row above.
 - *Legs that end together*, by dropping the random 20% from their lengths. It saved 14% of the bytes in one run, which is within what two runs differ by.
-  It would leave a one-task pilot's servers idle between legs, so it was not kept. It is one edit to `leg_examples`, and was not committed.
+  I feared that it would leave a pilot's servers idle between legs. But a wave of equal legs still ends over two to six steps, so it is now kept.
 - *The lead in eight bits* makes a version a quarter smaller, and passed the owner's tests. But the audit holds a new owner to 0.1% of the
   acknowledged lead, and eight bits give about 0.6%. The audit was not loosened.
-- *A device that begins its next leg before it has its receipt* would end the trade. It needs two legs a device in the ledger. It is the thing to try next.
+- *A device that begins its next leg before it has its receipt* would end the trade. It needs two legs a device in the ledger. Not built: one leg at a time is how the ledger counts each example once.
+- *Legs that end at a version*: the owner says which step precedes one, and any leg past its least length closes there. Nobody would wait. Not built.
+- *Moving the lead's rounding into the published weights* would allow eight bits with no loss. But the audit bounds the lead's change exactly, and would have to be told of it. Not built.
