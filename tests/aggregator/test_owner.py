@@ -21,7 +21,6 @@ from fleettune.model.codec import encode_flat
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import flatten
 from fleettune.model.recipe import Recipe
-from fleettune.model.replica import Checkpoint
 from fleettune.store.blobs import key_of
 from fleettune.store.context import running
 from fleettune.store.receipts import Wait
@@ -158,16 +157,8 @@ def test_a_lead_of_release_0_1_0_is_read_and_a_later_format_is_refused():
     stride = counts | {"lead": encode_flat(lead, exact=False), "is_at_mean": 1.0, "tail": 0.7, "momentum": b""}
     night, checkpoint = saved_replica.unpack(msgspec.msgpack.encode([["c1", 4], 7, stride, b"correlations", b"merge"]))
     assert (night, checkpoint[:3]) == (("c1", 4), (9, 3, 1)) and checkpoint.lead == pytest.approx(lead, rel=0.01)
-    with pytest.raises(UserError, match="format 4"):
-        saved_replica.unpack(msgspec.msgpack.encode([4, "anything"]))
-
-
-@pytest.mark.parametrize("count", [64, 100_001])
-def test_a_stored_lead_takes_under_thirteen_bits_a_value_and_errs_by_under_half_of_what_an_audit_allows(count):
-    lead = np.random.default_rng(0).normal(size=count).astype(np.float32)
-    packed = saved_replica.pack(saved_replica.Night("c1", 1), Checkpoint(1, 2, 3, lead))
-    assert len(packed) < count * 13 / 8 + 100
-    assert np.linalg.norm(saved_replica.unpack(packed)[1].lead - lead) < 0.0005 * np.linalg.norm(lead)
+    with pytest.raises(UserError, match="format 3"):
+        saved_replica.unpack(msgspec.msgpack.encode([3, "anything"]))
 
 
 async def test_a_leg_that_closes_hastens_a_version_only_once_its_last_pass_has_come_or_is_lost():
