@@ -8,6 +8,7 @@ import pytest
 
 from fleettune.device.disk import Disk
 from fleettune.device.examples import backlog
+from fleettune.device.examples.held_back import how_many
 from fleettune.model.tokens import Encoder
 from tests.support.examples import Machine, held_back_in, hold_back, numbered
 from tests.support.servers import running_servers, sums
@@ -94,3 +95,12 @@ def test_nothing_is_held_back_until_the_ledger_knows(tmp_path, killed):
     assert not held_by(machine)
     machine.night()
     assert sorted(machine.ledger.trained + machine.ledger.held_back) == list(range(200))
+
+
+@pytest.mark.parametrize("a_night", [2, 3, 4])
+def test_a_device_with_a_few_examples_a_night_soon_holds_one_back_and_then_about_one_in_twenty(a_night):
+    trained, held = 0, []
+    for _ in range(200 // a_night):
+        held.append(how_many(a_night, 8, trained))
+        trained += a_night - held[-1]
+    assert any(held[:3]) and 10 <= sum(held) <= 20

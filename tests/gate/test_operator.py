@@ -55,6 +55,8 @@ def test_with_nothing_waiting_release_reaches_the_devices_that_kept_another_adap
 def test_the_command_that_status_advises_for_a_link_releases_no_held_night(fleet):
     fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
     assert fleet.night(RIGHT, {"d0": "damage:worse@c2"}) == "released held"
+    with pytest.raises(UserError, match=r"\(released\) or .* \(held\)"):
+        fleet.release("c2")
     number = int(re.findall(r"release c2 --version (\d+)", fleet.warnings("c2"))[0])
     fleet.release("c2", number=number), fleet.morning()
     assert fleet.who_knows(WRONG) == ["d0"] and fleet.state.clusters["c2"].is_held

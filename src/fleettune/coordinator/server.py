@@ -20,6 +20,7 @@ from fleettune.coordinator.releases.holdings import HoldingsService
 from fleettune.coordinator.releases.markers import Markers
 from fleettune.coordinator.releases.measurements import MeasurementService
 from fleettune.coordinator.releases.reviews import review_nights
+from fleettune.coordinator.rounds.ending import NightsEnd
 from fleettune.coordinator.rounds.leader import Leader
 from fleettune.coordinator.settings import Settings
 from fleettune.model.codec import Codec
@@ -71,11 +72,21 @@ async def run(context: Context, settings: Settings) -> None:
 
         downloads, joining = ModelDownloads(context.base, ledger, catch_up.enrolled), context.joining
         adapters = AdapterDownloads(store, ledger, catch_up.enrolled)
+        measurements, nights_end = MeasurementService(context, view, catch_up.enrolled), NightsEnd(ledger)
         holdings = HoldingsService(context, view, catch_up.enrolled)
 
         async def hello(name: str, request: pb.HelloRequest) -> pb.HelloReply:
+            has_waited = not ledger.state.round.open and await nights_end.hold()
             reply = await check_ins.hello(name, request)
+            if has_waited and not (reply.open or ledger.state.reviewed):
+                reply.call_again_s = 0
             return adapters.announce(reply, name, context.base.config, settings.download_mb_s)
+
+        async def measure(name: str, request: pb.MeasureRequest) -> pb.MeasureReply:
+            reply = await measurements.measure(name, request)
+            if reply.HasField("call_again_s") and await nights_end.hold():
+                reply.call_again_s = 0
+            return reply
 
         handlers: Handlers = {
             calls.HELLO: hello,
@@ -84,7 +95,7 @@ async def run(context: Context, settings: Settings) -> None:
             calls.FORERUNNERS: ForerunnerService(ledger, catch_up).find,
             calls.CATALOGUE: downloads.catalogue,
             calls.FETCH: downloads.fetch,
-            calls.MEASURE: catch_up.in_this_era(MeasurementService(context, view, catch_up.enrolled).measure),
+            calls.MEASURE: catch_up.in_this_era(measure),
             calls.ADAPTER: adapters.fetch,
             calls.COMPARE: holdings.compare,
             calls.HOLDINGS: holdings.report,
@@ -96,7 +107,7 @@ async def run(context: Context, settings: Settings) -> None:
             if joining
             else nullcontext(),
             serving(context.listen, context.credentials, handlers, LIMITS, reach.admit, may_be_proxied=is_proxied),
-            running(reach.watch(), view.keep_census()),
+            running(reach.watch(), view.keep_census(), nights_end.watch()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
             running(view.fingerprints.share(store.bus), keep_clusters(view, settings, leader.leads)),
             running(markers.run(), review_nights(context, ledger, settings, evaluation_sets, leader.leads)),

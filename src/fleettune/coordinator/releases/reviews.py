@@ -16,6 +16,8 @@ from fleettune.store.follower import Ledger
 
 log = logging.getLogger(__name__)
 
+LOOK_EVERY_S = 0.25
+
 
 async def review_nights(
     context: Context, ledger: Ledger, settings: Settings, evaluation_sets: EvaluationSets, leads: Callable[[], bool]
@@ -38,14 +40,14 @@ async def review_nights(
                     )
                     log.info("version %d of %s is %s: %s", verdict.version, name, verdict.outcome, verdict.why)
                     await ledger.propose(Reviewed(verdict))
-                await asyncio.sleep(0.1)
+                await ledger.changed(state.sequence, LOOK_EVERY_S)
         except (StoreUnavailable, BlobMissing) as error:
             log.warning("cannot review %s yet: %s", name, error)
             await asyncio.sleep(1)
 
     async with asyncio.TaskGroup() as tasks:
         while True:
-            await asyncio.sleep(0.1)
+            await ledger.changed(state.sequence, LOOK_EVERY_S)
             reviewing = {name: task for name, task in reviewing.items() if not task.done()}
             for name, cluster in state.clusters.items():
                 if cluster.measuring and name not in reviewing and not state.mergeable(cluster) and leads():

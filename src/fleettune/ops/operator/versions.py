@@ -18,7 +18,7 @@ from fleettune.model.marking import Marker
 from fleettune.model.parts import identity_of
 from fleettune.model.tokens import Encoder
 from fleettune.ops.launch.deployment import Deployment
-from fleettune.ops.status.adoption import adoptions, warnings
+from fleettune.ops.status.adoption import adoptions
 from fleettune.store.client import Store
 from fleettune.store.context import check_terms
 from fleettune.store.errors import BlobMissing
@@ -89,7 +89,7 @@ def in_words(review: Review, task: str) -> str:
 
 
 def to_release(state: State, task: str, number: int | None, needs_approval: bool = False) -> KeptVersion:
-    """Without a number, the only version that waits, or else the release if a device lacks it.
+    """Without a number, the only version that waits. The release does, if a device lacks it.
 
     Where the command is the daily approval, it overrules no verdict without a number.
     """
@@ -98,14 +98,17 @@ def to_release(state: State, task: str, number: int | None, needs_approval: bool
         return find(state, task, number)
     numbers = [each.number for each in (*cluster.offers[1:], cluster.candidate) if each]
     numbers += [cluster.reviews[-1].version] if cluster.is_unreleased else []
-    waiting = [*{(kept := find(state, task, each)).version.weights: kept for each in numbers}.values()]
-    reviews = [each.review for each in waiting if each.review]
-    if len(waiting) > 1 or (needs_approval and not cluster.trial and not all(each.has_passed for each in reviews)):
-        choices = " or ".join(f"--version {each.version} ({each.outcome})" for each in reviews)
+    taken = adoptions(state, name)[: bool(cluster.released.number)]
+    if not (cluster.trial or cluster.candidate) and any(each.is_lacked for each in taken):
+        numbers.insert(0, cluster.released.number)
+    reviews = {each: find(state, task, each).review for each in numbers}
+    outcomes = dict((its.version, its.outcome) if its else (each, "released") for each, its in reviews.items())
+    if not outcomes:
+        raise UserError(f"No version of {task} waits to be released: see `fleettune versions`.")
+    if len(outcomes) > 1 or (needs_approval and not cluster.trial and {"held", "unmeasured"} & {*outcomes.values()}):
+        choices = " or ".join(f"--version {each} ({outcome})" for each, outcome in outcomes.items())
         raise UserError(f"Say which version of {task} to release: {choices}.")
-    if waiting or any(warnings(each, task) for each in adoptions(state, name)):
-        return waiting[0] if waiting else find(state, task, None)
-    raise UserError(f"No version of {task} waits to be released: see `fleettune versions`.")
+    return find(state, task, numbers[0])
 
 
 def base_of(deployment: Deployment, state: State) -> BaseModel:

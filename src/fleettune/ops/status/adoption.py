@@ -39,6 +39,10 @@ class Adoption(Struct):
     linked_elsewhere: Some
     """They are in this cluster, and their `adapter` is still another's."""
 
+    @property
+    def is_lacked(self) -> bool:
+        return any(each.devices for each in (self.worse_on, self.unmeasured_on, self.linked_elsewhere))
+
 
 def adoptions(state: State, name: str) -> list[Adoption]:
     """Of the release, and then of the version that is on trial."""
