@@ -23,7 +23,7 @@ The C attention kernel works on 32 queries at once, and would waste 31 on a writ
 Groups of 8,192 tokens in place of 3,072 gained 8%, and were not taken: they need more memory, and share out less evenly.
 
 Through the real commands, 417 labels took 4 to 6 s a night, and 13 s with the base model. 417 summaries took 88 and 158 s, or 213 and 385 s of the split servers' processor time.
-Eight cores were not measured. With one of the three servers killed and another stopped just after the start, the summaries took 83 s: the supervisor restarted the first.
+On eight cores, beside other work, labels took 12, 6 and 3 s on three nights, and summaries 79, 39 and 33 s. With one of the three servers killed and another stopped just after the start, the summaries took 83 s: the supervisor restarted the first.
 
 ## Where it runs
 

@@ -25,8 +25,36 @@ the example queue and the quorum came. No threshold was changed on these runs. b
 Of 198 nights, 3 were held (2 of the first 101, and 1 of 97). All three were quiet nights that raised the held-back loss, by 10 to 56%. One device of 90 was over three releases behind, on one morning.
 
 **A quarter were `unmeasured`**, which loses nothing and delays a release: 22 by tonight's examples and 27 by earlier ones. Tonight's did not count so in 0.1.0, unless the rise was clear. The longest run was nine nights, on a task that was
-already learnt but for its wrong labels. The tolerance counts from the release that measured best, by luck too, and while nothing is released the earlier examples never change. That rule is 0.1.0's. It was left alone, since the other
-side of it is small losses that add up. Comparing directly with the best release, on fresh examples, is the thing to try.
+already learnt but for its wrong labels. The tolerance counts from the release that measured best, by luck too, and while nothing is released the earlier examples never change. That rule was 0.1.0's.
+
+## Why a quarter were unmeasured
+
+Three ungated fleets ran 70 real nights on the small model, and each version was marked on 2,000 unseen examples. Each rule was then replayed on 30 to 60 draws of held-back examples from those.
+A replayed hold does not change later versions. Harm is a rise of 1.5 in `badness` on a random tenth of the examples. Decay is 2% a night for twelve nights, so 24% ungated.
+
+| A night is released if its rise is under | Sound nights not released, in %: banking77, with 3% wrong, made-up with 5% wrong | Harm stopped | Decay released |
+| --- | --- | --- | --- |
+| At most 3%, tonight and earlier, less `drift` (as it was) | 32, 27, 46 | 92% | 2% |
+| The same, against the best release in place of `drift` | 32, 26, 46 | 91% | 2% |
+| As it was, but tonight's examples pooled with the earlier | 16, 13, 43 | 93% | 2% |
+| 1% and two errors, with no cap and no memory | 2.2, 2.5, 2.9 | 35% | 20% |
+| Pooled, 1% and two errors, at most 6% | 2.5, 3.4, 5.2 | 81% | 14% |
+| ... at most 10% | 0.8, 2.0, 5.2 | 61% | 20% |
+| ... at most 8%, and `drift` under 3% and two errors | 2.7, 2.9, 8.4 | 73% | 8% |
+| ... at most 8%, and the same against the best release | 1.6, 2.8, 7.0 | 73% | 7% |
+| **... at most 8%, and `drift` under 3% and four errors** | **1.5, 2.8, 4.6** | **73%** | **11%** |
+
+The wrong guess was the best release: by itself it gains nothing, and it costs a fourth version's passes. The cause was a cap of 3% on a mean whose noise is larger in a small fleet. Many quiet nights truly are
+1 to 4% worse, and are now released. On average the release was as near the best version as before (0.9%), since it waits less. The price is a small fleet's eye for slight harm. Harm to a quarter of the examples was stopped every time.
+The cap was chosen on these fleets. Holding on tonight's examples alone, with the spread of all, adds 0.1 to 0.2 points, and [bug 340's rule](bugs/340-a-depots-ruin-was-taken-for-noise.md) added none that showed.
+With only three of the devices, 4 to 14% are still not released.
+
+Through the real commands afterwards, on CLINC150, XQuAD and DialogSum: 52 of 54 nights were released and none held. The other two measured 35% more loss.
+
+## A cluster that spoilt work founds
+
+Spoilt work and a new task both bring examples that fit no cluster, are learnt, and cost the old task. So only the operator can tell. Leaving that cluster `unmeasured` would also leave every honest new task
+without an adapter, so it is released, and what waits for the operator is the `adapter` link. That replaced the rule about tasks with an evaluation set.
 
 ## How much noise a device allows
 
@@ -72,4 +100,4 @@ Comparing each night with the last *approved* version would make a hold throw aw
 - **"Answered badly" over all of a device's examples** missed a device whose labels broke last night, since half right and half wrong has a wide spread. It now looks at the latest night and the earlier ones apart.
 - **An unmeasured night that the operator released in mid-round was judged again against itself**, and came out `unmeasured` while released. The state machine found it. A head with its release's weights is no longer measured.
 - **Keeping a device's latest four nights** let unmeasured ones push out the released ones, after which nothing could pass. The coordinator now says what to keep.
-- **The link moved on the third night even from a task with an evaluation set.** 0.1.0 asked the operator there, and that is kept.
+- **The link moved on the third night even from a task with an evaluation set.** It now asks the operator about any cluster that was found late.

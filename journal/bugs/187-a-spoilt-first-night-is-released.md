@@ -1,6 +1,6 @@
 # 187. A cluster that spoilt work founded is released on its first night
 
-**Open** for rewritten prompts.
+**A limit**: [it needs the operator's word](../two-decisions.md#a-cluster-that-spoilt-work-founds). Until then no device gives up a better `adapter` for it. What follows is from before.
 
 **Showed.** Scripted devices that had an adapter, and had lost their held-back examples, founded a cluster with wrong, shuffled or constant labels. It was released at once.
 In their own cluster the same night is `unmeasured`, and shuffled or constant labels stay so. Wrong labels with wholly rewritten prompts are released too.

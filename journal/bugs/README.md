@@ -191,7 +191,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 184 | [A reply that was lost after a long wait was not asked for again](184-a-slow-reply-that-was-lost-was-not-asked-for-again.md) | mended |
 | 185 | [A small latecomer's labels are acknowledged and not taught](185-a-small-latecomer-teaches-nothing.md) | mended |
 | 186 | [A part-trained file that was sorted became a copy of its own copy](186-a-sorted-original-became-its-copys-copy.md) | mended |
-| 187 | [A cluster that spoilt work founded is released on its first night](187-a-spoilt-first-night-is-released.md) | open in part |
+| 187 | [A cluster that spoilt work founded is released on its first night](187-a-spoilt-first-night-is-released.md) | a limit |
 | 188 | [One spoilt night took a device back to the task that it had left](188-a-spoilt-night-took-a-device-back-to-its-former-task.md) | mended |
 | 189 | [A task whose runs were never among the three longest was never released](189-a-task-with-short-runs-was-never-measured.md) | mended |
 | 190 | [A device of two tasks that lost its state folder fetched only one task's release](190-a-wiped-device-fetched-only-one-tasks-release.md) | mended |
@@ -308,3 +308,6 @@ The rest were found while those were mended, or were known limits. What is open 
 | 400 | [A replaced key reached its successor's leg](400-a-replaced-key-reached-its-successors-leg.md) | mended |
 | 387 | [A copy of a deployment deleted the original's blobs from their bucket](387-a-copy-of-a-deployment-swept-the-originals-bucket.md) | mended |
 | 388 | [A lost blob stalled a night in silence, and only a restore got past it](388-a-lost-blob-stalled-a-night-in-silence.md) | mended |
+| 340 | [A night that ruined one depot's work was taken for noise](340-a-depots-ruin-was-taken-for-noise.md) | mended above a fifth of the voters |
+| 341 | [Following the advice of `status` released a held night](341-advice-released-a-held-night.md) | mended |
+| 342 | [A fleet with under five examples a device never had a night measured](342-tiny-devices-never-measured.md) | mended |

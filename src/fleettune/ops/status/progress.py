@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from fleettune.ledger.review import Review
 from fleettune.ledger.roll_call import FEWEST_USUAL
-from fleettune.ledger.state import Cluster, State
+from fleettune.ledger.state import State
 from fleettune.ops.status.adoption import Adoption, adoptions
 from fleettune.ops.status.data_health import Problem, problems
 from fleettune.ops.status.digest import Digest
@@ -186,11 +186,13 @@ def _by_kind(tally: Counter[tuple[str | None, Stage]]) -> dict[str, dict[Stage, 
     return dict(by_kind)
 
 
-def _set_aside(cluster: Cluster) -> dict[str, int]:
-    examples = Counter[str]()
-    for stint in cluster.stints:
-        examples[stint.why_set_aside] += stint.examples
-    return {why: number for why, number in examples.items() if why and number}
+def _set_aside(state: State, name: str) -> dict[str, int]:
+    examples, ordered = Counter[str](), {each.round for each in state.retrains.values() if each.cluster == name}
+    for stint in state.clusters[name].stints:
+        if stint.why_set_aside and stint.examples:
+            again = ", ordered to be trained again" * (stint.round in ordered)
+            examples[f"{stint.why_set_aside} (round {stint.round}{again})"] += stint.examples
+    return dict(examples)
 
 
 def _clusters(state: State, trend: Trend) -> list[ClusterView]:
@@ -213,7 +215,7 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
                 review=next(reversed(cluster.reviews), None),
                 has_notice=cluster.has_notice and not cluster.ended,
                 released_review=cluster.review_of(cluster.released),
-                set_aside=_set_aside(cluster),
+                set_aside=_set_aside(state, name),
                 passed=passed if passed not in cluster.reviews[-1:] else None,
                 adoption=taken[0] if cluster.released.number else None,
                 trial=taken[-1] if cluster.trial else None,
