@@ -78,6 +78,8 @@ loopback a step of 20 MB each way took 106 to 109 ms before and 69 to 101 ms aft
 - That a folder which exists is the folder. A disk that is not mounted leaves an empty one, so it is known by a mark in it.
 - That a node could learn from its clients alone which store to repair. One that restarted in a quiet spell fetched nothing.
   It now also hears that from its peers and from its gate.
+- That a third copy could be retried after its put had returned. It could reach a node that had been emptied meanwhile, and revive a replaced store's blobs there.
+  That is my reading of a test that failed once under load.
 - That gRPC reports an upload that is cut off. It ends the stream as if it were complete.
 
 ## Not measured

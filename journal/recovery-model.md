@@ -33,6 +33,8 @@ excused that, by calling a node that a pair had given up the one bad disk. Once 
 now kept until both others have caught up. With the excuse gone, the model found two more ways to wait needlessly, in 2 of 1,500 runs and in 4 of 15,000: a pair pruned the
 absent node's lineage, and a damaged newest disk was not passed over beside a diverged one.
 
+The present rules passed 12,500 runs, in which nodes entered a generation some 490,000 times.
+
 To show that the search can find anything, the test plants six mistakes in the rules, and each must be found. At first two were not, in 1,000 runs:
 an abandoned disk came back too seldom, and the check of notes was too weak. A seventh, ranking a disk without its last entry's generation, was found only
 until diverged disks were kept, so that rule may now be needless.

@@ -7,10 +7,12 @@ import shutil
 from contextlib import suppress
 from itertools import count
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from fleettune.store.blobs import folder, quorum, replica
+from fleettune.store.blobs.calls import Reply, Status
 from fleettune.store.blobs.node import blobs_health
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.server import BLOBS_VOUCHED_FILE
@@ -153,6 +155,19 @@ async def test_an_old_disk_does_not_spread_the_blobs_of_a_store_that_was_replace
     await nodes.start(C)
     await until(lambda: nodes.files(C))
     assert not list(nodes.nodes[C].folder.rglob("half.1.*"))
+
+
+async def test_a_call_that_has_returned_is_not_repeated_to_a_third_node_that_then_fails():
+    peers, asked, fails = [Mock(troubled_at=0) for _ in NODES], [], asyncio.Event()
+
+    async def attempt(peer, moved):
+        asked.append(peer)
+        return Reply(Status.FAILED if peer is peers[C] and await fails.wait() else Status.OK)
+
+    await (poll := quorum.Poll(peers, attempt)).until(lambda poll: poll.count(Status.OK) == 2, at_once=3)
+    fails.set()
+    await poll.finish()
+    assert asked == peers
 
 
 async def test_the_record_of_deletions_is_bounded_and_outlasts_a_torn_end(nodes, monkeypatch):

@@ -26,7 +26,7 @@ class Poll:
         self._waiting, self._attempt = sorted(peers, key=lambda peer: peer.troubled_at), attempt
         self._asking: dict[Peer, asyncio.Task[None]] = {}
         self._began = self._moved_at = time.monotonic()
-        self._changed = asyncio.Event()
+        self._changed, self._retries_until = asyncio.Event(), self._began + PATIENCE_S
 
     def count(self, *statuses: Status) -> int:
         counts = Counter(reply.status for reply in self.replies.values())
@@ -52,6 +52,7 @@ class Poll:
 
     async def finish(self) -> None:
         """Gives the attempts that are under way as long again as the poll has taken, and then closes it."""
+        self._retries_until = 0.0  # a node that has restarted may belong to another store
         try:
             if under_way := [task for peer, task in self._asking.items() if peer not in self.replies]:
                 await asyncio.wait(under_way, timeout=max(_HEDGE_S, time.monotonic() - self._began))
@@ -67,7 +68,7 @@ class Poll:
             while True:
                 self.replies[peer] = reply = await self._attempt(peer, self._note_progress)
                 self._changed.set()
-                if reply.status in (Status.OK, Status.MISSING) or time.monotonic() > self._began + PATIENCE_S:
+                if reply.status in (Status.OK, Status.MISSING) or time.monotonic() > self._retries_until:
                     return
                 await asyncio.sleep(_RETRY_S)
 
