@@ -32,8 +32,12 @@ class Machine:
             assert not review or review.outcome in ("released", "overruled"), "only the operator releases any other"
             for version in (cluster.head, *cluster.offers):
                 assert self.numbers.setdefault((name, version.number), version.weights) == version.weights
-            self.offered[name] |= {"", *(each.sha256 for each in cluster.offers)}
+            self.offered[name] |= {"", *(each.sha256 for each in self.serving(name).offers)}
             assert all(device.has(name) in self.offered[name] for device in self.fleet.devices.values())
+
+    def serving(self, name: str):
+        """A cluster that was retired into another offers that one's releases."""
+        return self.state.clusters[self.state.serving(name)]
 
     def some_device(self) -> str:
         return self.dice.choice([*self.fleet.devices])
@@ -68,7 +72,7 @@ class Machine:
         device.wake()
         hello = device.hello()
         for name in device.adopting.subscription.followed(hello).intersection(hello.released):
-            cluster, (had, number) = self.state.clusters[name], before[name]
+            cluster, (had, number) = self.serving(name), before[name]
             offer, finding = cluster.offered_to(device.name), device.folder.memo().findings.get(name)
             assert device.folder.version_of(name) >= number
             if hello.open and 0 < number < offer.number < device.disk.notes.highest_version:
@@ -84,10 +88,10 @@ class Machine:
 
     def fetch(self) -> None:
         device, name = self.fleet[self.some_device()], self.some_cluster()
-        if self.state.clusters[name].offered_to(device.name).number:
+        if self.serving(name).offered_to(device.name).number:
             had_none = not device.folder.version_of(name)
             assert (device.fetch(name).folder / "adapter_model.safetensors").exists()
-            if had_none and device.has(name) != self.state.clusters[name].offered_to(device.name).sha256:
+            if had_none and device.has(name) != self.serving(name).offered_to(device.name).sha256:
                 assert device.folder.memo().findings[name].is_worse, "a release is always in reach"
 
     def wipe(self) -> None:
