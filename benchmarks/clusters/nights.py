@@ -14,7 +14,6 @@ from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache
 from pathlib import Path
-from statistics import fmean
 from typing import Any
 
 import click
@@ -35,7 +34,7 @@ from fleettune.model.export import import_peft
 from fleettune.model.marking import Marker, finished, grouped
 from fleettune.model.tokens import Encoder
 
-LABELLING = ("banking", "clinc", "hotels")
+LABELLING = ("banking", "clinc", "hotels", "assistant", "snips", "banking-dealt", "assistant-dealt")
 TOKEN_LIMIT = 192
 
 
@@ -44,23 +43,25 @@ def _truth(folder: Path, model: Path) -> Truth:
     return Truth(folder / "workload", Encoder(model, TOKEN_LIMIT))
 
 
-def score(folder: Path, model: Path, task: str, adapter: Adapter) -> float:
+def score(folder: Path, model: Path, task: str, adapter: Adapter) -> np.ndarray:
+    """2 x E: each held-out example's points, and its share of the loss in nats per token."""
     examples = [{"prompt": each.prompt, "completion": each.completion} for each in _truth(folder, model).heldout[task]]
     exam, marker, marks = Examination(examples, Encoder(model, TOKEN_LIMIT)), Marker(BaseModel(model), adapter), {}
     for group in grouped(exam.questions):
         marks |= zip(group, finished(marker.marking([exam.questions[at] for at in group], exam.end_ids)), strict=True)
     results = exam.results([marks[at] for at in sorted(marks)])
-    return 100 * fmean(results.matches if task in LABELLING else results.overlaps["ROUGE-L"])
+    points_E = 100 * np.array(results.matches if task in LABELLING else results.overlaps["ROUGE-L"])
+    return np.stack([points_E, results.losses_E / results.tokens_E.mean()])
 
 
-def held_score(folder: Path, model: Path, task: str, held: Path | None) -> float:
+def held_score(folder: Path, model: Path, task: str, held: Path | None) -> np.ndarray:
     config = BaseModel(model).config
     return score(
         folder, model, task, import_peft(held, config) if held else pooled.new_adapter(config, pooled.Method())
     )
 
 
-def pooled_score(folder: Path, model: Path, task: str, rate: float) -> float:
+def pooled_score(folder: Path, model: Path, task: str, rate: float) -> np.ndarray:
     base, method, truth = BaseModel(model), pooled.Method(), _truth(folder, model)
     corpus = Corpus.of([example for day in truth.days for example in truth.gathered(day).get(task, [])])
     start, rows = pooled.new_adapter(base.config, method), np.random.default_rng(0).permutation(len(corpus))
@@ -97,10 +98,17 @@ def judge(folder: Path, model: Path, cores: int) -> None:
         asked = {key: pool.submit(held_score, folder, model, *key) for key in holders}
         trained = [pool.submit(pooled_score, folder, model, task, rate) for task in placings for rate in rates]
     scores, references = {key: each.result() for key, each in asked.items()}, [each.result() for each in trained]
-    for task, own in zip(placings, np.reshape(references, (-1, len(rates))), strict=True):
-        held = [scores[key] for key, count in holders.items() if key[0] == task for _ in range(count)]
-        tried = ", ".join(f"{each:.1f}" for each in own)
-        click.echo(f"{task}: devices hold {fmean(held):.1f} (worst {min(held):.1f}), pooled {own.max():.1f} ({tried}).")
+    for index, task in enumerate(placings):
+        own_R2E = np.stack(references[index * len(rates) :][: len(rates)])
+        held_D2E = np.stack([scores[key] for key, count in holders.items() if key[0] == task for _ in range(count)])
+        held_2E, best_2E = held_D2E.mean(axis=0), own_R2E[own_R2E[:, 0].mean(axis=1).argmax()]
+        gaps_E, tried = (held_2E - best_2E)[0], ", ".join(f"{each:.1f}" for each in own_R2E[:, 0].mean(axis=1))
+        click.echo(
+            f"{task}: devices hold {held_2E[0].mean():.1f} (worst {held_D2E[:, 0].mean(axis=1).min():.1f}), "
+            f"pooled {best_2E[0].mean():.1f} ({tried}), a gap of {gaps_E.mean():+.1f} "
+            f"± {gaps_E.std() / len(gaps_E) ** 0.5:.1f} on {len(gaps_E)}. "
+            f"Losses: {held_2E[1].mean():.3f} and {best_2E[1].mean():.3f}."
+        )
 
 
 @click.command()
