@@ -7,6 +7,7 @@ import pytest
 
 from fleettune.coordinator.clusters import founding
 from fleettune.coordinator.clusters.founding import Sighting, Witness
+from fleettune.coordinator.clusters.proposing import centre_of
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.choosing import Chooser
 from fleettune.lab.workloads import kestrel
@@ -41,6 +42,13 @@ def test_a_centre_that_is_all_noise_takes_no_declared_tasks_devices_and_keeps_no
     declare(fleet, "chat", day_of("chat", 20))
     night = fleet.night(days(seed=seed, devices=20))
     assert night.largest("chat") == "c2" and len(fleet.state.clusters) == 3 and night.misplaced < 0.01
+
+
+def test_a_noisy_centre_beside_a_sharp_one_lets_no_other_task_into_their_cluster():
+    fleet, damage = Fleet(), tokens(day_of("damage", 400))
+    sharp, noisy = (centre_of(wire.decode([noised(damage[:count], 0)])) for count in (400, 16))
+    fleet.write(records.Regroup(0, {}, [records.NewCluster(sharp, None, [noisy])], "by hand"))
+    assert fleet.night({"van": day_of("route", 60)}).unplaced and fleet.state.centres == {"c1": [sharp]}
 
 
 def witness(task: str, seed: int, nearest: int, *evidence: float) -> Witness:

@@ -158,14 +158,17 @@ def _paired(centres: Sequence[bytes], pairing_P: np.ndarray) -> list[bytes]:
 
 
 def _within_the_limit(state: State, tasks: Sequence[_Task]) -> list[_Task]:
-    """The tasks with the most centres lose their most blurred, but never their first, or a retired cluster's."""
+    """A task drops any noisy centre beside a sharper one, since other work could be of it. Beyond `MOST_CENTRES`, the
+    tasks with the most lose their most blurred. A retired cluster's are never dropped."""
     tasks, taken = list(tasks[: max(MOST_CENTRES, len(state.centres))]), state.retired_centres
 
     def spares(task: _Task) -> list[bytes]:
         return [centre for centre in task.centres[1:] if centre not in taken]
 
     for task in tasks:
-        task.centres = [*dict.fromkeys(task.centres)]
+        limit = max(wire.MOST_BLUR / 2, min(map(_blur, task.centres), default=0))
+        noisy = {centre for centre in task.centres if _blur(centre) > limit} - taken
+        task.centres = [centre for centre in dict.fromkeys(task.centres) if centre not in noisy]
     while sum(len(task.centres) for task in tasks) > MOST_CENTRES and any(map(spares, tasks)):
         task = max(tasks, key=lambda task: len(spares(task)))
         task.centres.remove(max(spares(task), key=_blur))

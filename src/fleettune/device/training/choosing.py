@@ -30,6 +30,8 @@ AT_HOME = 2.0
 """A run with less evidence for every cluster asks for a census. It takes as much against a declared one."""
 SAME_PROMPTS = 0.06
 """Prompts from one template are within 0.05, and those of most tasks 0.1 or more apart."""
+FEW_LABELS = 0.24
+"""The repeats of a dozen even labels, or of a few favourites."""
 AT_ONCE = 256
 
 Losses = Callable[[Sequence[str], Sequence[Tokens]], Mapping[str, Sequence[float]] | None]
@@ -59,13 +61,16 @@ def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) 
     return nearest_cluster(Likeness(sketcher.forms(examples), labels_of(examples), pairing_P, len(examples)), centres)
 
 
-def has_same_prompts(mean_D: np.ndarray, centres_CD: np.ndarray) -> bool:
-    """Whether a run gives labels, and so does a centre whose prompts are its own as far as noise lets one tell."""
+def may_have_own_labels(mean_D: np.ndarray, centres_CD: np.ndarray, evidence_C: np.ndarray) -> bool:
+    """Whether a run of a few labels may be a labelling cluster's work, though it lacks that cluster's labels.
+
+    It may if one of its centres is in doubt, or is unlike it in little else and may have the same prompts.
+    """
     noise_C = np.square(centres_CD[:, wire.PAIRING]).mean(axis=1)  # that part is mostly noise, and has as much
     apart_CP = centres_CD[:, wire.PROMPTS] - mean_D[wire.PROMPTS]
     is_alike_C = np.square(apart_CP).sum(axis=1) < SAME_PROMPTS**2 + 2 * apart_CP.shape[1] * noise_C
-    repeats_C = np.minimum(centres_CD[:, wire.REPEATS.start], mean_D[wire.REPEATS])
-    return bool((is_alike_C & (repeats_C > wire.LABELLED)).any())
+    is_close_C = (evidence_C > -wire.SURE * (1 + is_alike_C)) & (centres_CD[:, wire.REPEATS.start] > wire.LABELLED)
+    return bool(mean_D[wire.REPEATS.start] > FEW_LABELS and is_close_C.any())
 
 
 class Chooser:
@@ -174,10 +179,10 @@ class Chooser:
         best = nearest_cluster(self._likeness(run, range(*run[:2])), centres, tied) if tied[1:] else tied[0]
         is_declared = not blurs_C[names_C == best].all()
         is_stray = bool(sighting) and most < (-AT_HOME if is_declared else AT_HOME)
-        is_sure = is_stray and bool(evidence_C[names_C != ""].max() <= -wire.SURE)
-        if is_sure and (is_close_C := (evidence_C > -2 * wire.SURE) & (names_C != "")).any():  # but for its labels
+        is_sure = is_stray and most <= -wire.SURE
+        if is_sure:
             mean_D = self._sketcher.mean(self._examples.some(start, min(stop, start + PIECE)))
-            is_sure = not has_same_prompts(mean_D, centres_CD[is_close_C])
+            is_sure = not may_have_own_labels(mean_D, centres_CD[names_C != ""], evidence_C[names_C != ""])
         return Choice([*dict.fromkeys([best, *likely])][:MOST_CANDIDATES], sighting, is_stray, is_sure, tied)
 
     def _elected(self, centres: pb.Centres) -> str:
