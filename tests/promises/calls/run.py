@@ -239,6 +239,10 @@ class Run(Record):
         near = self.happenings[0]["t"]
         return {name: [e | {"t": true_time(e["t"], near)} for e in json_lines(log)] for name, log in logs.items()}
 
+    @cached_property
+    def _first_sent(self) -> dict[int, float]:
+        return {line["sending"]: line["t"] for its in self.records.values() for line in its[::-1] if "sending" in line}
+
     def _surviving(self, device: str, history: list[Line]) -> list[Line]:
         """Less what it says of legs that a restore undid, in whole or in part.
 
@@ -248,6 +252,7 @@ class Run(Record):
         lost = [line for line in self.whole_ledger if self.is_lost(line["t"])]
         legs = {line["leg"] for line in lost if "leg" in line}
         legs |= {leg for leg, its in self.tickets.items() if self.is_lost(its["t"])}
+        legs |= {leg for leg, t in self._first_sent.items() if self.is_lost(t)}  # perhaps after the last archive
         updates = {f"u{leg}" for leg in legs}
         kept = (line for line in history if line.get("leg") not in legs and line.get("update") not in updates)
         return [line | {"device": device} for line in kept if not (line.get("to_use") and self.is_lost(line["t"]))]
