@@ -89,8 +89,8 @@ Each was read beside the one that it replaced, and not run.
   that a fingerprint hides its text; a retry's answer beyond a run's rounds; one vote for each device; that each outcome's reason is true; that a step equals PEFT's; and tokens' expiry.
 - Only benchmarks check: colluding devices' cost; stalls on separate machines at peak; slow devices' delay to others; coverage at 40,000 devices; and data efficiency.
 - Nothing checks that split servers store no activations: P3 looks for text and token ids.
-- The harness's later extras ([the table after "a plus"](promise-runs.md)) were never saved. Of those, damage and latecomers are back. Clones, thieves, garbage, floods, secrets, byte caps, `reload` and `rekey` are not.
-- The rig has no night with blobs in a folder or a bucket, manual approval or a trial release. A model has been given to it only as a folder, never by name.
+- The rig has no flood of enrolled devices (F14), no `rebase`, proxy or pool, no overruled verdict, and no collapsed label. Of D6 it has only the byte cap, by messages and not by packets.
+- No blob of a folder or a bucket is lost for good there. A model has been given to it only as a folder, never by name.
 
 ## Runs
 
@@ -131,7 +131,7 @@ The checks grew meanwhile, so an early run was judged on fewer rows. Each run en
 | 077f13a5 | 218 | 10 | devices, restore, retrain | 147 | 75 | Held, D5 too, after correction 3 |
 | 077f13a5 | 401 | 24 | census, operator, damage | 86 | 191 | Held. Under overlapping faults one device waited 110 s |
 | 077f13a5 | 402 | 14 | early, wrong, late, retire | 78 | 125 | **F10**, as in 213. **D5**: a device's 17 examples, of two tasks, trained in a third's cluster. R10 was flagged for a task that had no examples after its cluster was retired |
-| 077f13a5 | 403 | 12 | calm, examined, epochs, window | 80 | 104 | R16 was flagged twice: a small task was held since its loss on the evaluation set rose. The rig's sets lack the serial numbers that its training prompts end with, which is the likely cause |
+| 077f13a5 | 403 | 12 | calm, examined, epochs, window | 80 | 104 | R16 was flagged twice: a small task was held since its loss on the evaluation set rose. The cause was the rig's, and [not the one first guessed](#flags-that-were-the-rigs-own) |
 | 077f13a5 | 404 | 10 | machines, single, rolling | 17 | 117 | Held |
 | 077f13a5 | 405 | 10 | clock, blackout, damage | 54 | 85 | Held |
 | 077f13a5 | 406 | 8 | calm, storm, on SmolLM2-135M | 33 | 34 | Held, after correction 3 |
@@ -151,3 +151,67 @@ These flags were the checks' own doing. The checks were changed, and the same re
 3. U5 wanted a receipt to end where a version's stored passes do. A recount now leaves out a last pass whose gradient the device never got, so it may be exactly one short.
 4. G6 counted devices in the median that had chosen another cluster at the first leg, and came later with a second task. The reworded row does not. By 0.1.0's row that night was a breach: 1,592 against 996.
 5. U21 counted such a device towards a cluster of three.
+
+## The rows that had no night
+
+The rig had run only on three copies of each blob, and seven rows had only their authors' tests. Each new check has a planted falsehood, but for `replays_add_nothing`. CI's one run is unchanged.
+
+| Night or option | What it does | Rows |
+| --- | --- | --- |
+| `--blobs folder` | All three nodes are on one machine. The blobs' disk fills, is unmounted, or misreads every blob for a while | all |
+| `--blobs bucket` | SeaweedFS has a namespace of its own. It is killed, paused, or cut off from some nodes, one way | all |
+| `blobs` | A storm, and each of those faults together with a node of the ledger killed, paused, or given an old or empty disk | all |
+| `thieves`, `rekey` | Keys are replaced, and the tap repeats its device's calls with the old ones | S5 |
+| `clones` | Twins share examples, and each has others under the same name | D1 to D3 |
+| `trial` | Manual approval, two shares, and then a release, a rollback or neither. It is judged by the operator's commands, not by the ledger's releases | R21, R25 |
+| `capped`, `flood`, `reload`, `reorder` | Byte caps; 24,000 hoarded connections; servers added and removed; a held night ordered again | D6, S6, F12, D8 |
+| `--set privacy.replace=phone` | Every example has one number, which the tap looks for in each batch's tokens | P5 |
+| `overlap` | A store node's disk fills while a second node recovers | F10, F13 |
+
+[Replays](replays.md) weigh nothing, so U3, U5, U14, U16, V9, G6 and G7 judge one by the leg that it replays, or apart. In return U17 and U21 now follow every stored example by its identity:
+none is taught twice, and a replay saves none that was not taught. Counts alone would have missed bug 405, whose counts were right.
+
+"Held" is by the checks as they ended. Records that an earlier check flagged were judged again, where that is said.
+
+| Commit | Seed | Devices | Nights | Faults | Acknowledged | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| dfd5db38 | 600 | 12 | storm, devices | 142 | 77 | Held |
+| dfd5db38 | 601 | 10 | calm, examined, retrain | 42 | 78 | P3 was flagged: 2 below |
+| dfd5db38 | 602 | 9 | a folder: blobs, blobs, restore | 94 | 103 | Held |
+| dfd5db38 | 603 | 9 | a bucket: blobs, blobs, restore | 101 | 94 | Held |
+| dfd5db38 | 604 | 8 | secrets: thieves, capped, rekey, devices | 194 | 73 | Flags 3 and 4. After the `rekey`, 0 of 921 calls with stolen keys were answered |
+| dfd5db38 | 605 | 9 | clones, storm | 74 | 51 | Nothing lost or doubled. Flags 4, and a first sight of bug 404 |
+| 6d8dc20b | 608 | 8 | thieves | 38 | 21 | **S5**: [400](bugs/400-a-replaced-key-reached-its-successors-leg.md) |
+| 82b1bd98 | 606 | 10 | trial, trial, trial | 140 | 76 | Held, judged again after 5 |
+| 82b1bd98 | 607 | 8 | reload, flood, wrong, reorder | 80 | 108 | Held |
+| 82b1bd98 | 503 | 12 | storm, early | 42 | 76 | Held, with G6 by the roll call. The nights on which this seed had broken G6 were not on record |
+| 82b1bd98 | 403 | 12 | calm, examined, epochs, window | 85 | 160 | **D2**: [401](bugs/401-a-replay-held-nothing-back.md). R16 was flagged: 1 |
+| c63097d4 | 610 | 10 | clones, capped, storm | 86 | 73 | D6 was flagged for two devices with twins, whose calls it counted too |
+| 537f1126 | 609 | 10 | devices, wrong, operator | 192 | 87 | **F4**: two rounds never closed, since a replay's passes were dropped with a step that had no company. Mended |
+| 537f1126 | 611 | 9 | a folder: blobs, blackout, damage | 94 | 93 | Held |
+| 537f1126 | 612 | 9 | a bucket: blobs, blackout, damage | 91 | 113 | Held |
+| 537f1126 | 613 | 12 | census, examined, retrain | 46 | 120 | Held |
+| 537f1126 | 614 | 10 | secrets: clones, rekey, closed, retire | 125 | 90 | **U17**: [402](bugs/402-a-restore-has-stored-passes-taught-again.md). Flag 6 |
+| 5002c6ca | 615 | 12 | early, wrong, closed, late | 119 | 124 | **R8**: the audit took a replay's steps for stale ones. Mended. So did V9 and G7, judged again |
+| 5002c6ca | 616 | 9 | thieves, clones, capped | 125 | 88 | The same. **S5**: [403](bugs/403-an-old-disk-revives-a-stolen-key.md). **D2**: [404](bugs/404-a-twin-closes-the-round-on-the-other.md). Flag 7. The fix of 400 held |
+| 5e8b56b4 | 617 | 8 | overlap, overlap | 15 | 81 | As 615. F10 held in six cases, and F13 |
+| 5e8b56b4 | 609 | 10 | devices, wrong, operator | 192 | 94 | As 615. Every round closed |
+| 40ab809e | 218 | 10 | devices, restore, retrain | 145 | 88 | **U17**: 402. D5 and R10 held. Judged again after 8 |
+| fe2211f6 | 618 | 9 | a folder: blobs, damage | 88 | 51 | **U16, R8**: a lead stored in twelve bits came back 0.25 to 0.44% off, of 0.1% allowed. It has 16 again |
+| fe2211f6 | 619 | 9 | a bucket: blobs, damage | 80 | 56 | The same. **U21, U17**: [405](bugs/405-a-replay-saved-an-untaught-example.md) |
+| c388e381 | 402 | 14 | early, wrong | 46 | 90 | **U16, R8**, as 618. D5 and R10 held |
+| c388e381 | 620 | 12 | storm, devices | 153 | 81 | **U16, R8**, as 618 |
+
+### Flags that were the rig's own
+
+1. **R16.** The rig chose a cluster's evaluation set by the usual task of its devices. Two devices whose second task was routes had founded that cluster, so it got the set of damage notes, and was rightly held.
+   The guess about serial numbers was wrong: on routes without them, the held versions' losses were 0.01 to 0.20, against the release's 0.45. A set now goes by what the cluster trained.
+2. P3 found the start of a device's prompt in the middle of one of the operator's own. Such text is no longer sought. The canary still is.
+3. The first thieves held the device's present key, since the rig had removed only its certificate. One took a ticket and never opened it, and the device then waited 64 s. A twin could do the same.
+4. Twins are one device, so F13 takes either's word, P4 judges each apart, and V2's histories have one's downloads. F4 counts a twin or a cap as a device's own fault, and R3 a cap. D2 excuses neither.
+5. F15 timed a whole `Forward`, 24 s of which had signs of life. One may now pass 30 s only if it fails within 10 s of a fault that silenced its machine.
+6. U8 did not know `forged`, which an honest update gets if its receipt is from before a `rekey`. It is allowed only then.
+7. D7 blamed SIGTERM for the code of a device that had already ended. F11 now judges that end.
+8. U2's histories missed that a restore had undone an update, which was sent after the backup and acknowledged after the last archive was read.
+
+A second reader, also a model, read 4 and the first changes for replays. It has not read 2, 5 to 8, the change to D6, or those to V9 and G7.

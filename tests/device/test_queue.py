@@ -333,3 +333,15 @@ def test_a_replay_of_a_whole_leg_holds_back_what_that_leg_would_have(tmp_path):
     backlog.select(most_held_back=8)
     assert (backlog.is_replay, len(backlog.examples), backlog.total, len(held)) == (True, 36, 36, 2)
     assert backlog.held_back.digests == held
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 405")
+def test_a_replay_has_only_taught_examples_though_fewer_are_now_held_back(tmp_path):
+    machine = Machine(tmp_path, held_back=8)
+    machine.queue.add(numbered(range(38)))
+    machine.night(most_legs=1, killed="in mid-leg")
+    backlog, taught = machine.backlog, machine.backlog.examples.digests
+    with backlog.followed.database.reading() as db:
+        backlog.taught = pb.Taught(leg=db.execute("SELECT number FROM legs").fetchone()[0], examples=36)
+    backlog.select(most_held_back=1)
+    assert backlog.examples.digests == taught
