@@ -178,10 +178,10 @@ def test_a_device_that_begins_after_the_fleet_stays_late_and_one_that_only_finis
     assert night.company.is_late(late) and not night.company.is_late(last)
     night.hand_in(night.assign("d0", is_late=True), at=0, examples=60)
     assert night.company.is_late(late) and night.company.latecomers == 1
-    assert rehearsal_length(night.company.late_examples, 100) == 1
+    assert rehearsal_length(night.company.ever_late) == 1
     night.hand_in(night.assign("d0", is_late=True), at=0, examples=40), night.rehearse("d0")
     night.assign("d1", is_late=True)
-    assert rehearsal_length(night.company.late_examples, 100) == 0.5
+    assert rehearsal_length(night.company.ever_late) == 0.5
 
 
 @pytest.mark.parametrize(("devices", "claim"), [(20, 300), (40, 300), (40, 3000), (100, 100), (100, 400)])

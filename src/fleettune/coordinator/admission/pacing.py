@@ -85,12 +85,12 @@ def late_pass_examples(latecomers: int, finished: int, pull: float, load: Load, 
     return max(1, round(rehearsed / (pull * min(max(latecomers, 1), MIXED_DEVICES))))
 
 
-def rehearsal_length(late_examples: int, usual: float) -> float:
+def rehearsal_length(latecomers: int) -> float:
     """What a rehearsed example adds to a step's length, beside a new one, once so many have come late in a round.
 
-    A small latecomer needs whole steps. With more, whole ones overfit free text, and carry a thief further.
+    A lone latecomer has few steps, and needs them whole. Several have so many that whole ones would overfit free text.
     """
-    return max(usual / max(late_examples, usual), SHORTEST_REHEARSAL)
+    return max(1 / max(latecomers, 1), SHORTEST_REHEARSAL)
 
 
 def rehearsal_left(own: int, rehearsed: int) -> int:

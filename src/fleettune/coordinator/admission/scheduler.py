@@ -17,7 +17,6 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds.company import Company, slots_for_rehearsal
 from fleettune.ledger.allowance import LEAST_WEIGHT
 from fleettune.ledger.records import Assignment, Republish
-from fleettune.ledger.roll_call import ALLOWANCE_TIMES
 from fleettune.ledger.rules import BEHIND, Verdict
 from fleettune.ledger.state import Leg
 from fleettune.store.context import Context
@@ -107,7 +106,6 @@ class Scheduler:
             return waiting.answer(ASK_AGAIN)
         company = self._view.company(waiting.cluster) or Company()
         most_rehearsals = company.rehearsers_wanted(self._view.slots), max(1, slots_for_rehearsal(server.slots))
-        length = rehearsal_length(company.late_examples, allowance / ALLOWANCE_TIMES) if request.rehearses else 1
         answer_tokens = min(usual.answer_tokens, self._context.token_limit)
         assignment = Assignment(
             device=waiting.name,
@@ -121,7 +119,7 @@ class Scheduler:
             coordinator=self._context.name,
             seen=state.sequence,
             weight=share.weight,
-            answer_tokens=answer_tokens * length,
+            answer_tokens=answer_tokens * (rehearsal_length(company.ever_late) if request.rehearses else 1),
             examples=min(examples, share.most_examples),
             allowance=share.allowance,
             quorum=waiting.admission.quorum,

@@ -41,8 +41,8 @@ class Company:
     """Those of them that have had a latecomer's leg."""
     behind: int = 0
     """The others of them that are not slow, and have most of their examples left and none stored."""
-    late_examples: int = 0
-    """Of all that have had a latecomer's leg in this round, finished or not."""
+    ever_late: int = 0
+    """All that have had a latecomer's leg in this round, finished or not."""
     rehearsing: int = 0
     summoned: int = 0
     """Called on to rehearse by this coordinator, since this count."""
@@ -79,7 +79,7 @@ class Company:
             count.unfinished += is_unfinished
             count.working += is_working
             count.marked_late += is_working and device.is_late
-            count.late_examples += device.backlog * device.is_late
+            count.ever_late += device.is_late
             count.behind += is_working and not device.is_late and _is_behind(device) and not (leg and leg.stored_steps)
             count.finished += has_trained and not is_unfinished
             count.rehearsing += is_rehearsing
