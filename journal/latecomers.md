@@ -35,7 +35,22 @@ Labels hid two faults that free text showed. Added held-out loss, on 100 devices
 - **A quorum that follows the share present lost.** It was the turn-taking of the last 2%, widened to a quarter by its constant. It waited on silent legs for 35 s, and then refused devices beside idle rehearsers.
   "Outweigh latecomers by rehearsal" removes it.
 
-What remains: a thief that does over half of its claim on time is no latecomer, and nobody rehearses once the fleet has left.
+- **An eighth starved small fleets.** Three rehearsers ran out, and a device six seconds late was refused a third of its examples. The ratio is now no more than half of the reserve affords, and rehearsal takes the task's epochs.
+  Ten thieves then cost 0.097. On SmolLM2-135M with two epochs, a fifth device that came last was saved in full and got 91% of its own intents.
+
+**One late thief of a hundred still costs more than the 0.05 that is wanted, on free text.** The earlier figures for 1% were of made-up labels.
+
+| It leaves after 300 examples | Added loss |
+| --- | --- |
+| Weighed as above, so at full weight | 0.166 |
+| Steps shortened by its examples ("Shorten rehearsed steps by latecomers' examples, not their number") | 0.138 |
+| **Every latecomer counts for at most one median device** | **0.080** |
+| Both | 0.090 |
+
+Shorter steps hardly help, so the harm may be in the devices' layers: a rehearsal has no update, and a latecomer's is merged alone. That is not tested.
+The tables before this one were not run again with the last bound.
+
+What else remains: a thief that does over half of its claim on time is no latecomer, and nobody rehearses once the fleet has left.
 An honest device with several times the usual examples can count as late, and then keeps some for the next night.
 
 ## The roll call
@@ -44,6 +59,11 @@ Three programs each estimated the median behind an allowance, and differed ([bug
 
 It is not fixed by the record that opens the round, when nobody has yet called. That could go only by the last round, and was not built:
 a first night has none, a trial of 50 examples would hold the next night of 3,000 at a tenth of its weight, and an imported month would allow the next night's thief 120 devices' pull.
+
+## Slow and silent devices
+
+Sixty devices with links, 15% of scanners ten times slower and 5% silent (`benchmarks/speed/slowest.py`), on three seeds. Beside the same fleet with none,
+normal devices finished 3, 7 and 3% later on average, and the last of them 2, 12 and 3% later. All 20 slow ones were merged.
 
 ## Idle waits
 

@@ -189,18 +189,15 @@ def test_a_late_tenth_is_outweighed_in_each_step_and_for_as_long_as_it_trains(de
     (night := Night(devices)).finish(*night.names[(late := devices // 10) :])
     night.call(*night.names[:late])
     counted, load = night.company, Load(100 * devices, devices)
-    weight = legs.late_weight(claim, counted, allowance=400)
+    weight = legs.late_weight(claim, allowance=400)
     pull = weight * rehearsal_ratio(late, counted.reserve)
     in_a_step = late * weight * late_pass_examples(late, counted.finished, pull, load, 16)
     assert 16 * rehearsal_pass_examples(100, load, 16) >= 4.5 * in_a_step
     assert 200 * counted.reserve >= 7.9 * late * weight * claim
 
 
-@pytest.mark.parametrize(("devices", "late", "examples"), [(40, 1, 300), (40, 10, 100), (4, 1, 100)])
-def test_a_lone_latecomer_and_any_of_the_usual_size_train_at_full_weight(devices, late, examples):
-    (night := Night(devices)).finish(*night.names[late:])
-    night.call(*night.names[:late])
-    assert legs.late_weight(examples, night.company, allowance=400) == 1
+def test_a_latecomer_counts_for_at_most_one_median_device():
+    assert [legs.late_weight(examples, allowance=400) for examples in (48, 100, 400)] == [1, 1, 0.25]
 
 
 @pytest.mark.parametrize(

@@ -262,7 +262,7 @@ class CheckInService:
         examples = pass_examples(own, left, load, recipe.batch)
         if cluster and company.is_late(device):
             claimed = max(own, left + device.pulls.get(cluster, 0.0))  # it may own up to its examples a few at a time
-            weight = late_weight(claimed, company, self._view.allowance(cluster))
+            weight = late_weight(claimed, self._view.allowance(cluster))
             together = company.latecomers_in_a_step(self._view.slots)
             pull = weight * rehearsal_ratio(company.latecomers, company.reserve)
             most = late_pass_examples(together, company.finished, pull, load, recipe.batch)

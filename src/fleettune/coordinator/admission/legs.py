@@ -2,9 +2,8 @@
 
 from typing import NamedTuple
 
-from fleettune.coordinator.admission.pacing import late_pull, rehearsal_left
+from fleettune.coordinator.admission.pacing import rehearsal_left
 from fleettune.coordinator.admission.planning import SLOW_PASSES
-from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.rounds.timing import crowding
 from fleettune.ledger.allowance import LEAST_WEIGHT
 from fleettune.ledger.roll_call import ALLOWANCE_TIMES
@@ -38,10 +37,9 @@ def leg_weight(left: int, pull: float, allowance: float) -> float:
     return min(max(to_spend / left, LEAST_WEIGHT), 1.0)
 
 
-def late_weight(own: float, company: Company, allowance: float) -> float:
-    """The most that the legs weigh of a latecomer with so many examples."""
-    pull = late_pull(company.latecomers, company.reserve, allowance / ALLOWANCE_TIMES)
-    return min(max(pull / own, LEAST_WEIGHT), leg_weight(round(own), 0.0, allowance))
+def late_weight(own: float, allowance: float) -> float:
+    """The most that the legs weigh of a latecomer with so many examples: in all, it counts as one median device."""
+    return min(max(allowance / ALLOWANCE_TIMES / own, LEAST_WEIGHT), 1.0)
 
 
 class Share(NamedTuple):

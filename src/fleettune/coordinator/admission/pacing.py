@@ -13,8 +13,6 @@ REHEARSAL_RATIO = 8
 """A step has about so many rehearsed examples for each of latecomers', who could all be thieves. With 3, a late
 tenth still cost ten points in `benchmarks/robustness/latecomers.py`."""
 SHORTEST_REHEARSAL = 0.25
-PLANNED_SHARE = 0.75
-"""Of the reserve's rehearsal, the most that large latecomers are planned to use: its last part is too thin."""
 
 
 class Load(NamedTuple):
@@ -64,11 +62,6 @@ def rehearsal_pass_examples(own: int, load: Load, batch: int, for_latecomers: bo
     """Its usual pass. For latecomers it is larger where fewer rehearse than usually meet, so steps keep their size."""
     fewer = max(1.0, min(load.devices, PASSES_A_STEP) / MIXED_DEVICES) if for_latecomers else 1.0
     return max(1, min(round(fewer * own / passes_a_night(load, batch)), batch, own))
-
-
-def late_pull(latecomers: int, reserve: int, usual: float) -> float:
-    """What a latecomer's examples may weigh in all: its part of what the reserve can outweigh, or a usual device's."""
-    return usual * max(1.0, PLANNED_SHARE * REHEARSAL_TIMES * reserve / (REHEARSAL_RATIO * max(latecomers, 1)))
 
 
 def rehearsal_ratio(latecomers: int, reserve: int) -> float:
