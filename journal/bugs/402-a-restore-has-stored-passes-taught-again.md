@@ -6,4 +6,6 @@
 
 **Cause.** By reading: a device forgets a leg's rows once it is past them, so it cannot replay them.
 
-**To see it.** The night `restore` or `rekey` of `make promises`. It has no test of its own.
+**Fix.** It keeps its last 32 legs' rows, finished or not.
+
+**Test.** `test_a_leg_whose_acknowledgement_a_restore_undid_is_replayed`, and the night `restore` of `make promises`.

@@ -6,4 +6,6 @@
 
 **Cause.** A device joins with whatever key its disk has, and a new token lets a replaced key in again.
 
-**To see it.** The night `thieves` of `make promises`, when a robbed device then draws an old disk. It has no test of its own. A device that is told `not_enrolled` could make a new key before it joins.
+**Fix.** The ledger never takes a replaced key back. A device that offers one with a fresh token for its name is told so, and makes a new key.
+
+**Test.** `test_the_lost_key_gets_no_ticket_saves_nothing_and_cannot_join_again`.

@@ -6,4 +6,6 @@
 
 **Cause.** A replay loads the rows that its leg was to hold back, and then works out afresh how many to hold, perhaps for another of the device's clusters. Any that are left over are replayed.
 
+**Fix.** A replay holds back exactly what its leg was to.
+
 **Test.** `test_a_replay_has_only_taught_examples_though_fewer_are_now_held_back`.

@@ -307,10 +307,10 @@ The rest were found while those were mended, or were known limits. What is open 
 | 386 | [A restore's mark came back, and stopped the store for good](386-a-restores-mark-came-back.md) | mended |
 | 400 | [A replaced key reached its successor's leg](400-a-replaced-key-reached-its-successors-leg.md) | mended |
 | 401 | [A replay held nothing back](401-a-replay-held-nothing-back.md) | mended |
-| 402 | [A restore has stored passes taught again](402-a-restore-has-stored-passes-taught-again.md) | open |
-| 403 | [An old disk revives a stolen key](403-an-old-disk-revives-a-stolen-key.md) | open |
+| 402 | [A restore has stored passes taught again](402-a-restore-has-stored-passes-taught-again.md) | mended |
+| 403 | [An old disk revives a stolen key](403-an-old-disk-revives-a-stolen-key.md) | mended |
 | 404 | [A twin closes the round on the other](404-a-twin-closes-the-round-on-the-other.md) | open |
-| 405 | [A replay saved an untaught example](405-a-replay-saved-an-untaught-example.md) | open |
+| 405 | [A replay saved an untaught example](405-a-replay-saved-an-untaught-example.md) | mended |
 | 387 | [A copy of a deployment deleted the original's blobs from their bucket](387-a-copy-of-a-deployment-swept-the-originals-bucket.md) | mended |
 | 388 | [A lost blob stalled a night in silence, and only a restore got past it](388-a-lost-blob-stalled-a-night-in-silence.md) | mended |
 | 340 | [A night that ruined one depot's work was taken for noise](340-a-depots-ruin-was-taken-for-noise.md) | mended above a fifth of the voters |

@@ -335,7 +335,6 @@ def test_a_replay_of_a_whole_leg_holds_back_what_that_leg_would_have(tmp_path):
     assert backlog.held_back.digests == held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 405")
 def test_a_replay_has_only_taught_examples_though_fewer_are_now_held_back(tmp_path):
     machine = Machine(tmp_path, held_back=8)
     machine.queue.add(numbered(range(38)))
@@ -345,3 +344,16 @@ def test_a_replay_has_only_taught_examples_though_fewer_are_now_held_back(tmp_pa
         backlog.taught = pb.Taught(leg=db.execute("SELECT number FROM legs").fetchone()[0], examples=36)
     backlog.select(most_held_back=1)
     assert backlog.examples.digests == taught
+
+
+def test_a_leg_whose_acknowledgement_a_restore_undid_is_replayed(tmp_path):
+    machine = Machine(tmp_path)
+    machine.queue.add(numbered(range(30)))
+    backup = machine.ledger.backup()
+    machine.night()
+    (leg,) = machine.ledger.answered
+    machine.ledger.restore(backup)
+    machine.night(most_legs=0)
+    (backlog := machine.backlog).taught = pb.Taught(leg=leg, examples=20)
+    backlog.select(most_held_back=0)
+    assert (backlog.is_replay, len(backlog.examples)) == (True, 20)

@@ -38,6 +38,12 @@ def test_the_lost_key_gets_no_ticket_saves_nothing_and_cannot_join_again(tmp_pat
             leg = await new.get_ticket(check_in())
             await leg.hand_in(leg.update(await leg.train()))
 
+            old_disk = Light(join(read_token(site.run("enroll", "van")), tmp_path / "lost"), token.coordinators[0])
+            await old_disk.call(old_disk.coordinator, calls.HELLO, pb.HelloRequest())
+            with pytest.raises(Refused) as refusal:
+                await lost.call(lost.coordinator, calls.HELLO, pb.HelloRequest())
+            assert refusal.value.reason == Reason.NOT_ENROLLED
+
         asyncio.run(night())
 
 

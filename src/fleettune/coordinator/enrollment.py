@@ -10,7 +10,7 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_der_public_key
 
-from fleettune.ledger.enrollment import why_not_join
+from fleettune.ledger.enrollment import NEEDS_A_NEW_KEY, why_not_join
 from fleettune.ledger.records import Join
 from fleettune.ledger.rules import Rejected
 from fleettune.store.errors import StoreUnavailable
@@ -38,7 +38,7 @@ class EnrollmentService:
         name = name_in_depot(invitation.name, key_digest) if invitation.is_depot else invitation.name
         record, key = Join(token, name, key_digest), _public_key(request.public_key)
         if why := why_not_join(state, record, self._ledger.now()):
-            raise Refused(Reason.BAD_TOKEN, why)
+            raise Refused(Reason.NOT_ENROLLED if why == NEEDS_A_NEW_KEY else Reason.BAD_TOKEN, why)
         if key_digest not in invitation.used_by:
             await self._record(record)
         certificate = self._signer.certify("device", name, key)

@@ -10,9 +10,9 @@ from fleettune.errors import UserError
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import servers_ca_pem
-from fleettune.wire.identity import Credentials, key_pem, own_key
+from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, Credentials, key_pem, own_key
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import Refused, TryAgain, WrongClock
+from fleettune.wire.refusals import Reason, Refused, TryAgain, WrongClock
 
 PATIENCE_S = 30.0
 TIMEOUT_S = 10.0
@@ -25,6 +25,12 @@ def join(token: pb.Token, folder: Path) -> Credentials:
     link = GrpcLink(Credentials("", "device", b"", b"", servers_ca, b""))
     try:
         reply = _call_join(link, list(token.join_addresses), pb.JoinRequest(secret=token.secret, public_key=public_key))
+    except Refused as no:
+        if no.reason != Reason.NOT_ENROLLED:
+            raise UserError(f"This device cannot join, since {no.why}: ask the operator for a new token.") from None
+        for name in CERTIFICATE_FILE, KEY_FILE:  # an old disk has brought back a key that was replaced
+            (folder / name).unlink(missing_ok=True)
+        return join(token, folder)
     finally:
         link.hang_up()
     credentials = Credentials(
@@ -44,8 +50,6 @@ def _call_join(link: GrpcLink, join_addresses: list[str], request: pb.JoinReques
                 raise UserError(str(error)) from None
             except TryAgain:
                 continue
-            except Refused as no:
-                raise UserError(f"This device cannot join, since {no.why}: ask the operator for a new token.") from None
         time.sleep(random.uniform(0.5, 2))
     raise UserError(
         f"No coordinator answers at {', '.join(join_addresses)}: check that they are up, and open to this device."

@@ -8,6 +8,8 @@ FRESH_S = 300.0
 """A token's first minutes, which no leap of the store's clock takes from it."""
 UNKNOWN_KEY = "unknown"
 """Stands for one that joined after the backup which was restored. No caller has it."""
+NEEDS_A_NEW_KEY = "its key has been replaced, and may have been stolen"
+"""The token is good for any other."""
 
 
 def invite(state: State, record: Invite) -> str | None:
@@ -70,6 +72,8 @@ def why_not_join(state: State, record: Join, now: float) -> str | None:
         return "the token has been used up"
     if (device := state.devices.get(record.device)) and device.revoked:
         return f"{record.device} has been revoked"
-    if device and record.key in invitation.used_by and device.is_shut_out(record.key):
-        return f"{record.device} has been enrolled again, with another key"
+    if device and device.is_shut_out(record.key):
+        if invitation.is_depot or record.key in invitation.used_by:
+            return f"{record.device} has been enrolled again, with another key"
+        return NEEDS_A_NEW_KEY
     return None

@@ -181,8 +181,10 @@ class Backlog:
             return False
         self.first, self._began_at = position, position if self._began_at is None else self._began_at
         # From the middle, since the rows at either end may lie beside another task's, and be of that.
-        count, new = to_hold[self.cluster], self._was_to_hold if self.is_replay else new
+        count = to_hold[self.cluster]
         middle = set(new[max(0, len(new) - count + 1) // 2 :][: min(count, len(window.rows) - 1)])
+        if self.is_replay:
+            middle = set(self._was_to_hold)
         self._window, self._held = window.only(set(window.rows) - middle) if middle else window, window.only(middle)
         return True
 
@@ -243,7 +245,7 @@ class Backlog:
 
     def has_an_unfinished_leg(self) -> bool:
         with self._database.reading() as db:
-            return self.is_replay or bool(one(db, "SELECT 1 FROM legs"))
+            return self.is_replay or bool(one(db, f"SELECT 1 FROM legs WHERE {saving.IS_UNFINISHED}"))
 
     def saved_tonight(self, most: int) -> Iterator[tuple[str, list[Tokens]]]:
         """For each cluster, a random sample of the examples that this disk has saved there in this round."""

@@ -11,7 +11,8 @@ from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bit
 from fleettune.device.examples.database import AMONG, Files, Kind, Row, hashed, one
 
 KEPT_LEGS = 32
-"""The latest unfinished ones. A replica may have the first rows of any of them."""
+"""The latest ones. A replica may have the first rows of any that is unfinished, or that a restore makes so again."""
+IS_UNFINISHED = "stop > (SELECT position FROM device)"
 GAPS = Row.SKIPPED, Row.REWRITTEN, Row.PARKED
 """A span runs across these, and counts them."""
 
@@ -42,7 +43,7 @@ def commit_leg(db: sqlite3.Connection, leg: LegRows | None) -> None:
 
 
 def note_rows(db: sqlite3.Connection, leg: LegRows) -> None:
-    """Keeps the order of a leg's rows until the device is past them, for `taught_rows`."""
+    """Keeps the order of a leg's rows, for `taught_rows`."""
     new = "INSERT OR REPLACE INTO legs SELECT ?, position + ?, ?, ? FROM device"
     db.execute(new, [leg.number, len(leg.rows), json.dumps(leg.rows), json.dumps(leg.held_back)])
     db.execute(f"DELETE FROM legs WHERE number NOT IN (SELECT number FROM legs ORDER BY 1 DESC LIMIT {KEPT_LEGS})")
@@ -50,7 +51,8 @@ def note_rows(db: sqlite3.Connection, leg: LegRows) -> None:
 
 def taught_rows(db: sqlite3.Connection, leg: int, examples: int) -> tuple[list[int], list[int]]:
     """Those that still wait of that leg's first so many rows, and of those that it was to hold back."""
-    stored = db.execute("SELECT rows, held_back FROM legs WHERE number = ?", [leg]).fetchone() or ("[]", "[]")
+    its = f"SELECT rows, held_back FROM legs WHERE number = ? AND {IS_UNFINISHED}"
+    stored = db.execute(its, [leg]).fetchone() or ("[]", "[]")
     waiting = f"SELECT id FROM rows WHERE {AMONG} AND +state = {Row.WAITING} ORDER BY id"
     taught = [row for (row,) in db.execute(waiting, [json.dumps(json.loads(stored[0])[:examples])])]
     return taught, [row for (row,) in db.execute(waiting, stored[1:]) if taught]
@@ -68,7 +70,6 @@ def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:
     if one(db, f"SELECT 1 FROM rows WHERE state = {Row.TWIN}"):
         settle_twins(db, leg.files)
     db.execute(f"UPDATE rows SET position = ? WHERE state = {Row.SKIPPED} AND position IS NULL", [position])
-    db.execute("DELETE FROM legs WHERE stop <= ?", [position])
     db.execute("UPDATE queues SET reported = broken WHERE reported != broken")
     bookmark = _with_rows(
         db, Bookmark.from_bytes(stored), [*leg.rows[:examples], *leg.held_back], position, leg.reading
