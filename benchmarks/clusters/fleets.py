@@ -3,6 +3,7 @@
     python -m benchmarks.clusters.fleets [--data FOLDER] [--devices 10,40,300] [--only WORD] [--losses] [--model DIR]
 
 Without `--data`, the text is that on which the constants were chosen. With it, it is that of `public.py`.
+Only that of `--fresh` has shaped nothing.
 Devices are uneven: the median one has 120 examples a night, a tenth have under 33, and a tenth over 430.
 *At home* is the share of devices that end a night in their task's cluster, with tasks and clusters matched one to one.
 """

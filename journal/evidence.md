@@ -1,0 +1,49 @@
+# Odds for each centre, in place of rules
+
+After [the census](census.md), a task under 100 examples trained in another's cluster ([bug 361](bugs/361-a-small-task-trained-in-another.md)), and about one fleet of 40 in ten joined labels to questions.
+A dozen rules each compared a distance over all 57 values with a threshold. Noise in those that say nothing drowned the few that say much, such as lengths and repeats.
+
+Now a device gives one log-likelihood ratio for each centre. The coordinator proposes single fingerprints as well as groups, and each final centre is the mean of the devices that chose it.
+The rules for nearness, overlaps, rare labels, doubt, blends, strangers and sharpening went, and no proposal outlives its census. The code is no shorter: the ratio and [the vote](voting.md) took their place.
+An honest coordinator also learns more: one of 49 levels for each centre, where it learnt two bits.
+
+The distances were fitted by logistic loss on 17 tasks (dictionaries, Kestrel's, and the five public ones of the census), and then moved as below. HWU64, SNIPS, SciTLDR and WebQuestions shaped nothing.
+
+## What each change gained
+
+Devices at home on night 3, in %, by `benchmarks.clusters.fleets` on the tuning text, in 16 fleets of 10 and 8 of 40. One fleet is up to four points.
+
+| | Three tasks | Four, two labelling | banking77 alone, by Dirichlet(0.1) |
+| --- | --- | --- | --- |
+| The rules (12 fleets each) | 98, 96 | 86, 81 | not run |
+| Odds, with distances that I guessed | 77, 68 | 65, 50 | 100, 92 |
+| ... fitted, and with unlike repeats counting for more | 98, 99 | 82, 87 | 100, 92 |
+| ... twins sought within one centre, and `ALIKE` 1.5 for 0.7 | 98, 97 | 84, 95 | 86, 97 |
+| ... `ALIKE` 4, not kept | 93, 94 | 95, 94 | 64, not run |
+| ... 1.5, and depots often have their own labels | 98, 97 | 83, 93 | 100, 100 |
+| ... medians of witnesses, wider tails, and no veto by one centre | 99, 100 | 81, 83 | 100, 100 |
+| ... `ALIKE` 2.5, not kept | 99, 99 | 84, 96 | 94, 96 |
+| **As shipped**, with 2 | 98, 99 | 84, 91 | 100, 96 |
+
+Two tasks with many labels, and one whose depots hardly share any, look alike: every gain on one was a loss on the other. A cut costs ten times what sharing does, so they share, and the operator declares them.
+
+- **Trusting depots to have their own labels** joined two tasks of three and seven labels in 17 of 30 draws, where the rules joined none. A run with no rare labels now counts a missing one fully (6 of 30), and a silent cluster is taken to half agree (1 of 30).
+- **The share at home hid small misplacings.** Of 80 fleets like the promise check's (6 to 12 devices, medians of 40 or 100 examples, two with two tasks), 18 trained over 16 examples in another task's cluster. The rules did that, or cut a task, in 15.
+  In most, a centre of one tiny device could be anyone's. Dropping such centres, and narrowing the excuse for a depot's own labels, leaves **9**, of 21 to 67 examples. Making small runs wait at 7 to 1, not 55 to 1, left 8, and was not kept.
+  So rows D5 and R10 still fail now and then in small fleets that declare nothing.
+
+## The gap to pooled LoRA is not in the placing
+
+XQuAD alone, on 13 devices in one cluster for three nights, with the small model: 4,843 draws from about 1,100 questions, and 105 held out.
+
+| | ROUGE-L | Loss |
+| --- | --- | --- |
+| The fleet | 19.1 | 2.05 |
+| ... at twice the rate; with two epochs | 21.7; 19.0 | 2.14; 2.27 |
+| Pooled AdamW, 539 steps, three shuffles | 25.8, 28.7, 35.1 | 1.85 to 1.92 |
+| ... 100 steps | 24.3 to 27.7 | 1.86 to 1.90 |
+| ... 221 steps, with the first sixth of the adapter frozen | 25.5 to 28.3 | 1.89 to 1.96 |
+| Pooled with the fleet's optimizer, 221 steps, rates 0.001, 0.002 and 0.004 | 16.9, 21.7, 29.8 | 1.97, 1.96, 2.02 |
+
+The gap is real, though the reference moves nine points with its shuffle. Fewer steps explain little of it. The fleet's optimizer shows it with no fleet at all, and a larger rate trades loss for ROUGE-L.
+One small, repeated corpus is no ground for retuning, so nothing was changed. [The fresh text's figures](../benchmarks/results/clusters/evidence.md) are within a point or better at 300 devices, and up to six under with 70 examples a device on SmolLM2.
