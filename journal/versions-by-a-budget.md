@@ -59,13 +59,14 @@ The same night, on three cores, where a step takes about 5 s. One run each.
 | Lengths not randomized, and a version at once for every closing (not kept) | 350 | 3.27 | 84 | 4.9 | 9.4 |
 | Those lengths, two steps a version, fewer unasked ones, and the lead in twelve bits | 371 | 2.40 | 70 | 5.0 | 12.7 |
 | The same, with tests running on its cores | 532 | 2.58 | 75 | 6.7 | 20.5 |
-| **As shipped: the second row with the lead in 16 bits** (projected from its versions) | | 2.72 | | | |
+| The second row with the lead in 16 bits (projected from its versions) | | 2.72 | | | |
+| **As shipped: 16 bits, and three steps a version** | 365 | 2.16 | 58 | 5.6 | 14.9 |
 
-Of that gain, the twelve bits are 12%, and the count 17%. Other work landed between the first two rows, and made 127 legs of 119, so the 6% longer night is not all the rule's.
-The first row is the least that a leg can wait: the rest of its own step. **A leg may still wait one step more**, so the trade is bounded and not ended.
+Of the second row's gain, the twelve bits are 12%, and the count 17%. Other work landed between the first two rows, and made 127 legs of 119, so the 6% longer night is not all the rule's.
+The first row is the least that a leg can wait: the rest of its own step. **A leg may still wait two steps more**, so the trade is bounded and not ended.
 In a cluster of over 16 legs, up to an eighth may still wait for the budget.
 
-**The twelve bits were taken out again, so the aim of 2.5 GB is still missed.** They are in "Let a pilot's legs share versions, and store the lead in twelve bits".
+**The twelve bits were taken out again.** They are in "Let a pilot's legs share versions, and store the lead in twelve bits".
 Each value erred by 0.04%, which is all that my test checked. But the audit's probe is a sum, and the promise check found it 0.25 to 0.44% off at every new owner, where 0.1% is allowed.
 Ties were rounded upwards, and by my arithmetic that bias alone explains it. Unbiased rounding is the thing to try next, on many real leads: its margin would be 2.5 times at best,
 and a false alarm is a wrong answer. Storing the probe to correct the lead would pass, and would leave the check checking nothing.

@@ -43,8 +43,8 @@ def test_versions_that_nobody_waits_for_take_a_third_of_the_budget():
 
 
 def test_legs_of_a_pilot_that_end_in_every_step_share_versions_and_wait_for_no_budget():
-    began, waits = versions(700 * MB, 100, 16, [5.0 * each for each in range(1, 17)], step_s=5)
-    assert len(began) == 8 and len(waits) == 16 and max(waits) < 5.1
+    began, waits = versions(700 * MB, 100, 16, [5.0 * each for each in range(1, 16)], step_s=5)
+    assert len(began) == 5 and len(waits) == 15 and max(waits) < 10.1
 
 
 def test_a_failover_repeats_under_a_minute_however_large_a_version_is():

@@ -7,8 +7,8 @@ waiting for its receipt. The figures are in journal/versions-by-a-budget.md.
 from fleettune.wire.steps import FEW_ONE_IN, LONGEST_UNSTORED_S
 
 SAVED_VERSIONS = 3
-LEAST_STEPS = 2
-"""Legs that began together end over a few steps, so one step's wait halves their versions."""
+LEAST_STEPS = 3
+"""Legs that began together end over a few steps, so a short wait lets them share a version."""
 SHORTEST_REST_S, LONGEST_REST_S = 0.5, 5.0
 REST_TIMES = 8
 """An owner's rest between two versions, as a multiple of the time that the last took. So a loaded store gets fewer."""
