@@ -316,3 +316,8 @@ The rest were found while those were mended, or were known limits. What is open 
 | 340 | [A night that ruined one depot's work was taken for noise](340-a-depots-ruin-was-taken-for-noise.md) | mended above a fifth of the voters |
 | 341 | [Following the advice of `status` released a held night](341-advice-released-a-held-night.md) | mended |
 | 342 | [A fleet with under five examples a device never had a night measured](342-tiny-devices-never-measured.md) | mended |
+| 360 | [A few examples chose their cluster without noise](360-a-few-examples-chose-without-noise.md) | mended |
+| 361 | [A task with under 100 examples trained in another's cluster](361-a-small-task-trained-in-another.md) | mended |
+| 362 | [Strays waited all night for a census that nobody ended](362-a-census-was-never-ended.md) | mended |
+| 363 | [A task that was retired into another kept its old adapter](363-a-retired-name-kept-its-old-adapter.md) | mended |
+| 364 | [A prompt close left a device in its earlier task](364-the-close-left-a-device-in-its-earlier-task.md) | mended |
