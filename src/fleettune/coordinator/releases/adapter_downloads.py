@@ -55,6 +55,7 @@ class AdapterDownloads:
             size = packed_size(config, range(config.layers), state.terms.version_rank, VERSION_CODEC)
             turn_s = Random(f"{device} {state.released_at}").random() * len(state.devices) * size / (mb_s * 2**20)
             hello.fetch_in_s = max(0.0, state.released_at + turn_s - now)
+            hello.call_again_s = min(hello.call_again_s, hello.fetch_in_s or hello.call_again_s)
         return hello
 
     async def fetch(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
