@@ -42,14 +42,16 @@ A replayed hold does not change later versions. Harm is a rise of 1.5 in `badnes
 | ... at most 10% | 0.8, 2.0, 5.2 | 61% | 20% |
 | ... at most 8%, and `drift` under 3% and two errors | 2.7, 2.9, 8.4 | 73% | 8% |
 | ... at most 8%, and the same against the best release | 1.6, 2.8, 7.0 | 73% | 7% |
-| **... at most 8%, and `drift` under 3% and four errors** | **1.5, 2.8, 4.6** | **73%** | **11%** |
+| ... at most 8%, and `drift` under 3% and four errors | 1.5, 2.8, 4.6 | 73% | 11% |
+| **... at most 8%, less `drift`** | **4.8, 3.3, 23** | **78%** | **6%** |
 
 The wrong guess was the best release: by itself it gains nothing, and it costs a fourth version's passes. The cause was a cap of 3% on a mean whose noise is larger in a small fleet. Many quiet nights truly are
 1 to 4% worse, and are now released. On average the release was as near the best version as before (0.9%), since it waits less. The price is a small fleet's eye for slight harm. Harm to a quarter of the examples was stopped every time.
 The cap was chosen on these fleets. Holding on tonight's examples alone, with the spread of all, adds 0.1 to 0.2 points, and [bug 340's rule](bugs/340-a-depots-ruin-was-taken-for-noise.md) added none that showed.
 With only three of the devices, 4 to 14% are still not released.
 
-Through the real commands afterwards, on CLINC150, XQuAD and DialogSum: 52 of 54 nights were released and none held. The other two measured 35% more loss.
+The rule with four errors is in "Release sound nights, hold ruinous ones, and ask about new tasks". It was taken out, since it let five devices' small losses add up to 7%, which weakens R1.
+Only that one has run through the real commands, on CLINC150, XQuAD and DialogSum: 52 of 54 nights were released and none held. The other two measured 35% more loss.
 
 ## A cluster that spoilt work founds
 

@@ -134,15 +134,15 @@ def test_small_losses_do_not_add_up(fleet):
         fleet.work(RIGHT)
         fleet.extra_loss[fleet.c1.head.sha256] = 0.02 * night
         outcomes.append(fleet.judge())
-    assert outcomes[0] == "released" and fleet.loss(fleet.c1.released.sha256, RIGHT) < 1.08 * (1 + GOOD) - 1
+    assert outcomes[0] == "released" and fleet.loss(fleet.c1.released.sha256, RIGHT) < 1.04 * (1 + GOOD) - 1
     assert "released" not in outcomes[-3:]
 
 
-def test_a_large_panel_allows_one_percent_in_a_night_and_three_in_all_and_a_small_one_its_noise():
+def test_a_large_panel_allows_one_percent_in_all_and_a_small_one_its_noise():
     rng = np.random.default_rng(0)
     noise = rng.normal(0, 0.1, (256, 24))
     assert [rise_beyond_noise([*noise + each]) for each in (0.008, 0.02, 0.04)] == [*Rise]
-    assert rise_beyond_noise([*noise + 0.008], drift=0.035) == Rise.UNCLEAR
+    assert rise_beyond_noise([*noise + 0.008], drift=0.008) == Rise.UNCLEAR
     assert sum(rise_beyond_noise([*rng.normal(0, 0.3, (10, 8))]) != Rise.NONE for _ in range(500)) <= 20
 
 

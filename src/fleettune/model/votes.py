@@ -49,14 +49,14 @@ def rise(rises: Sequence[np.ndarray], tolerance: float = TOLERANCE, used: float 
 def rise_beyond_noise(rises: Sequence[np.ndarray], drift: float = 0.0, among: Sequence[np.ndarray] = ()) -> Rise:
     """As `rise`, but the benefit of the doubt goes to the new version.
 
-    `drift` is the sum of earlier nights' rises, which has their noise too. If the examples are few
+    `drift` is the sum of earlier nights' rises, which counts against it. If the examples are few
     `among` more, those show their spread.
     """
     spread = float(np.median([each_E.std() for each_E in among])) if among else 0.0
     mean, noise = _estimate(rises, max(spread, LEAST_SPREAD))
     if mean - noise > TOLERANCE:
         return Rise.CLEAR
-    allowed = min(LEAST_TOLERANCE + noise, MOST_NOISE, max(0.0, TOLERANCE + 2 * noise - drift))
+    allowed = max(0.0, min(LEAST_TOLERANCE + noise, MOST_NOISE) - drift)
     return Rise.UNCLEAR if mean > allowed else Rise.NONE
 
 
