@@ -133,12 +133,12 @@ class Fleet:
         """In bytes a night. Each device whose cap changes is restarted."""
         before, self._caps = self._caps, caps
         for name in (each for each in self.enrolled if before.get(each) != caps.get(each)):
-            with self._restarting(name):
+            with self.restarting(name):
                 pass
 
     def replace_key(self, name: str, loot: Path, *removed: str, disk: str = "same") -> None:
         """Has it join again, without those files of its keys. Its former keys are left in `loot`, under its name."""
-        with self._restarting(name, disk):
+        with self.restarting(name, disk):
             if _key_on(disks.of_device(name)):
                 shutil.copytree(keys := disks.of_device(name) / "keys", loot / name, dirs_exist_ok=True)
                 for file in removed:
@@ -146,7 +146,7 @@ class Fleet:
 
     def enroll_again(self, name: str) -> None:
         """Restarts it with a new token, whatever key it has."""
-        with self._restarting(name):
+        with self.restarting(name):
             self._replaced_keys[name].add(_key_on(disks.of_device(name)))
 
     @property
@@ -179,7 +179,7 @@ class Fleet:
                 disks.keep_copy(disks.of_device(name))
 
     @contextmanager
-    def _restarting(self, name: str, disk: str = "same") -> Iterator[None]:
+    def restarting(self, name: str, disk: str = "same") -> Iterator[None]:
         with self.processes.reserve(name):
             began = time.time()
             self.processes.kill(name)

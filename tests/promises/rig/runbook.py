@@ -71,6 +71,10 @@ def thieves(night: Night) -> None:
     for name in [*night.fleet.data.heavy, night.dice.choice(night.fleet.enrolled)]:
         night.sleep(2, 10)
         night.fleet.replace_key(name, STOLEN, "key.pem", "certificate.pem")
+    night.sleep(10, 20)
+    if name not in night.fleet.cloned:
+        with night.fleet.restarting(name, "old"):  # a disk that still has the stolen key
+            pass
 
 
 def restore(night: Night) -> None:
