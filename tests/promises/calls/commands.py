@@ -74,10 +74,17 @@ def spent_tokens_are_refused(run: Run) -> Cases:
 
 
 def fresh_tokens_work(run: Run) -> Cases:
-    """S4. A restore withdraws every token, and so does a revocation its device's."""
+    """S4. A restore withdraws every token, and so does a revocation its device's.
+
+    A key that had been replaced is refused, and the same token must then let a new one in.
+    """
     for call in run.every("Join"):
         if not run.gaps and call["device"] not in run.revoked and "no_answer" not in call:
-            yield unless("got" in call, f"{call['device']}'s new token got {call.get('why')} at {call['t']:.0f}")
+            joins = [c for c in run.calls[call["device"]] if c["call"] == "Join" and "got" in c]
+            keys = [c["sent"]["public_key"] for c in joins if c["t"] < call["t"]]
+            is_replaced = call["sent"].get("public_key") in set(keys) - set(keys[-1:])
+            is_in = "got" in call or (is_replaced and any(c["sent"]["secret"] == call["sent"]["secret"] for c in joins))
+            yield unless(is_in, f"{call['device']}'s new token got {call.get('why')} at {call['t']:.0f}")
 
 
 def upgrades_keep_releases(run: Run) -> Cases:
