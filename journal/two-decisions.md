@@ -36,22 +36,25 @@ A replayed hold does not change later versions. Harm is a rise of 1.5 in `badnes
 | --- | --- | --- | --- |
 | At most 3%, tonight and earlier, less `drift` (as it was) | 32, 27, 46 | 92% | 2% |
 | The same, against the best release in place of `drift` | 32, 26, 46 | 91% | 2% |
-| As it was, but tonight's examples pooled with the earlier | 16, 13, 43 | 93% | 2% |
+| **As it was, but tonight's examples pooled with the earlier** | **16, 13, 43** | **93%** | **2%** |
 | 1% and two errors, with no cap and no memory | 2.2, 2.5, 2.9 | 35% | 20% |
 | Pooled, 1% and two errors, at most 6% | 2.5, 3.4, 5.2 | 81% | 14% |
 | ... at most 10% | 0.8, 2.0, 5.2 | 61% | 20% |
 | ... at most 8%, and `drift` under 3% and two errors | 2.7, 2.9, 8.4 | 73% | 8% |
 | ... at most 8%, and the same against the best release | 1.6, 2.8, 7.0 | 73% | 7% |
 | ... at most 8%, and `drift` under 3% and four errors | 1.5, 2.8, 4.6 | 73% | 11% |
-| **... at most 8%, less `drift`** | **4.8, 3.3, 23** | **78%** | **6%** |
+| ... at most 8%, less `drift` | 4.8, 3.3, 23 | 78% | 6% |
 
 The wrong guess was the best release: by itself it gains nothing, and it costs a fourth version's passes. The cause was a cap of 3% on a mean whose noise is larger in a small fleet. Many quiet nights truly are
-1 to 4% worse, and are now released. On average the release was as near the best version as before (0.9%), since it waits less. The price is a small fleet's eye for slight harm. Harm to a quarter of the examples was stopped every time.
+1 to 4% worse, and a cap of 8% releases them. On average the release was as near the best version as before (0.9%), since it waits less. The price is a small fleet's eye for slight harm. Harm to a quarter of the examples was stopped every time.
 The cap was chosen on these fleets. Holding on tonight's examples alone, with the spread of all, adds 0.1 to 0.2 points, and [bug 340's rule](bugs/340-a-depots-ruin-was-taken-for-noise.md) added none that showed.
 With only three of the devices, 4 to 14% are still not released.
 
 The rule with four errors is in "Release sound nights, hold ruinous ones, and ask about new tasks". It was taken out, since it let five devices' small losses add up to 7%, which weakens R1.
 Only that one has run through the real commands, on CLINC150, XQuAD and DialogSum: 52 of 54 nights were released and none held. The other two measured 35% more loss.
+
+The table's last rule was landed next, and taken out in "Keep the verdict's tolerance at 3%": any wider cap weakens R1, which is a promise, to meet an aim. What stays is the pooling, with 1% and two errors under the cap.
+That is the bold row wherever the noise reaches the cap; it was not replayed again. More held-back examples in small fleets would cut the noise instead, and have not been tried.
 
 ## A cluster that spoilt work founds
 

@@ -138,12 +138,14 @@ def test_small_losses_do_not_add_up(fleet):
     assert "released" not in outcomes[-3:]
 
 
-def test_a_large_panel_allows_one_percent_in_all_and_a_small_one_its_noise():
+def test_a_large_panel_allows_one_percent_in_all_and_a_small_one_three():
     rng = np.random.default_rng(0)
     noise = rng.normal(0, 0.1, (256, 24))
     assert [rise_beyond_noise([*noise + each]) for each in (0.008, 0.02, 0.04)] == [*Rise]
     assert rise_beyond_noise([*noise + 0.008], drift=0.008) == Rise.UNCLEAR
-    assert sum(rise_beyond_noise([*rng.normal(0, 0.3, (10, 8))]) != Rise.NONE for _ in range(500)) <= 20
+    few = np.tile([-0.3, 0.3], (10, 4))
+    assert [rise_beyond_noise([*few + each]) for each in (0.029, 0.031)] == [Rise.NONE, Rise.UNCLEAR]
+    assert sum(rise_beyond_noise([*rng.normal(0, 0.3, (10, 8))]) == Rise.CLEAR for _ in range(500)) <= 10
 
 
 def test_with_nothing_held_back_every_version_is_released_and_taken(new_fleet):

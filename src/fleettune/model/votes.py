@@ -9,8 +9,6 @@ TOLERANCE = 0.03
 """On the scale of `badness`: a right answer that is 3% less likely, or 3% more loss on a long one."""
 LEAST_TOLERANCE = 0.01
 """Where there is evidence enough to show so small a rise."""
-MOST_NOISE = 0.08
-"""The largest rise that a night's votes put down to chance. `journal/two-decisions.md` has what others would cost."""
 CLIPPED = 0.2
 """The share of the votes at each end that is winsorized."""
 STANDARD_ERRORS = 2
@@ -47,7 +45,7 @@ def rise(rises: Sequence[np.ndarray], tolerance: float = TOLERANCE, used: float 
 
 
 def rise_beyond_noise(rises: Sequence[np.ndarray], drift: float = 0.0, among: Sequence[np.ndarray] = ()) -> Rise:
-    """As `rise`, but the benefit of the doubt goes to the new version.
+    """As `rise`, but the benefit of the doubt goes to the new version, up to the tolerance.
 
     `drift` is the sum of earlier nights' rises, which counts against it. If the examples are few
     `among` more, those show their spread.
@@ -56,7 +54,7 @@ def rise_beyond_noise(rises: Sequence[np.ndarray], drift: float = 0.0, among: Se
     mean, noise = _estimate(rises, max(spread, LEAST_SPREAD))
     if mean - noise > TOLERANCE:
         return Rise.CLEAR
-    allowed = max(0.0, min(LEAST_TOLERANCE + noise, MOST_NOISE) - drift)
+    allowed = max(0.0, min(LEAST_TOLERANCE + noise, TOLERANCE) - drift)
     return Rise.UNCLEAR if mean > allowed else Rise.NONE
 
 
