@@ -313,6 +313,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 405 | [A replay saved an untaught example](405-a-replay-saved-an-untaught-example.md) | mended |
 | 387 | [A copy of a deployment deleted the original's blobs from their bucket](387-a-copy-of-a-deployment-swept-the-originals-bucket.md) | mended |
 | 388 | [A lost blob stalled a night in silence, and only a restore got past it](388-a-lost-blob-stalled-a-night-in-silence.md) | mended |
+| 389 | [Two upgrading machines deleted each other's probe](389-two-upgrading-machines-deleted-each-others-probe.md) | mended |
 | 340 | [A night that ruined one depot's work was taken for noise](340-a-depots-ruin-was-taken-for-noise.md) | mended above a fifth of the voters |
 | 341 | [Following the advice of `status` released a held night](341-advice-released-a-held-night.md) | mended |
 | 342 | [A fleet with under five examples a device never had a night measured](342-tiny-devices-never-measured.md) | mended |

@@ -6,7 +6,9 @@ import pytest
 
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.model.base import SMALL_MODEL
+from fleettune.ops.operator.upgrading import _try_the_blobs
 from tests.support.site import FLEETTUNE, Site
+from tests.support.store import running_trio
 from tests.support.tiers import skip_if_quick
 from tests.upgrade.fixture import FROZEN
 
@@ -52,3 +54,17 @@ def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path, left_out
         for process in operator.processes.values():
             process.kill()
             process.wait()
+
+
+async def test_two_machines_may_try_the_blobs_at_once(tmp_path, monkeypatch):
+    async with running_trio(tmp_path) as trio:
+        first, second = await trio.connect(), await trio.connect()
+        get = first.blobs.get
+
+        async def get_after_the_other_has_deleted(key):
+            await second.blobs.delete(key)
+            return await get(key)
+
+        monkeypatch.setattr(first.blobs, "get", get_after_the_other_has_deleted)
+        await _try_the_blobs(first)
+        assert not await second.blobs.keys()

@@ -26,7 +26,7 @@ from fleettune.store import backup, snapshots
 from fleettune.store.blobs.calls import FOLDER
 from fleettune.store.client import Store
 from fleettune.store.context import running
-from fleettune.store.errors import StoreUnavailable
+from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.folder_format import FIRST_FORMAT, check_format, format_of
 from fleettune.store.server import BLOBS_FOLDER
 from fleettune.upgrade import frozen
@@ -152,7 +152,8 @@ async def _try_the_blobs(store: Store) -> None:
     """Lists, puts, gets and deletes, so that a wrong bucket or key is found before the old ledger is ended."""
     try:
         if mark := await backup.reserve_for_restore(store):
-            await store.blobs.get(mark)
+            with suppress(BlobMissing):  # another machine with the authority has deleted it, as this one will
+                await store.blobs.get(mark)
             await store.blobs.delete(mark)
     except StoreUnavailable as error:
         raise UserError(f"{error} Mend that, or change store.blobs, and run `fleettune upgrade` again.") from None
