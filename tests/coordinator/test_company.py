@@ -12,6 +12,7 @@ from fleettune.coordinator.admission.pacing import (
     rehearsal_length,
     rehearsal_pass_examples,
     rehearsal_ratio,
+    rehearsal_turn,
 )
 from fleettune.coordinator.rounds import company
 from fleettune.coordinator.rounds.census import FleetCensus
@@ -207,6 +208,11 @@ def test_latecomers_of_the_usual_size_finish_before_the_rehearsal_runs_out(devic
     load, reserve = Load(devices * each, devices), min(devices - late, company.RESERVE)
     size = late_pass_examples(late, devices - late, rehearsal_ratio(late, reserve), load, 16)
     assert each / size * min(reserve, 16) * rehearsal_pass_examples(each, load, 16) < 0.8 * 2 * each * reserve
+
+
+def test_a_large_reserve_rehearses_in_short_turns_and_a_small_one_without_a_break():
+    assert rehearsal_turn(100, wanted=15, reserve=64) == 50
+    assert rehearsal_turn(100, wanted=15, reserve=3) == rehearsal_turn(100, wanted=96, reserve=64) == 200
 
 
 def test_silent_and_paused_devices_are_no_company():

@@ -15,6 +15,7 @@ from fleettune.coordinator.settings import Settings
 from fleettune.ledger.company import HERE_S, may_rehearse
 from fleettune.ledger.records import Waiting
 from fleettune.ledger.state import Device
+from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
 
@@ -48,16 +49,20 @@ class Companions:
         return None
 
     async def stand_by(self, name: str, request: pb.CheckInRequest) -> WaitingDevice | pb.CheckInReply:
-        """A finished device's place in the queue for a leg of rehearsal, or else what it is to do."""
+        """A finished device's place in the queue for a leg of rehearsal, or else what it is to do.
+
+        In the call after its turn it gives way, if the reserve has enough others to relieve all who rehearse.
+        """
         device = self._ledger.state.devices[name]
-        if device.leg is not None:
+        if has_had_a_turn := device.leg is not None:
             await self._record_waiting(name)
         for _ in range(round(HOLD_S / LOOK_EVERY_S)):
             counts = self._may_rehearse(name, request)
             if not any(request.stays or each.working for each in counts.values()):
                 return pb.CheckInReply(finished="it is not needed")
             for cluster, counted in counts.items():
-                if counted.wants_rehearsal(self._view.slots):
+                gives_way = has_had_a_turn and counted.reserve - counted.spent > 2 * MIXED_DEVICES
+                if counted.wants_rehearsal(self._view.slots) and not gives_way:
                     counted.summoned += 1
                     load, batch = self._view.load(cluster, self._planner.recipe), self._planner.recipe.batch
                     examples = pacing.rehearsal_pass_examples(device.backlog, load, batch, counted.latecomers > 0)

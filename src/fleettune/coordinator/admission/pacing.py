@@ -86,5 +86,10 @@ def rehearsal_length(latecomers: int) -> float:
     return max(1 / max(latecomers, 1), SHORTEST_REHEARSAL)
 
 
+def rehearsal_turn(own: int, wanted: int, reserve: int) -> int:
+    """The most examples in one leg of rehearsal. The reserve takes turns, or a few devices' would be overfitted."""
+    return math.ceil(rehearsal_left(own, 0) * max(wanted, MIXED_DEVICES) / max(reserve, wanted, MIXED_DEVICES))
+
+
 def rehearsal_left(own: int, rehearsed: int) -> int:
     return max(max(REHEARSAL_TIMES * own, LEAST_REHEARSAL) - rehearsed, 0)

@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from fleettune.coordinator.admission import legs
-from fleettune.coordinator.admission.pacing import rehearsal_length
+from fleettune.coordinator.admission.pacing import rehearsal_length, rehearsal_turn
 from fleettune.coordinator.admission.vacancies import Vacancies
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.fleet_view import FleetView
@@ -93,9 +93,11 @@ class Scheduler:
         here = max(1, left - request.for_other_clusters) if request.cluster == waiting.cluster else left
         allowance, servers = self._view.allowance(waiting.cluster), len(self._view.servers)
         epochs = self._view.load(waiting.cluster, self._context.recipe).epochs
+        company = self._view.company(waiting.cluster) or Company()
+        rehearsers = company.rehearsers_wanted(self._view.slots)
         if request.rehearses:
             share = legs.rehearsal_share(device, waiting.cluster, allowance)
-            examples = share.most_examples
+            examples = rehearsal_turn(device.backlog, rehearsers, company.reserve)
         elif request.replays:
             examples, epochs, weight = device.taught.unsaved, 1, min(max(device.taught.weight, LEAST_WEIGHT), 1.0)
             share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
@@ -104,8 +106,7 @@ class Scheduler:
             examples = legs.leg_examples(left, waiting.plan.batch, servers, is_first=not pull, epochs=epochs)
         if not share.most_examples:
             return waiting.answer(ASK_AGAIN)
-        company = self._view.company(waiting.cluster) or Company()
-        most_rehearsals = company.rehearsers_wanted(self._view.slots), max(1, slots_for_rehearsal(server.slots))
+        most_rehearsals = rehearsers, max(1, slots_for_rehearsal(server.slots))
         answer_tokens = min(usual.answer_tokens, self._context.token_limit)
         assignment = Assignment(
             device=waiting.name,
