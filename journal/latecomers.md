@@ -38,7 +38,7 @@ Labels hid two faults that free text showed. Added held-out loss, on 100 devices
 - **An eighth starved small fleets.** Three rehearsers ran out, and a device six seconds late was refused a third of its examples. The ratio is now no more than half of the reserve affords, and rehearsal takes the task's epochs.
   Ten thieves then cost 0.097. On SmolLM2-135M with two epochs, a fifth device that came last was saved in full and got 91% of its own intents.
 
-**One late thief of a hundred still costs more than the 0.05 that is wanted, on free text.** The earlier figures for 1% were of made-up labels.
+**One late thief of a hundred still cost more than the 0.05 that is wanted, on free text.** The earlier figures for 1% were of made-up labels.
 
 | It leaves after 300 examples | Added loss |
 | --- | --- |
@@ -47,11 +47,39 @@ Labels hid two faults that free text showed. Added held-out loss, on 100 devices
 | **Every latecomer counts for at most one median device** | **0.080** |
 | Both | 0.090 |
 
-Shorter steps hardly help, so the harm may be in the devices' layers: a rehearsal has no update, and a latecomer's is merged alone. That is not tested.
 The tables before this one were not run again with the last bound.
+
+### A wrong guess: the devices' layers
+
+A rehearsal has no update, so a latecomer's is merged alone, at full size. But that is not where the harm is. In a new night, in which the thief cost 0.102, the layers were scored crosswise:
+
+| Held-out loss | Replica from before the thief | Replica as released |
+| --- | --- | --- |
+| Lower layer from before its updates | 2.888 | 2.983 |
+| Lower layer as released | 2.889 | 2.986 |
+
+### The cause: the same fifteen rehearsed
+
+The missing control was one *honest* latecomer, and it cost 0.071. A leg of rehearsal was as long as all that its device might rehearse,
+so the first fifteen to be called on passed twice over their examples while the rest of the reserve stood by. Added loss, on eight busy cores, against one night without that device (2.884):
+
+| | One thief that leaves | One honest latecomer |
+| --- | --- | --- |
+| Before | 0.102 | 0.071 |
+| A latecomer's update steps a ninth as far | 0.100 | |
+| A ratio of 24, and rehearsal counts a quarter towards a step's length | 0.083 | |
+| Each rehearses half as much. Left out, since it halves the reserve | 0.020 | |
+| **The reserve takes turns** | **0.024, and 0.023 in a second night** | **-0.003** |
+
+With a full reserve, a turn is a quarter of what a device may rehearse, and it then gives way for one call. A reserve of 16 or fewer rehearses as before, and one of up to 32 does not give way, so those may still overfit.
+With turns, ten thieves that leave cost 0.077, and four honest latecomers on banking77 got 84.0% of the fleet's intents and 83.8% of their own.
+The thief's nights took 76 and 80 s against 68, under uneven load. Turns are also taken at the end of an ordinary night, whose length and loss were not compared.
+
+`fleettune audit` passes on the honest nights. On a thief's it fails, before and after, only because the thief's program keeps no record of what it sent.
 
 What else remains: a thief that does over half of its claim on time is no latecomer, and nobody rehearses once the fleet has left.
 An honest device with several times the usual examples can count as late, and then keeps some for the next night.
+Latecomers in a row can use up the rehearsal, and the later ones then wait a night.
 
 ## The roll call
 
