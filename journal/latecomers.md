@@ -75,6 +75,9 @@ With a full reserve, a turn is a quarter of what a device may rehearse, and it t
 With turns, ten thieves that leave cost 0.077, and four honest latecomers on banking77 got 84.0% of the fleet's intents and 83.8% of their own.
 The thief's nights took 76 and 80 s against 68, under uneven load. Turns are also taken at the end of an ordinary night, whose length and loss were not compared.
 
+**The 0.05 is still missed by a late thief that goes on** (`lurking`). It cost 0.122 before and 0.147 with turns; one night of each cannot say whether that is a real rise.
+Its pull was 285 and 299, where a latecomer should count for one median device, or 100. `late_weight` lowers each new leg's weight as the claim grows, but nothing bounds their sum short of the allowance. Try that next.
+
 `fleettune audit` passes on the honest nights. On a thief's it fails, before and after, only because the thief's program keeps no record of what it sent.
 
 What else remains: a thief that does over half of its claim on time is no latecomer, and nobody rehearses once the fleet has left.
