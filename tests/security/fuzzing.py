@@ -182,10 +182,12 @@ def _is_check_in(request: pb.CheckInRequest) -> bool:
     backlog = request.backlog
     if not (request.round and 0 < len(request.kind) <= 32 and len(request.avoid) <= 64 >= len(request.pause)):
         return False
+    if request.replays and (request.rehearses or not request.taught.examples or backlog.total == backlog.position):
+        return False
     if backlog.total == backlog.position:
         return len(request.fingerprint) in (0, fingerprint.SIZE)
     return (
-        len(request.fingerprint) in (fingerprint.SIZE, 0 if request.pause else fingerprint.SIZE)
+        len(request.fingerprint) in (fingerprint.SIZE, 0 if request.pause or request.replays else fingerprint.SIZE)
         and 0 < backlog.total - backlog.position <= 10**7
         and 1 <= backlog.mean_answer <= backlog.mean_positions < max(192, backlog.longest)
     )
