@@ -27,7 +27,7 @@ Devices at home on night 3, in %, by `benchmarks.clusters.fleets` on the tuning 
 
 Two tasks with many labels, and one whose depots hardly share any, look alike: every gain on one was a loss on the other. A cut costs ten times what sharing does, so they share, and the operator declares them.
 
-- **Trusting depots to have their own labels** joined two tasks of three and seven labels in 17 of 30 draws, where the rules joined none. A run with no rare labels now counts a missing one fully (6 of 30), and a silent cluster is taken to half agree (1 of 30).
+- **Trusting depots to have their own labels** joined two tasks of three and seven labels in 17 of 30 draws, where the rules joined none. A run with no rare labels now counts a missing one fully (6 of 30), and a silent cluster is taken to half agree (1 of 30, but 68 of 824 fresh draws).
 - **The share at home hid small misplacings.** Of 80 fleets like the promise check's (6 to 12 devices, medians of 40 or 100 examples, two with two tasks), 18 trained over 16 examples in another task's cluster. The rules did that, or cut a task, in 15.
   In most, a centre of one tiny device could be anyone's. Dropping such centres, and narrowing the excuse for a depot's own labels, leaves **9**, of 21 to 67 examples. Making small runs wait at 7 to 1, not 55 to 1, left 8, and was not kept.
   So rows D5 and R10 still fail now and then in small fleets that declare nothing.

@@ -92,6 +92,16 @@ def test_a_stray_that_calls_during_a_census_waits_for_the_next():
     assert not awaits_census(fleet.state, fleet.state.devices["late"])
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_a_task_that_turns_up_during_a_census_is_not_joined_to_the_one_being_founded(seed):
+    declare(fleet := Fleet(), "chat", day_of("chat", 20))
+    firsts = [("chat", 79), ("chat", 60), ("damage", 114), ("chat", 164), ("damage", 428), ("chat", 66)]
+    night = fleet.night(
+        {f"{seed}.{row}": day_of(*first, row) + day_of("route", 100, row) for row, first in enumerate(firsts)}
+    )
+    assert len(fleet.state.centres) == len(night.trained) == 3 and not night.misplaced and not night.unplaced
+
+
 def test_a_blurred_proposal_for_one_task_keeps_no_other_from_its_cluster():
     for seed in range(8):
         days = {f"damage{seed}.{row}": day_of("damage", 200, row) for row in range(3)}

@@ -95,7 +95,7 @@ async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_follo
 
 
 async def test_a_change_to_other_labels_in_mid_queue_waits_for_a_census_and_founds_their_cluster(tmp_path, monkeypatch):
-    monkeypatch.setattr(fingerprint, "SystemRandom", Mock(return_value=Random(0)))  # one draw in 30 hides the labels
+    monkeypatch.setattr(fingerprint, "SystemRandom", Mock(return_value=Random(0)))  # one draw in 12 hides the labels
     desks = [(f"Box {n} arrived wet. Desk?", ("drying room", "claims desk", "spill bay")[n % 3]) for n in range(300)]
     async with running_servers(tmp_path) as servers:
         await servers.start_all()

@@ -21,7 +21,7 @@ from fleettune.ledger.records import Regroup, Retire
 from fleettune.ledger.rules import Rejected
 from fleettune.ledger.state import State
 from fleettune.store.errors import StoreUnavailable
-from fleettune.wire.fingerprint import BLANK
+from fleettune.wire.fingerprint import BLANK, decode_evidence
 
 log = logging.getLogger(__name__)
 
@@ -61,6 +61,15 @@ class _Census:
     has_proposed: bool = False
     fingerprints: Set[bytes] = frozenset()
     """Of the strays for which it has proposed centres."""
+
+    def has_missed(self, report: Report) -> bool:
+        """Whether a stray came too late to have a centre proposed, and doubts all that were.
+
+        It is no witness of its nearest, which may be another task's. The next census hears it.
+        """
+        if not (self.fingerprints and report.is_stray and report.sighting) or report.fingerprint in self.fingerprints:
+            return False
+        return not (decode_evidence(report.sighting.evidence) > 0).any()
 
 
 class Regrouper:
@@ -109,7 +118,7 @@ class Regrouper:
         witnesses = {
             name: founding.Witness(each.fingerprint, each.sighting)
             for name, each in trusted.items()
-            if self._discovers and name in heard and each.sighting
+            if self._discovers and name in heard and each.sighting and not census.has_missed(each)
         }
         fingerprints = [each.fingerprint for each in reports.values()]
         record, founders = founding.judge(state, witnesses, fingerprints, quorum)
