@@ -90,6 +90,7 @@ Each was read beside the one that it replaced, and not run.
 - Only benchmarks check: colluding devices' cost; stalls on separate machines at peak; slow devices' delay to others; coverage at 40,000 devices; and data efficiency.
 - Nothing checks that split servers store no activations: P3 looks for text and token ids.
 - The rig has no flood of enrolled devices (F14), no `rebase`, proxy or pool, no overruled verdict, and no collapsed label. Of D6 it has only the byte cap, by messages and not by packets.
+- G6 is recomputed from those who had chosen a cluster. That the fleet's median bounds a lone first caller's allowance is not checked.
 - No blob of a folder or a bucket is lost for good there. A model has been given to it only as a folder, never by name.
 
 ## Runs
@@ -201,6 +202,20 @@ none is taught twice, and a replay saves none that was not taught. Counts alone 
 | fe2211f6 | 619 | 9 | a bucket: blobs, damage | 80 | 56 | The same. **U21, U17**: [405](bugs/405-a-replay-saved-an-untaught-example.md) |
 | c388e381 | 402 | 14 | early, wrong | 46 | 90 | **U16, R8**, as 618. D5 and R10 held |
 | c388e381 | 620 | 12 | storm, devices | 153 | 81 | **U16, R8**, as 618 |
+| c388e381 | 621 | 9 | thieves, clones, restore | 77 | 71 | **U16**, as 618. **U17**: 402 |
+| 8d1e1d56 | 618 | 9 | a folder: blobs, damage | 71 | 52 | Held, with the lead in 16 bits |
+| 8d1e1d56 | 622 | 9 | a bucket: blobs | 41 | 29 | Held |
+| ec14659f | 619 | 9 | a bucket: blobs, damage | 85 | 52 | Held, with 13 replays. One device waited 128 s, with 24 faults near |
+| ec14659f | 623 | 8 | thieves | 42 | 37 | Held, judged again after 9. An old disk offered its stolen key, and made a new one |
+| ec14659f | 624 | 10 | devices, restore | 114 | 76 | Held. Five legs were replayed across the restore |
+| 4bc2586d | 625 | 10 | a folder: blobs | 44 | 26 | Held |
+| 4bc2586d | 626 | 10 | devices | 109 | 31 | Held |
+| e0cc06a5 | 627 | 10 | a bucket: blobs | 46 | 32 | Held |
+| e0cc06a5 | 628 | 10 | restore | 1 | 29 | Held |
+| e0cc06a5 | 629 | 10 | a folder: blobs | 16 | 20 | Held |
+
+Bugs 402, 403 and 405 were mended before `ec14659f`. No later run is known to have met the case of 401 or 405 again, so their tests are the evidence.
+Trials, floods, reloads, secrets, caps, clones, `retrain` and `rekey` last ran before that commit, and `upgrade`, `machines` and a real model not at all.
 
 ### Flags that were the rig's own
 
@@ -213,5 +228,6 @@ none is taught twice, and a replay saves none that was not taught. Counts alone 
 6. U8 did not know `forged`, which an honest update gets if its receipt is from before a `rekey`. It is allowed only then.
 7. D7 blamed SIGTERM for the code of a device that had already ended. F11 now judges that end.
 8. U2's histories missed that a restore had undone an update, which was sent after the backup and acknowledged after the last archive was read.
+9. S4 flagged the refusal that mends bug 403. It is allowed only for a key that the record shows was replaced, and only if the same token then lets a new key in.
 
-A second reader, also a model, read 4 and the first changes for replays. It has not read 2, 5 to 8, the change to D6, or those to V9 and G7.
+A second reader, also a model, read 4 and the first changes for replays. It has not read 2, 5 to 9, the change to D6, or those to V9 and G7.
