@@ -86,9 +86,10 @@ async def test_a_crowd_with_bad_tokens_is_refused_after_one_read_and_no_record()
         assert (log.reads, log.entries) == (1, [])
 
 
-async def test_a_replaced_key_that_has_joined_again_is_not_refused(monkeypatch):
-    joins = [(invite(token), records.Join(token, "van", key)) for token, key in ("1a", "2b", "3a")]
-    monkeypatch.setattr(catch_up, "caller_key", lambda: "a")
+async def test_a_new_key_that_has_just_joined_is_not_refused_and_a_replaced_one_stays_so(monkeypatch):
+    joins = [(invite(token), records.Join(token, "van", key)) for token, key in ("1a", "2b", "3a", "4c")]
+    monkeypatch.setattr(catch_up, "caller_key", lambda: "c")
     async with following(LateLog([record for pair in joins for record in pair], heard=4)) as ledger:
+        assert ledger.state.devices["van"].keys == ("a", "b")
+        assert (await catch_up.LedgerCatchUp(ledger).enrolled("van")).keys == ("a", "b", "c")
         assert ledger.state.devices["van"].is_shut_out("a")
-        assert (await catch_up.LedgerCatchUp(ledger).enrolled("van")).keys == ("b", "a")
