@@ -17,7 +17,7 @@ from peft import LoraConfig, get_peft_model
 from transformers import AutoModelForCausalLM
 
 from benchmarks.speed.llama_shape import write_model
-from benchmarks.speed.step import ANSWER, PROMPT, RANK, flops_an_example, stepper
+from benchmarks.speed.step import ANSWER, PROMPT, RANK, flops_an_example, layout_of, stepper
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.gpu.engine import Gpu
@@ -63,7 +63,7 @@ def main(folder: Path, step: int, examples: int, steps: int, device: str) -> Non
         raise click.ClickException("PyTorch sees no GPU: install its CUDA build")
     base = BaseModel(write_model(folder))
     half = GpuHalf(Gpu(base, device), initial_adapter(base.config, RANK), cut=1, exact=False)
-    sides = {"ours": stepper(base, half, step // examples, examples), "peft": peft_step(base, device, step)}
+    sides = {"ours": stepper(base, half, step // examples, layout_of(examples)), "peft": peft_step(base, device, step)}
     warm_up_s = {name: round(seconds(side, 1)) for name, side in sides.items()}
     turns = [{name: step * (PROMPT + ANSWER) / seconds(side, steps) for name, side in sides.items()} for _ in range(3)]
     rates = {name: sorted(round(turn[name]) for turn in turns) for name in sides}

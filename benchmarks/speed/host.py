@@ -25,6 +25,7 @@ import click
 import numpy as np
 import psutil
 import uvloop
+from fleettune.split.hardware import Hardware
 
 from benchmarks.speed.llama_shape import CONFIG
 from benchmarks.speed.step import RANK, layout_of
@@ -34,7 +35,6 @@ from fleettune.model.base import BaseModel
 from fleettune.model.codec import Codec, encode, encode_activations, encode_flat
 from fleettune.model.heap import MANY_ARENAS, keep_freed_memory
 from fleettune.model.recipe import Recipe
-from fleettune.split.hardware import Hardware
 from fleettune.split.server import SplitServer
 from fleettune.split.settings import Settings
 from fleettune.store.context import Context

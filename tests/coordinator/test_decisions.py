@@ -136,9 +136,9 @@ def test_devices_that_claim_the_most_and_never_come_do_not_each_take_a_turn_at_a
 
 
 def test_like_legs_end_together_leave_no_scraps_and_lengthen_with_the_servers():
-    lengths = {legs.leg_examples(3000, 16, servers=8) for _ in range(100)}
+    lengths = {legs.leg_examples(3000, 16, cores=8) for _ in range(100)}
     assert len(lengths) == 1 and max(lengths) < 1500
-    assert legs.leg_examples(300, 16, servers=8) == 300 and legs.leg_examples(2500, 16, servers=1000) == 2500
+    assert legs.leg_examples(300, 16, cores=8) == 300 and legs.leg_examples(2500, 16, cores=1000) == 2500
 
 
 @pytest.mark.parametrize("claimed", [500, 10**4, 10**7])
@@ -146,7 +146,7 @@ def test_no_claim_and_no_abandoned_leg_takes_a_device_past_its_allowance(claimed
     pull = 0.0
     for _ in range(1000):
         share = legs.share_of(claimed, pull, allowance=4000)
-        pull += share.weight * min(legs.leg_examples(claimed, 16, servers=8), share.most_examples)
+        pull += share.weight * min(legs.leg_examples(claimed, 16, cores=8), share.most_examples)
         assert share.weight >= 0.01
     assert pull <= legs.ALLOWANCE_TIMES * 1000
     assert legs.leg_weight(3000, 0, allowance=4000) == legs.leg_weight(100, 2900, allowance=4000) == 1

@@ -6,12 +6,12 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 import torch
+from fleettune.split.compute_thread import ComputeThread
 
 from fleettune.model.batch import Batch
 from fleettune.model.codec import BadTensor, Codec
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
-from fleettune.split.compute_thread import ComputeThread
 from tests.model.test_gpu import base, batches_of, results  # noqa: F401
 from tests.support.models import random_adapter
 from tests.support.passes import error, exchange, pass_of

@@ -1,6 +1,7 @@
 """Many devices' passes in one product give what each would alone, and a sum in which each has a set length."""
 
 import math
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -8,7 +9,8 @@ import pytest
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import BadTensor, Codec, decode, encode, encode_flat
-from fleettune.model.server_half import ServerHalf, is_possible_gradient, longest_row
+from fleettune.model.config import ModelConfig
+from fleettune.model.server_half import ServerHalf, blank_adapter, is_possible_gradient, longest_row
 from tests.support.models import random_adapter, random_examples
 from tests.support.passes import error, exchange, flat, pass_of, true_gradient
 from tests.support.reference import Reference
@@ -23,6 +25,12 @@ EXAMPLES = [
 BATCHES = [Batch.of(EXAMPLES[0]), Batch.as_tree(EXAMPLES[1]), Batch.of(EXAMPLES[2])]
 WEIGHTS = [1.0, 0.5, 2.0]
 ARITHMETIC = pytest.mark.parametrize(("exact", "codec"), [(True, Codec.EXACT), (False, Codec.INT8)])
+
+
+@pytest.fixture(autouse=True, params=["small", "as if large"])
+def size(request, monkeypatch, tmp_path_factory):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.getbasetemp()))
+    monkeypatch.setattr(ModelConfig, "is_small", property(lambda _: request.param == "small"))
 
 
 def passes_in(codec, cut=1):
@@ -99,3 +107,35 @@ def test_loaded_weights_are_those_that_it_computes_with(exact, codec):
     for each in half, fresh:
         exchange(BASE, each, BATCHES, passes_in(codec), WEIGHTS)
     assert error(half.take_sum(), fresh.take_sum()) <= (0 if exact else 0.15)
+
+
+@ARITHMETIC
+def test_a_half_at_prepared_weights_follows_them_and_gives_the_bits_of_one_with_its_own(exact, codec):
+    template = ServerHalf(BASE, blank_adapter(BASE.config, RANK), 1, exact)
+    half = template.at(prepared_LP := np.zeros((BASE.config.layers - 1, template.prepared_floats), np.float32))
+    total = np.full_like(flat(VERSION, 1), np.nan)
+    for version in random_adapter(BASE.config, RANK, 1), VERSION:
+        for layer, parameters_N in enumerate(np.split(flat(version, 1), len(prepared_LP))):
+            template.prepare(layer, parameters_N, prepared_LP[layer])
+        half.refresh()
+        half.begin_sum(total)
+        own, work = ServerHalf(BASE, version, 1, exact), (BATCHES, passes_in(codec), WEIGHTS)
+        for _ in range(2):
+            assert exchange(BASE, half, *work) == exchange(BASE, own, *work)
+        assert np.array_equal(half.plain(total), own.take_sum())
+    half.begin_sum(total)
+    half.backward(half.forward(passes_in(codec), True)[1], [None] * 3, WEIGHTS)
+    assert not total.any()
+
+
+@pytest.mark.parametrize("exact", [True, False])
+def test_a_template_and_its_twin_hold_no_copy_of_the_weights(exact):
+    def template():
+        return ServerHalf(BASE, blank_adapter(BASE.config, 64), 1, exact)
+
+    template().at(prepared_LP := np.zeros((BASE.config.layers - 1, template().prepared_floats), np.float32))
+    tracemalloc.start()
+    template().at(prepared_LP)
+    _, peak = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak < prepared_LP.nbytes / 10

@@ -7,12 +7,12 @@ from types import SimpleNamespace
 import psutil
 import pytest
 import torch
+from fleettune.split.hardware import prepare
 
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.gpu import claim, engine
 from fleettune.model.recipe import Recipe
-from fleettune.split.hardware import prepare
 from fleettune.split.settings import Settings
 
 

@@ -12,10 +12,10 @@ from fleettune.model.recipe import Recipe
 from fleettune.split.pool import SlotPool
 from fleettune.split.settings import Settings
 from fleettune.split.slot import Exchange, Slot
-from fleettune.split.step import WorkerStep
+from fleettune.split.step import ServerStep
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.steps import Step
 from tests.support.light import CONFIG
+from tests.support.orders import a_step
 
 USUAL_S = 1.0
 OPEN = pytest.mark.xfail(strict=True, reason="a device is judged by its mean, and against seven others at least")
@@ -50,6 +50,6 @@ def test_devices_whose_speeds_merely_differ_stay_in_the_quick_lane():
 
 
 async def test_a_window_is_not_held_open_for_one_device_that_keeps_its_pass_back():
-    step = WorkerStep(Mock(), Mock(), Mock(), Step("c1", 1, 0, 1, 0, b"", True, window_s=32, patience_s=80))
+    step = ServerStep(Mock(), Mock(), Mock(), a_step(window_s=32, patience_s=80))
     step._taken, step._unserved = {Mock(): Mock() for _ in range(7)}, [Slot(pb.Ticket(leg=1))]
     assert not await asyncio.wait_for(step._wait_for_passes(), 24)

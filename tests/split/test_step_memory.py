@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from fleettune.split.compute_thread import ComputeThread
 
 from fleettune.model import footprint
 from fleettune.model.base import SMALL_MODEL, BaseModel
@@ -14,7 +15,6 @@ from fleettune.model.codec import Codec
 from fleettune.model.recipe import Recipe
 from fleettune.model.server_half import ServerHalf
 from fleettune.split import worker
-from fleettune.split.compute_thread import ComputeThread
 from fleettune.split.pool import SlotPool
 from fleettune.split.settings import Settings
 from fleettune.split.step import WorkerStep

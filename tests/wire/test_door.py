@@ -14,9 +14,10 @@ from fleettune.wire.identity import Authority
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.serving import Limits, serving
-from fleettune.wire.steps import Step, Sum, Worker
+from fleettune.wire.steps import Callee, Outcome, Step
 from fleettune.wire.tree import Tree, serving_steps
 from tests.support.light import Light, framed
+from tests.support.orders import a_share
 from tests.support.store import reserve_ports, running_trio
 
 PLACES = 8
@@ -133,15 +134,15 @@ async def count_greeted(port: int, callers: int, *knock: str) -> int:
 
 
 async def test_a_peer_port_shakes_hands_with_few_strangers_at_once_and_still_serves_its_peers(authority, port):
-    async def work(_: Step) -> Sum:
-        return Sum(workers=1)
+    async def work(_: Step) -> Outcome:
+        return Outcome(done=[1])
 
-    workers, step = [Worker("split-1", f"127.0.0.1:{port}", [])], Step("c1", 1, 0, 1, 0, bytes(3 << 20), True, 1, 1)
+    workers, step = [Callee("split-1", f"127.0.0.1:{port}", [])], a_share(bytes(3 << 20))
     async with serving_steps(workers[0].address, authority.issue("split", "split-1"), work):
         tree = Tree(authority.issue("aggregator", "owner"))
-        assert await tree.gather(step, workers) == [Sum(workers=1)]
+        assert await tree.gather(step, workers) == [Outcome(done=[1])]
         assert await count_greeted(port, 300) < 300
-        assert await tree.gather(step, workers) == [Sum(workers=1)]
+        assert await tree.gather(step, workers) == [Outcome(done=[1])]
 
 
 async def test_a_gate_shakes_hands_with_few_strangers_at_once(tmp_path):

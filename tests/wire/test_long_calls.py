@@ -11,31 +11,32 @@ from fleettune.store.layout import Address
 from fleettune.store.link import Link
 from fleettune.wire import tree
 from fleettune.wire.identity import Authority
-from fleettune.wire.steps import Step, Sum, Worker
+from fleettune.wire.steps import Callee, Outcome, Step
+from tests.support.orders import a_step
 from tests.support.store import reserve_ports
 
 
 async def test_a_channel_is_not_closed_under_a_call(tmp_path, monkeypatch):
     authority, began, may_end = Authority.create(tmp_path / "keys"), asyncio.Event(), asyncio.Event()
 
-    async def work(step: Step) -> Sum:
+    async def work(step: Step) -> Outcome:
         if step.lane:
             began.set()
             await may_end.wait()
-        return Sum(workers=1)
+        return Outcome(done=[1])
 
     with ExitStack() as claims:
-        workers = [Worker("split-1", f"127.0.0.1:{reserve_ports(claims)}", [])]
+        workers = [Callee("split-1", f"127.0.0.1:{reserve_ports(claims)}", [])]
         async with tree.serving_steps(workers[0].address, authority.issue("split", "split-1"), work):
             caller = tree.Tree(authority.issue("aggregator", "owner"))
-            long = asyncio.create_task(caller.gather(Step("c1", 1, 1, 1, 0, b"", True, 600, 600), workers))
+            long = asyncio.create_task(caller.gather(a_step(lane=1, number=1, window_s=600, patience_s=600), workers))
             await began.wait()
-            await caller.gather(Step("c1", 1, 0, 2, 0, b"", True, 0, 0), workers)
+            await caller.gather(a_step(lane=0, number=2, window_s=0, patience_s=0), workers)
             monkeypatch.setattr(tree, "IDLE_S", -tree.HUNG_S - 1)
-            await caller.gather(Step("c1", 1, 0, 3, 0, b"", True, 0, 0), [])
+            await caller.gather(a_step(lane=0, number=3, window_s=0, patience_s=0), [])
             may_end.set()
             await asyncio.wait([long])
-    assert not long.cancelled() and long.result()[0].workers == 1
+    assert not long.cancelled() and long.result()[0].done == [1]
 
 
 async def test_a_duty_that_is_cancelled_from_within_takes_its_server_down():

@@ -5,8 +5,9 @@ from contextlib import ExitStack
 import pytest
 
 from fleettune.wire.identity import Authority
-from fleettune.wire.steps import Step, Sum, Worker
+from fleettune.wire.steps import Callee, Outcome, Step
 from fleettune.wire.tree import Tree, serving_steps
+from tests.support.orders import a_step
 from tests.support.store import reserve_ports
 
 
@@ -20,11 +21,11 @@ def address():
 async def test_only_aggregators_and_split_servers_may_call_a_step(tmp_path, address, role, heard):
     authority, steps = Authority.create(tmp_path / "keys"), []
 
-    async def work(step: Step) -> Sum:
+    async def work(step: Step) -> Outcome:
         steps.append(step)
-        return Sum(workers=1)
+        return Outcome(done=[1])
 
     async with serving_steps(address, authority.issue("split", "split-1"), work):
-        step = Step("c1", 1, 0, 1, 0, b"", True, 1, 1)
-        [total] = await Tree(authority.issue(role, "caller")).gather(step, [Worker("split-1", address, [])])
-    assert total.workers == len(steps) == heard
+        step = a_step(lane=0, number=1, window_s=1, patience_s=1)
+        [total] = await Tree(authority.issue(role, "caller")).gather(step, [Callee("split-1", address, [])])
+    assert len(total.done) == len(steps) == heard

@@ -3,20 +3,20 @@
 import random
 from collections.abc import Iterator
 
-from fleettune.wire.steps import Worker
+from fleettune.wire.steps import Callee
 from fleettune.wire.tree import FAN_OUT, branches
 
 
 def calls(places: list[int]) -> list[tuple[str, str, int]]:
     """Who calls whom, and how far down the tree."""
 
-    def below(caller: str, workers: list[Worker], depth: int) -> Iterator[tuple[str, str, int]]:
+    def below(caller: str, workers: list[Callee], depth: int) -> Iterator[tuple[str, str, int]]:
         assert len(branches(workers)) <= FAN_OUT
         for head, *rest in branches(workers):
             yield caller, head.name, depth
             yield from below(head.name, rest, depth + 1)
 
-    return list(below("owner", [Worker(str(place), "", [], place) for place in places], 1))
+    return list(below("owner", [Callee(str(place), "", [], place) for place in places], 1))
 
 
 def test_every_worker_is_called_once_and_a_thousand_are_four_deep():

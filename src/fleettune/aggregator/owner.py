@@ -15,9 +15,10 @@ import numpy as np
 
 from fleettune.aggregator import saved_replica
 from fleettune.aggregator.cadence import Cadence
+from fleettune.aggregator.holders import Workers
 from fleettune.aggregator.intake import MAX_WAITING, Intake
 from fleettune.aggregator.merge import Merge
-from fleettune.aggregator.stepper import Snapshot, Stepper, Workers
+from fleettune.aggregator.stepper import Snapshot, Stepper
 from fleettune.aggregator.updates import UpdateCache, in_turn
 from fleettune.ledger import records
 from fleettune.ledger.state import Saved, State
@@ -92,8 +93,8 @@ class Owner:
         self.stepper: Stepper | None = None
         """That of its present replica."""
         self._unreadable_until: dict[int, float] = {}
-        self._optimizers: dict[int, tuple[Muon, Muon]] = {}
-        """The replica's and the merge's, by the head's lineage. They outlast a round, and are never stored."""
+        self._optimizers: dict[int, Muon] = {}
+        """The merge's, by the head's lineage. It outlasts a round, and is never stored."""
 
     async def run(self) -> None:
         """Ends with its term, whether or not it is cancelled."""
@@ -120,18 +121,23 @@ class Owner:
 
         def is_current() -> bool:
             is_same_round = (state.round.number, state.round.open, cluster.ended, cluster.term) == began_in
-            return is_same_round and cluster.head.generation == draft.parent
+            return is_same_round and cluster.head.generation == draft.parent and not draft.stepper.is_lost
 
         is_training, self.stepper = state.round.open and not cluster.ended, draft.stepper
         async with running(draft.stepper.run()) if is_training else nullcontext():
             while is_current() and (is_training or state.is_unfinished(cluster)):
                 has_stacked_all = await self._stack_pending(draft)
-                if self._is_due(draft, is_training, has_stacked_all) and is_current():
-                    if not await self._publish(draft, await draft.stepper.snapshot()):
+                is_moving = draft.stepper.holders.are_leaving
+                if self._is_due(draft, is_training and not is_moving, has_stacked_all or is_moving) and is_current():
+                    if not ((snapshot := await draft.stepper.snapshot()) and await self._publish(draft, snapshot)):
                         break
                     if not self._waiting:  # faulting the pages in again would double the next version's time
                         return_freed_memory()
+                if is_moving:
+                    break
                 await asyncio.sleep(0.05)
+        if draft.stepper.is_lost:
+            log.warning("cluster %s: beginning again, since a worker that held its layers is lost", self._name)
         if is_training and state.round.merging_in > night:
             await draft.stepper.end_legs(night)
 
@@ -144,8 +150,8 @@ class Owner:
         replica = await asyncio.to_thread(Replica, config, version, recipe.cut, head.tokens, recipe.rate)
         merge = await asyncio.to_thread(Merge, config, of_layers(version, range(recipe.cut)))
         await saved_replica.resume(replica, context.store, head, night)
-        replica.optimizer, merge.optimizer = self._optimizers.get(head.lineage, (replica.optimizer, merge.optimizer))
-        self._optimizers = {head.lineage: (replica.optimizer, merge.optimizer)}
+        merge.optimizer = self._optimizers.get(head.lineage, merge.optimizer)
+        self._optimizers = {head.lineage: merge.optimizer}
 
         def prepare() -> Draft:
             stepper = Stepper(state, self._name, number, replica, self._workers)

@@ -7,10 +7,10 @@ from contextlib import suppress
 from typing import NoReturn
 
 from fleettune.aggregator.cadence import Cadence
+from fleettune.aggregator.holders import Workers
 from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES, Intake
 from fleettune.aggregator.owner import Owner
 from fleettune.aggregator.settings import Settings
-from fleettune.aggregator.stepper import Workers
 from fleettune.aggregator.sweep import sweep
 from fleettune.aggregator.takeover import Standby
 from fleettune.aggregator.updates import UpdateCache, updates_thread

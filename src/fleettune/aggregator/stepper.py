@@ -1,4 +1,4 @@
-"""Steps a cluster's one replica: sends its weights to the split servers, and applies the sum of their gradients.
+"""Steps a cluster's one replica: decides which passes make each step, and has the workers take it.
 
 The ledger says which legs there are and where, so it also says who the workers are. A step counts for the workers whose
 sum arrived. The others learn that from the next step, and have their devices take those passes again. A step stays
@@ -9,43 +9,33 @@ import asyncio
 import itertools
 import math
 import time
-import zlib
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import suppress
+from copy import copy
 from dataclasses import dataclass, field
 from functools import partial
 from statistics import median_low
 from typing import NamedTuple, NoReturn
 
 from fleettune.aggregator import lanes, quorum
+from fleettune.aggregator.holders import Collected, Holders, ReplicaLost, Workers
 from fleettune.ledger.allowance import LEAST_WEIGHT, overdraws
 from fleettune.ledger.records import Assignment, Lead, LegSteps, SlowStep
 from fleettune.ledger.state import Leg, State
-from fleettune.model.arrays import Adapter, Floats
-from fleettune.model.codec import Codec, encode_flat
-from fleettune.model.heap import return_freed_memory
+from fleettune.model.arrays import Adapter
+from fleettune.model.codec import Codec
 from fleettune.model.muon import flatten
 from fleettune.model.probe import flat_probe
 from fleettune.model.recipe import MIXED_DEVICES
-from fleettune.model.replica import Checkpoint, Replica
+from fleettune.model.replica import Checkpoint, Move, Replica
 from fleettune.store.context import running
-from fleettune.store.presence import Roster
 from fleettune.store.receipts import Wait
 from fleettune.wire import steps
-from fleettune.wire.steps import CountedPass, LegProgress, Step
-from fleettune.wire.tree import Tree
+from fleettune.wire.steps import Callee, CountedPass, LegProgress, Step
 
 IDLE_S = 0.05
 ROLL_CALL_S = 3.0
-
-
-class Workers(NamedTuple):
-    """The split servers that are alive, and the way to call them."""
-
-    roster: Roster
-    tree: Tree
-    is_store_in_reach: Callable[[], bool] = lambda: True
 
 
 @dataclass(eq=False)
@@ -57,6 +47,7 @@ class SteppingLeg:
     """Those in these passes."""
     is_slow: bool = False
     called_at: float = 0.0
+    worker: int = 0
 
     def tokens_for(self, counted: CountedPass) -> float:
         """A step's length goes by its tokens, so they come from nothing that the device can inflate."""
@@ -64,17 +55,17 @@ class SteppingLeg:
 
 
 class Fork(NamedTuple):
+    """The cluster's replica when a slow lane's was made from it: its schedule, and how many changes it had had."""
+
     replica: Replica
     weights: int
-    """How many changes the cluster's replica had had."""
-    parameters: bytes
 
 
 @dataclass
 class Gathered:
-    """Passes at the same weights, each with its step's number, and the sum of their gradients."""
+    """Passes at the same weights, each with its step's number. The workers have their sum."""
 
-    gradient: Floats | None = None
+    sum: int = 0
     passes: list[tuple[SteppingLeg, CountedPass, int]] = field(default_factory=list)
 
     @property
@@ -85,11 +76,11 @@ class Gathered:
     def assignments(self) -> list[Assignment]:
         return [each.leg.assignment for each, _, _ in self.passes]
 
-    def drop(self) -> None:
+    def drop(self, but: Container[int] = ()) -> None:
         """As a sum that is lost: its devices take those passes again."""
         for each, _, _ in self.passes:
-            each.counted -= 1
-        self.gradient, self.passes = None, []
+            each.counted -= each.leg.number not in but
+        self.passes = [each for each in self.passes if each[1].leg in but]
 
 
 @dataclass
@@ -100,8 +91,6 @@ class Lane:
     """Its open step."""
     beside: dict[str, Assignment] = field(default_factory=dict)
     """The devices whose passes on other lanes are company for its next step. Each such pass serves it once."""
-    delivered: tuple[int, set[str]] = field(default_factory=lambda: (0, set()))
-    """Its latest weights, and the workers that are known to have them."""
     fork: Fork | None = None
     """A slow lane's own replica."""
 
@@ -125,9 +114,12 @@ class Stepper:
         self.is_refused = False
         """Whether the store has failed to take the latest version."""
         self._state, self._cluster, self._replica, self._workers = state, cluster, replica, workers
+        self.is_lost = False
+        """Whether a holder has failed, so that the cluster must begin again from its last version."""
+        lineage = state.clusters[cluster].head.lineage
+        self.holders = Holders(replica, workers, cluster=cluster, number=number, lineage=lineage)
         self._lanes = [Lane(number) for number in range(lanes.LAST_LANE + 1)]
         self._latest_leg = state.round.opened_in
-        self._numbers = itertools.count(1)
         self._open = asyncio.Lock()
         """Held while lane 0 has a step open, and by a slow lane that moves the weights."""
         self._fixed = asyncio.Lock()
@@ -137,7 +129,6 @@ class Stepper:
         self._settled = Counter[str]()
         """For each device, the number through which it has given up its legs."""
         self._to_tell: asyncio.Queue[Container[int]] = asyncio.Queue()
-        self._is_exact, self._weights, self._parameters = False, 0, b""
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
         self._slow_steps: list[SlowStep] = []
         self._turns: list[list[int]] = []
@@ -189,13 +180,12 @@ class Stepper:
 
     async def run(self) -> None:
         """A bare task group, once cancelled, would leave the replica in a cycle of references (Python 3.11)."""
-        async with running(
-            self._run_usual_lane(),
-            *map(self._run_slow_lane, self._lanes[1:]),
-            self._call_rolls(),
-            self._tell_of_versions(),
-        ):
-            await asyncio.Future()
+        lanes = self._run_usual_lane(), *map(self._run_slow_lane, self._lanes[1:])
+        try:
+            async with running(*lanes, self._call_rolls(), self._tell_of_versions()):
+                await asyncio.Future()
+        except* ReplicaLost:
+            self.is_lost = True
 
     async def end_legs(self, night: int) -> None:
         """Once that round has closed, lets its legs have receipts for all their passes that are stored."""
@@ -204,10 +194,14 @@ class Stepper:
             async with asyncio.timeout(ROLL_CALL_S):
                 await self._call_roll(legs, is_last=True)
 
-    async def snapshot(self) -> Snapshot:
-        """The weights to publish, with exactly the passes that have moved them since the last snapshot."""
+    async def snapshot(self) -> Snapshot | None:
+        """The weights to publish, with exactly the passes that have moved them since the last. None if it is lost."""
         async with self._fixed:
-            return await asyncio.to_thread(self._take_snapshot)
+            try:
+                await self.holders.read()
+            except ReplicaLost:
+                self.is_lost = True
+            return None if self.is_lost else await asyncio.to_thread(self._take_snapshot)
 
     def _take_snapshot(self) -> Snapshot:
         replica, legs, slow_steps = self._replica, [*map(_leg_steps, self._unstored.items())], self._slow_steps
@@ -233,10 +227,10 @@ class Stepper:
         while True:
             async with self._open:
                 started, waited_s = time.monotonic(), await self._fill_step(lane)
-                if has_stepped := bool(lane.gathered.passes):
-                    await self._take_step(lane, self._replica.step)
+                if collected := await self._collect(lane):
+                    await self._take_step(lane, collected, self._replica.plan_step)
                     self._overheads_s.append(time.monotonic() - started - waited_s)
-            if not has_stepped:
+            if not collected:
                 await asyncio.sleep(IDLE_S)
 
     async def _fill_step(self, lane: Lane) -> float:
@@ -287,12 +281,36 @@ class Stepper:
             self._straggling_s = lanes.straggling_s(self._turnarounds_s.values(), self._usual_s)
             self._judge_at = began + 100 * (time.monotonic() - began)
 
-    async def _take_step(self, lane: Lane, step: Callable[[Floats, float], None]) -> None:
+    async def _collect(self, lane: Lane) -> Collected | None:
+        """Closes the lane's open step. Without the passes that its workers have lost it must still be mixed."""
+        gathered, beside, passes = lane.gathered, self._beside(lane), defaultdict(list)
+        for each, counted, number in gathered.passes:
+            passes[each.worker].append((counted.leg, number))
+        if passes:
+            collected = await self.holders.collect(lane.number, gathered.sum, passes)
+            gathered.drop(but=collected.legs)
+            if gathered.passes and quorum.is_mixed(gathered.assignments, beside):
+                return collected
+        gathered.drop()
+        return None
+
+    async def _take_step(self, lane: Lane, collected: Collected, plan: Callable[[float], Move]) -> None:
+        passes = lane.gathered.passes
         async with self._fixed:
-            self._turns.append(turns := sorted({number for _, _, number in lane.gathered.passes}))
+            self._turns.append(turns := sorted({number for _, _, number in passes}))
             if lane.fork:
-                self._slow_steps += [SlowStep(number, lane.fork.weights, self._weights) for number in turns]
-            await self._move(step, lane.gathered)
+                self._slow_steps += [SlowStep(number, lane.fork.weights, self.holders.weights) for number in turns]
+            for each, counted, number in passes:
+                self._unstored[each].append((counted, number))
+                self._pulls[each.leg.assignment.device] += each.leg.assignment.weight * counted.examples
+                each.examples += counted.examples
+            if collected.has_gradient and (tokens := sum(each.tokens_for(counted) for each, counted, _ in passes)):
+                self._had_gradient = True
+                try:
+                    await self.holders.apply(lane.number, collected, plan(tokens))
+                except BaseException:  # it may have been taken in part, so no snapshot may follow
+                    self.is_lost = True
+                    raise
         lane.gathered, lane.beside = Gathered(), {}
 
     async def _run_slow_lane(self, lane: Lane) -> NoReturn:
@@ -303,23 +321,23 @@ class Stepper:
                 continue
             if lane.fork:
                 lane.fork, lane.beside = None, {}
-                return_freed_memory()
             await asyncio.sleep(IDLE_S)
 
     async def _take_slow_step(self, lane: Lane) -> None:
         """By a replica of the lane's own, which begins as a copy of the cluster's."""
-        if lane.fork is None or lane.fork.weights != self._weights:
+        if lane.fork is None or lane.fork.weights != self.holders.weights:
             async with self._fixed:
-                lane.fork = Fork(await asyncio.to_thread(self._replica.fork), self._weights, self._parameters)
+                await self.holders.fork(lane.number)
+                lane.fork = Fork(copy(self._replica), self.holders.weights)
         await self._fill_step(lane)
-        if not lane.gathered.passes:
+        if not (collected := await self._collect(lane)):
             return await asyncio.sleep(IDLE_S)
         self._lanes[0].beside |= {each.device: each for each in lane.gathered.assignments}
         async with self._open:
             self._lanes[0].beside = {}  # they were company only for the step that was open
-            if self._weights - lane.fork.weights > lanes.MOST_AGE:
+            if self.holders.weights - lane.fork.weights > lanes.MOST_AGE:
                 return lane.gathered.drop()
-            await self._take_step(lane, partial(self._replica.add_slow_step, slow=lane.fork.replica))
+            await self._take_step(lane, collected, partial(self._replica.plan_slow_step, slow=lane.fork.replica))
 
     async def _call_rolls(self) -> NoReturn:
         """Keeps legs alive while their step is long in ending: on any worker, for its quorum or in the optimizer."""
@@ -346,9 +364,8 @@ class Stepper:
 
     async def _call_roll(self, legs: Iterable[SteppingLeg], is_last: bool = False) -> None:
         going_on = {each.leg.number: each for each in legs if is_last or each.leg.number in self._state.legs}
-        if workers := self._workers_of(0, going_on):
-            roll_call = Step(self._cluster, self.id, 0, 0, 0, b"", False, 0, 0, is_roll_call=True, is_last=is_last)
-            await self._workers.tree.gather(roll_call, workers)
+        if callees := self._callees_of(going_on):
+            await self._workers.tree.gather(Step(**self.holders.heading(), is_roll_call=True, is_last=is_last), callees)
 
     def _admit_new_legs(self) -> None:
         """The ledger keeps its legs in the order of their numbers."""
@@ -357,9 +374,8 @@ class Stepper:
         self._latest_leg = max([self._latest_leg, *new])
         for leg in (legs[number] for number in new if legs[number].assignment.cluster == self._cluster):
             self._place(SteppingLeg(leg, leg.stored_steps, leg.stored_examples))
-            if not self._parameters:
-                self._is_exact = leg.assignment.plan.codec == Codec.EXACT
-                self._parameters = encode_flat(self._replica.parameters, self._is_exact)
+            if self.holders.is_exact is None:
+                self.holders.is_exact = leg.assignment.plan.codec == Codec.EXACT
 
     def _sort_again(self, lane: Lane) -> None:
         """Moves legs to other lanes. Those in the open step stay, so a leg's stored passes are always its first."""
@@ -384,26 +400,21 @@ class Stepper:
         """One call of the lane's workers. Returns the time that was not overhead."""
         stepping, started = gathered.legs, time.monotonic()
         legs = {number: each for number, each in lane.legs.items() if each not in stepping}
-        workers = self._workers_of(lane.number, legs)
+        callees, weights = self._callees_of(legs), (lane.fork or self.holders).weights
         for each in legs.values():
             each.called_at = started
-        _, weights, parameters = lane.fork or (None, self._weights, self._parameters)
-        had = lane.delivered[1] if lane.delivered[0] == weights else set()
-        audience = {worker.name for worker in workers}
+        workers = {legs[callee.legs[0].leg].worker for callee in callees}
+        await self.holders.supply(lane.number, weights, workers)
+        heading = self.holders.heading(lane.number, weights)
+        gathered.sum = gathered.sum if gathered.passes else heading["number"]
         step = Step(
-            self._cluster,
-            self.id,
-            lane.number,
-            next(self._numbers),
-            weights,
-            b"" if audience <= had else parameters,
-            self._is_exact,
-            lanes.window_s(lane.number, self._usual_s, median_low(self._overheads_s)),
-            lanes.patience_s(lane.number, self._usual_s),
+            **heading,
+            sum=gathered.sum,
+            window_s=lanes.window_s(lane.number, self._usual_s, median_low(self._overheads_s)),
+            patience_s=lanes.patience_s(lane.number, self._usual_s),
         )
-        sums = await self._workers.tree.gather(step, workers)
-        total, gathered.gradient = steps.add_up(sums, gathered.gradient, step.exact)
-        lane.delivered = weights, had | audience if total.workers == len(workers) else set()
+        total = steps.combined(await self._workers.tree.gather(step, callees))
+        self.holders.doubt(lane.number, workers.difference(total.done))
         for counted in total.passes:
             legs[counted.leg].counted += 1
             if legs[counted.leg].leg.assignment.is_replay:  # it adds nothing, so it is no company and waits for none
@@ -416,39 +427,29 @@ class Stepper:
         self._turnarounds_s |= {legs[number].leg.assignment.device: s for number, s in total.turnarounds_s.items()}
         return total.seconds if total.passes else time.monotonic() - started
 
-    def _workers_of(self, lane: int, legs: dict[int, SteppingLeg]) -> list[steps.Worker]:
-        """Each cluster's list begins elsewhere, so that the same few servers do not pass on every step.
-
-        There are none while no step could be stored. The legs then end, and their devices try elsewhere.
-        """
+    def _callees_of(self, legs: dict[int, SteppingLeg]) -> list[Callee]:
+        """There are none while no step could be stored. The legs then end, and their devices try elsewhere."""
         if self.is_refused or not self._workers.is_store_in_reach():
             return []
-        by_server = defaultdict(list)
-        for number, each in legs.items():
-            assignment = each.leg.assignment
-            by_server[assignment.server, assignment.server_boot].append(
-                LegProgress(number, each.counted, each.leg.stored_steps)
-            )
+        by_server, named = defaultdict(list), Counter[int]()
+        for each in legs.values():
+            by_server[each.leg.assignment.server, each.leg.assignment.server_boot].append(each)
         alive = self._workers.roster.alive() if by_server else []
-        first = zlib.crc32(f"{self._cluster} {lane}".encode()) % max(len(alive), 1)
+        for server in alive:
+            for each in by_server[server.name, server.boot]:
+                each.worker = server.worker
+                named[server.worker] += 1
         return [
-            steps.Worker(server.name, server.peer_address, own, place)
-            for place, server in enumerate(alive[first:] + alive[:first])
-            if (own := by_server.get((server.name, server.boot)))
+            Callee(
+                name=server.name,
+                address=server.peer_address,
+                legs=[LegProgress(each.leg.number, each.counted, each.leg.stored_steps) for each in own],
+                place=place,
+                expected=named[server.worker],
+            )
+            for place, server in enumerate(alive)
+            if (own := by_server[server.name, server.boot])
         ]
-
-    async def _move(self, step: Callable[[Floats, float], None], gathered: Gathered) -> None:
-        def move(gradient: Floats) -> bytes:
-            step(gradient, sum(each.tokens_for(counted) for each, counted, _ in gathered.passes))
-            return encode_flat(self._replica.parameters, self._is_exact)
-
-        for each, counted, number in gathered.passes:
-            self._unstored[each].append((counted, number))
-            self._pulls[each.leg.assignment.device] += each.leg.assignment.weight * counted.examples
-            each.examples += counted.examples
-        if gathered.gradient is not None and gathered.gradient.any():
-            self._had_gradient = True
-            self._parameters, self._weights = await asyncio.to_thread(move, gathered.gradient), self._weights + 1
 
 
 def _lead_probe(replica: Replica, published: Adapter) -> list[float]:

@@ -40,6 +40,10 @@ class FleetView:
     def slots(self) -> int:
         return sum(server.slots for server in self.servers)
 
+    @property
+    def cores(self) -> int:
+        return sum(server.cores for server in self.servers)
+
     def fit_servers(self) -> list[Member]:
         return [server for server in self.split_servers.serving() if server.accepts(self.sizes)]
 

@@ -35,6 +35,10 @@ class Layer:
         """Uses up the graph, hands over its factors' gradients, and returns the input's."""
         return self._attend_gradient(graph, self._mlp_gradient(graph, gradient_TD, into), into)
 
+    def use(self, prepared: dict[str, list[Floats]]) -> None:
+        for name, parts in prepared.items():
+            self._projections[name].use(parts)
+
     def forget_factors(self) -> None:
         for projection in self._projections.values():
             projection.forget()

@@ -5,6 +5,7 @@ blocks, and a few blocks are refreshed in each step, so that no step takes much 
 """
 
 from copy import copy
+from functools import cached_property
 
 import numpy as np
 
@@ -42,8 +43,28 @@ class Muon:
         self._rank, self._ends = shapes[0][0], np.cumsum([rank * width for rank, width in shapes])[:-1]
         widest = SMALL_BLOCK if self._layers * sum(width for _, width in shapes) > MANY_COLUMNS else BLOCK
         blocks = {width: max(size for size in range(1, widest + 1) if width % size == 0) for _, width in shapes}
-        self._factors = [_Whitener(self._layers, rank, width, blocks[width]) for rank, width in shapes]
-        self.steps = 0
+        self._blocks = [(width, blocks[width]) for _, width in shapes]
+        self._sizes = [self._rank**2 + width * block for width, block in self._blocks]
+        self.state_floats = sum(self._sizes)
+        """The size of one layer's covariances, and also of their roots."""
+        self.layer_floats = sum(rank * width for rank, width in shapes)
+        self.steps = self._first = 0
+
+    def over(self, roots_LS: Floats, covariances_LS: Floats, first: int, steps: int) -> "Muon":
+        """One for only some layers, from the `first`, whose state is in that memory and has seen so many steps."""
+        part = copy(self)
+        part._state, part._first, part.steps = (roots_LS, covariances_LS), first, steps
+        vars(part).pop("_factors", None)
+        return part
+
+    def forget(self) -> None:
+        """Sets the state to that of no correlations."""
+        identities = (
+            part.ravel()
+            for width, block in self._blocks
+            for part in (np.eye(self._rank), np.tile(np.eye(block), (width // block, 1)))
+        )
+        self._state[0][:] = self._state[1][:] = np.concatenate([*identities])
 
     def observe(self, gradient: Floats) -> None:
         """Learns the gradients' correlations."""
@@ -51,7 +72,7 @@ class Muon:
         blend = max(1 - DECAY, 1 / (self.steps + 1))
         for index, (factor, gradient_LRW) in enumerate(zip(self._factors, self._split(gradient), strict=True)):
             factor.observe(gradient_LRW, blend)
-            turn = (self.steps + index * self._layers) % REFRESH_STEPS
+            turn = (self.steps + index * self._layers - self._first) % REFRESH_STEPS
             factor.refresh(slice(turn, None, REFRESH_STEPS))
 
     def direction(self, gradient: Floats) -> Floats:
@@ -62,24 +83,37 @@ class Muon:
 
     def copy(self) -> "Muon":
         """One that gives the directions that this gives now. It cannot observe."""
-        frozen = copy(self)
-        frozen._factors = [factor.copy() for factor in self._factors]
-        return frozen
+        return self.over(self._state[0].copy(), self._state[1][:0], self._first, self.steps)
+
+    @cached_property
+    def _state(self) -> tuple[Floats, Floats]:
+        roots_LS, covariances_LS = np.empty((2, self._layers, self.state_floats), np.float32)
+        self.over(roots_LS, covariances_LS, 0, 0).forget()
+        return roots_LS, covariances_LS
+
+    @cached_property
+    def _factors(self) -> list["_Whitener"]:
+        roots, covariances = (np.split(x_LS, np.cumsum(self._sizes)[:-1], axis=1) for x_LS in self._state)
+        return [
+            _Whitener(self._rank, *sizes, *own) for sizes, *own in zip(self._blocks, roots, covariances, strict=True)
+        ]
 
     def _split(self, flat: Floats) -> list[Floats]:
-        parts = np.split(flat.reshape(self._layers, -1), self._ends, axis=1)
-        return [part.reshape(self._layers, self._rank, -1) for part in parts]
+        parts = np.split(flat.reshape(layers := len(self._state[0]), -1), self._ends, axis=1)
+        return [part.reshape(layers, self._rank, -1) for part in parts]
 
 
 class _Whitener:
-    """One factor of every layer: the covariance of its gradient's rows, and of each block of its columns."""
+    """One factor of some layers: the covariance of its gradient's rows, and of each block of its columns."""
 
-    def __init__(self, layers: int, rank: int, width: int, block: int) -> None:
-        note_progress()
+    def __init__(self, rank: int, width: int, block: int, roots_LS: Floats, covariances_LS: Floats) -> None:
+        def sides(x_LS: Floats) -> tuple[Floats, Floats]:
+            rows, columns = x_LS[:, : rank * rank], x_LS[:, rank * rank :]
+            return rows.reshape(len(x_LS), rank, rank), columns.reshape(len(x_LS), width // block, block, block)
+
         self._block = block
-        self._rows_LRR, self._row_root_LRR = np.tile(np.eye(rank, dtype=np.float32), (2, layers, 1, 1))
-        shape = 2, layers, width // block, 1, 1
-        self._columns_LNBB, self._column_root_LNBB = np.tile(np.eye(block, dtype=np.float32), shape)
+        self._rows_LRR, self._columns_LNBB = sides(covariances_LS)
+        self._row_root_LRR, self._column_root_LNBB = sides(roots_LS)
 
     def observe(self, gradient_LRW: Floats, blend: float) -> None:
         """Each side is measured with the other whitened, as in KL-Shampoo."""
@@ -100,12 +134,6 @@ class _Whitener:
         root_LRR, white_LRW = self._row_root_LRR, self._whiten_columns(gradient_LRW)
         turn_LRR = _orthogonalizer(root_LRR @ (white_LRW @ gradient_LRW.mT) @ root_LRR)
         return _normalized(root_LRR @ turn_LRR @ root_LRR @ white_LRW)
-
-    def copy(self) -> "_Whitener":
-        frozen = copy(self)
-        frozen._row_root_LRR, frozen._column_root_LNBB = self._row_root_LRR.copy(), self._column_root_LNBB.copy()
-        del frozen._rows_LRR, frozen._columns_LNBB
-        return frozen
 
     def _whiten_columns(self, x_LRW: Floats) -> Floats:
         white_LRW = np.empty(x_LRW.shape, np.float32)

@@ -21,9 +21,13 @@ def probe(adapter: Adapter) -> np.ndarray:
     return total_SS.ravel()
 
 
-def flat_probe(values: Floats) -> np.ndarray:
-    """`FLAT_SIZE` sums of the factors' own values, laid end to end. So the probes of steps add up."""
-    return values[: len(values) - len(values) % FLAT_SIZE].reshape(FLAT_SIZE, -1).sum(axis=1, dtype=np.float64)
+def flat_probe(values: Floats, first: int = 0, whole: int = 0) -> np.ndarray:
+    """`FLAT_SIZE` sums of the factors' own values, laid end to end. So the probes of steps add up.
+
+    So do those of parts: these values may begin at the `first` of a `whole` that has so many.
+    """
+    ends = np.maximum((whole or len(values)) // FLAT_SIZE * np.arange(1, FLAT_SIZE + 1) - first, 0)
+    return np.array([part.sum(dtype=np.float64) for part in np.split(values, ends)[:FLAT_SIZE]])
 
 
 @cache

@@ -1,6 +1,6 @@
 """An adapted matrix: the frozen weight, and the adapter's directions, of which the first are trained."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -58,6 +58,10 @@ class Projection:
     def backward_to_factors(self, saved: Saved, gradient: Operand, into: Sink) -> None:
         """The backward pass for an input that needs no gradient."""
         into(self._key, Outer(self._run.thin(gradient, self._trained.b_RO), saved.x), Outer(saved.thin_TR, gradient))
+
+    def use(self, parts: Sequence[Floats]) -> None:
+        """From now on it computes with whatever `Kernels.prepare` has written there."""
+        self._kept = dict(zip((False, True), self._run.prepared(self._weight, parts), strict=True))
 
     def forget(self) -> None:
         """Drops what was derived from the factors, once they have changed."""

@@ -43,13 +43,43 @@ class Checkpoint(NamedTuple):
     lead: Floats | float = 0.0
 
 
+class Move(NamedTuple):
+    """All of a step that is the same for every layer. Given this, each layer can be stepped apart, anywhere."""
+
+    length: float
+    at_once: float
+    """The share of the change that enters the mean now."""
+    forgetting: float
+    is_slow: bool
+    """A slow lane's step has no momentum, and teaches the optimizer nothing."""
+
+    def change(self, gradient: Floats, optimizer: Muon, momentum: Floats) -> Floats:
+        if not self.is_slow:
+            optimizer.observe(gradient)
+            momentum *= MOMENTUM
+            momentum += gradient
+            gradient = gradient + MOMENTUM * momentum
+        change = optimizer.direction(gradient)
+        change *= -self.length * min(1.0, max(optimizer.steps, 1) / WARM_STEPS)
+        return change
+
+    def apply(self, change: Floats, parameters: Floats, lead: Floats) -> None:
+        parameters += change
+        lead += (1 - self.at_once) * change
+        lead *= math.exp(-self.forgetting)
+
+
 class Replica:
-    """A cluster's upper layers and their optimizer. It can be made anew from any published version."""
+    """A cluster's upper layers, and the schedule of their steps. It can be made anew from any published version.
+
+    An owner only plans each step here, and has workers take it. `step` and `add_slow_step` do both in one process.
+    """
 
     def __init__(
         self, config: ModelConfig, version: Adapter, cut: int, tokens_so_far: float, rate: float = Recipe.rate
     ) -> None:
         self._shapes = {key: version[key] for key in product(range(cut, config.layers), PROJECTIONS)}
+        self.layers = config.layers - cut
         self.parameters = flatten(self._shapes)
         """Laid out as `Stack.parameters`. Steps move them in place."""
         self.tokens = tokens_so_far
@@ -58,7 +88,7 @@ class Replica:
         self.faded, self.travelled = 0.0, 0.0
         """For an audit: the logarithm of how far a lead has shrunk, and the steps' probes' lengths, shrunk alike."""
         self._base_rate = rate * math.sqrt(min(1.0, TUNED_WIDTH / config.width))
-        self._momentum, self._lead = np.zeros_like(self.parameters), np.zeros_like(self.parameters)
+        self._momentum, self.lead = (np.zeros(len(self.parameters), np.float32) for _ in range(2))
         self._recent_tokens, self._earlier_tokens, self._usual_tokens = 0.0, 0.0, 1.0
 
     @property
@@ -67,70 +97,78 @@ class Replica:
         return self._rate_after(self.tokens)
 
     def checkpoint(self) -> Checkpoint:
-        return Checkpoint(self._recent_tokens, self._usual_tokens, self._earlier_tokens, self._lead.copy())
+        return Checkpoint(self._recent_tokens, self._usual_tokens, self._earlier_tokens, self.lead.copy())
 
     def resume(self, checkpoint: Checkpoint) -> None:
         """Goes on from the replica whose mean this one was made from."""
         self._recent_tokens, self._usual_tokens, self._earlier_tokens, lead = checkpoint
         self.parameters += lead
-        self._lead += lead
+        self.lead += lead
 
     def begin_night(self) -> None:
         """Halves the mean's memory, so that it follows a lasting change, and learns the usual step anew."""
         self._recent_tokens = self._earlier_tokens = self._recent_tokens / 2
         self._momentum[:] = 0
 
+    def plan_step(self, tokens: float) -> Move:
+        """Counts a step of the usual lane, which must then be taken."""
+        share = tokens / (self._recent_tokens - self._earlier_tokens + tokens)
+        self._usual_tokens += share * (max(tokens, 1.0) - self._usual_tokens)
+        return self._plan(self._length(tokens), tokens, is_slow=False)
+
+    def plan_slow_step(self, tokens: float, slow: "Replica") -> Move:
+        """Likewise for a slow lane. `slow` is a copy of this replica from when that lane's weights were forked."""
+        if slow._recent_tokens == slow._earlier_tokens:
+            slow._usual_tokens = max(tokens, 1.0)
+        if self._recent_tokens == self._earlier_tokens:
+            self._usual_tokens = slow._usual_tokens
+        return self._plan(SLOW_WEIGHT * slow._length(tokens), tokens, is_slow=True)
+
+    def note_taken(self, move: Move, probe: np.ndarray) -> None:
+        """`probe` is the flat probe of the step's change."""
+        self.travelled = (self.travelled + float(np.linalg.norm(probe))) * math.exp(-move.forgetting)
+        self.faded += move.forgetting
+
     def step(self, gradient: Floats, tokens: float) -> None:
         """Steps on a sum of passes' gradients, which was computed at the present parameters."""
         if tokens > 0:
-            share = tokens / (self._recent_tokens - self._earlier_tokens + tokens)
-            self._usual_tokens += share * (max(tokens, 1.0) - self._usual_tokens)
-            self.optimizer.observe(gradient)
-            self._momentum *= MOMENTUM
-            self._momentum += gradient
-            self._move(self._change(gradient + MOMENTUM * self._momentum, tokens), tokens)
+            self._take(self.plan_step(tokens), gradient, self.optimizer)
 
     def fork(self) -> "Replica":
         """A slow lane's replica. It takes one step, without momentum, and what this one does meanwhile is not in it."""
         slow = copy(self)
         slow.parameters, slow.optimizer = self.parameters.copy(), self.optimizer.copy()
-        del slow._momentum, slow._lead
+        del slow._momentum, slow.lead
         return slow
 
     def add_slow_step(self, gradient: Floats, tokens: float, slow: "Replica | None" = None) -> None:
         """Has the fork that made this gradient step on it, and merges the change. By default, a fork made just now."""
         if tokens > 0:
-            slow = slow or self
-            if slow._recent_tokens == slow._earlier_tokens:
-                slow._usual_tokens = max(tokens, 1.0)
-            if self._recent_tokens == self._earlier_tokens:
-                self._usual_tokens = slow._usual_tokens
-            self._move(SLOW_WEIGHT * slow._change(gradient, tokens), tokens)
+            self._take(self.plan_slow_step(tokens, slow or self), gradient, (slow or self).optimizer)
 
     def published(self) -> Adapter:
         """The running mean of the weights. It holds less noise than the latest, so the rate need not decay."""
-        return unflatten(self.parameters - self._lead, self._shapes)
+        return unflatten(self.parameters - self.lead, self._shapes)
 
     def _rate_after(self, tokens: float) -> float:
         age = max(tokens, WARM_STEPS * self._usual_tokens)
         useful = min(1.0, USEFUL_TOKENS / self._usual_tokens)
         return self._base_rate / math.sqrt(self._usual_tokens) * (useful / age) ** AGE_POWER
 
-    def _change(self, gradient: Floats, tokens: float) -> Floats:
+    def _length(self, tokens: float) -> float:
         """Linear in a small step, so that a few devices gain nothing by taking many; with the root in a large one."""
-        size, warmth = tokens / self._usual_tokens, min(1.0, max(self.optimizer.steps, 1) / WARM_STEPS)
-        usual_length = self._rate_after(self.tokens + tokens) * self._usual_tokens
-        return -usual_length * warmth * min(size, math.sqrt(size)) * self.optimizer.direction(gradient)
+        size = tokens / self._usual_tokens
+        return self._rate_after(self.tokens + tokens) * self._usual_tokens * min(size, math.sqrt(size))
 
-    def _move(self, change: Floats, tokens: float) -> None:
+    def _plan(self, length: float, tokens: float, is_slow: bool) -> Move:
         """Nearly all of a change enters the mean at once, while that is still mostly earlier nights'."""
         self.tokens += tokens
         self._recent_tokens += tokens
-        self.parameters += change
         at_once = max(LEAST_SHARE, (self._earlier_tokens / self._recent_tokens) ** RECENCY_LATELY)
         counted = tokens * min(tokens / self._usual_tokens, 1.0)
         forgetting = counted * (RECENCY_LATELY / self._recent_tokens + RECENCY_EVER / self.tokens)
-        self._lead += (1 - at_once) * change
-        self._lead *= math.exp(-forgetting)
-        self.travelled = (self.travelled + float(np.linalg.norm(flat_probe(change)))) * math.exp(-forgetting)
-        self.faded += forgetting
+        return Move(length=length, at_once=at_once, forgetting=forgetting, is_slow=is_slow)
+
+    def _take(self, move: Move, gradient: Floats, optimizer: Muon) -> None:
+        move.apply(change := move.change(gradient, optimizer, self._momentum), self.parameters, self.lead)
+        self.note_taken(move, flat_probe(change))

@@ -6,34 +6,34 @@ set length before it joins the sum.
 """
 
 import math
+import mmap
 from collections.abc import Sequence
 from copy import copy
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import accumulate, pairwise
 from typing import NamedTuple, Self
 
 import numpy as np
 
 from fleettune.model import kernels
-from fleettune.model.arrays import Adapter, Floats
+from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.codec import BadTensor, Codec, decode_activations, decode_flat, encode
+from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.footprint import graph_bytes, server_flops
+from fleettune.model.gradient_sum import GradientSum, Share, pieces
 from fleettune.model.kernels.portable import Norm
-from fleettune.model.layer import Graph
+from fleettune.model.layer import Graph, Layer
 from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction
 from fleettune.model.projection import Start
 from fleettune.model.recipe import pass_length
-from fleettune.model.stack import Stack
+from fleettune.model.stack import Layers, Stack
 from fleettune.model.weights import Weight
-from fleettune.progress import note_progress
 
 ROUNDING = 1.25
 _GROUP_FLOPS = 2e11
 """About half a second of a core."""
-SHORTEST = 1e-12
-"""A shorter gradient counts as zero: its squares underflow in float32, so its length cannot be trusted."""
 
 
 class Pass(NamedTuple):
@@ -70,38 +70,65 @@ class ServerHalf:
         self._longest_row = longest_row(base.head)
         self._cut, self._rank = cut, len(version[cut, "q"].a_RI)
         self._start = Start(base, version, self._rank, is_steady=True)
-        self._stack = Stack(self._start, layers, self._run)
-        self.prepared_floats = len(self._stack.parameters) // len(layers)
-        """The size of one layer's weights, once they are prepared."""
+        self._layers = layers
+        self._widths = [width for name in PROJECTIONS for width in base.config.shape(name)[::-1]] * len(layers)
+        self._adding: GradientSum | None = None
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
         self._sum: Floats | None = None
         self.group_positions = min(max(int(_GROUP_FLOPS / server_flops(base.config, cut, self._rank, 0.2)), 128), 1024)
         """How many positions one forward call should have. With fewer, reading the matrices is most of its time, and
         with more, its tensors leave the cache."""
 
+    @cached_property
+    def _own_stack(self) -> Stack:
+        """A copy of the version. A half that is only a template, for `prepare` and `at`, never makes it."""
+        return Stack(self._start, self._layers, self._run)
+
+    @cached_property
+    def _stack(self) -> Layers:
+        return self._own_stack
+
+    @cached_property
+    def _prepared_shapes(self) -> dict[str, list[tuple[int, int]]]:
+        return {name: self._run.prepared_shapes(*self._base.config.shape(name), self._rank) for name in PROJECTIONS}
+
+    @property
+    def prepared_floats(self) -> int:
+        """The size of one layer's weights, once they are prepared."""
+        return sum(math.prod(shape) for shapes in self._prepared_shapes.values() for shape in shapes)
+
     def load(self, parameters: bytes) -> None:
         """Sets the weights from `encode_flat`'s bytes. No forward call may still be waiting for its backward one."""
-        self._stack.write(decode_flat(parameters, self._exact))
+        self._own_stack.write(decode_flat(parameters, self._exact))
 
     def prepare(self, layer: int, parameters_N: Floats, prepared_P: Floats) -> None:
-        """Writes one layer's weights in the form in which halves like this one compute with them."""
-        prepared_P[:] = parameters_N
+        """Writes a layer's weights as halves like this one compute with them. Layer 0 is the first above the cut."""
+        factors = pieces(parameters_N, [(self._rank, width) for width in self._widths[: 2 * len(PROJECTIONS)]])
+        for name, parts in self._parts(prepared_P).items():
+            weight = self._base.matrix(self._layers[layer], name)
+            self._run.prepare(weight, Factors(next(factors), next(factors)), parts)
 
     def at(self, prepared_LP: Floats) -> Self:
         """A half like this one, whose weights are the prepared layers in that memory. `refresh` it before use."""
-        twin = copy(self)
-        twin._prepared_LP, twin._sum = prepared_LP, None
-        twin._stack = Stack(self._start, range(self._cut, self._base.config.layers), self._run)
+        twin, layers = copy(self), [Layer(self._start, i, self._start.version, self._run) for i in self._layers]
+        for layer, prepared_P in zip(layers, prepared_LP, strict=True):
+            layer.use(self._parts(prepared_P))
+        twin._stack, twin._sum, twin._adding = Layers(layers), None, None
         return twin
 
+    def _parts(self, prepared_P: Floats) -> dict[str, list[Floats]]:
+        parts = pieces(prepared_P, [shape for shapes in self._prepared_shapes.values() for shape in shapes])
+        return {name: [next(parts) for _ in shapes] for name, shapes in self._prepared_shapes.items()}
+
     def refresh(self) -> None:
-        """Its prepared weights have changed."""
-        self._stack.write(self._prepared_LP.ravel())
+        """Its prepared weights have changed. A core reads them where they lie, so it has nothing to do."""
 
     def begin_sum(self, total: Floats) -> None:
-        """After each later `backward`, that memory holds the sum of the gradients from now on, as `plain` reads it."""
-        self._sum = total
-        total.fill(0)
+        """After each later `backward`, that memory holds the sum of the gradients from now on, as `plain` reads it.
+
+        Until the first, it holds what it held.
+        """
+        self._sum, self._adding = total, None
 
     def plain(self, total: Floats) -> Floats:
         """Turns whole layers of a sum, or of several added up, into the weights' own layout. It may work in place."""
@@ -109,7 +136,7 @@ class ServerHalf:
 
     def take_sum(self) -> Floats | None:
         """The gradients added since this was last called, laid out as the weights are."""
-        taken, self._sum = self._sum, None
+        taken, self._sum, self._adding = self._sum, None, None
         return None if taken is None else self._run.rotate_back(taken)
 
     def graph_bytes(self, layouts: Sequence[Layout]) -> int:
@@ -153,6 +180,8 @@ class ServerHalf:
         """
         passes, layout, input_TD, output_AD, graphs = activations
         if all(gradient is None for gradient in gradients):
+            if self._sum is not None and not self._adding:
+                self._sum.fill(0)
             return [None] * len(passes)
         gradient_AD = np.zeros_like(output_AD)
         for (_, _, answers), gradient in zip(with_rows(passes), gradients, strict=True):
@@ -161,25 +190,28 @@ class ServerHalf:
         graphs = graphs or self._stack.forward(input_TD, layout)[1]
         gradient_AD = self._run.normalize_gradient(output_AD, self._norm, gradient_AD)
         gradient_TD, outers = self._stack.backward_unsummed(graphs, gradient_AD)
-        own = self._run.empty(1, len(self._stack.parameters))[0]
-        factors = [factor for pair in self._stack.as_factors(own).values() for factor in pair]
-        replies: list[bytes | BadTensor | None] = [None] * len(passes)
+        shares = {}
         for index, (each, rows, answers) in enumerate(with_rows(passes)):
-            if (given_AD := gradients[index]) is None:
-                continue
-            for (thin, x), factor in zip(outers, factors, strict=True):
-                note_progress()
-                some = rows if len(x) == layout.positions else answers
-                self._run.sum_outer(thin[some], x[some], factor)
-            if not math.isfinite(length := math.sqrt(own @ own)):
+            if (given_AD := gradients[index]) is not None:
+                length = weights[index] * pass_length(given_AD, len(each.layout.lengths), self._longest_row)
+                shares[index] = Share(rows, answers, length)
+        replies: list[bytes | BadTensor | None] = [None] * len(passes)
+        lengths = self._gradient_sum().add(outers, layout.positions, list(shares.values()))
+        for (index, share), length in zip(shares.items(), lengths, strict=True):
+            if math.isfinite(length):
+                each = passes[index]
+                replies[index] = encode(gradient_TD[share.rows], each.codec) if each.with_loss else b""
+            else:
                 replies[index] = BadTensor("the gradient of these activations is not finite")
-                continue
-            if length > SHORTEST:
-                self._sum = np.zeros_like(own) if self._sum is None else self._sum
-                wanted = pass_length(given_AD, len(each.layout.lengths), self._longest_row)
-                self._run.add_scaled(own, weights[index] * wanted / length, self._sum)
-            replies[index] = encode(gradient_TD[rows], each.codec) if each.with_loss else b""
         return replies
+
+    def _gradient_sum(self) -> GradientSum:
+        if self._sum is None:
+            self._sum = self._run.empty(self._rank, sum(self._widths)).ravel()
+        if not self._adding:
+            shapes = [(self._rank, width) for width in self._widths]
+            self._adding = GradientSum(self._run, shapes, self._sum, fits_cache=self._base.config.is_small)
+        return self._adding
 
     def _head(self, output_AD: Floats) -> Prediction:
         normed_AD = self._run.normalize(output_AD, self._norm)
@@ -200,7 +232,24 @@ def warm_up(half: ServerHalf) -> None:
     hidden_TD = np.random.default_rng(0).standard_normal((layout.positions, half.width), np.float32)
     passes = [Pass(layout, encode(hidden_TD, Codec.INT8), b"", Codec.INT8, True)] * max(2, half.group_positions // 512)
     gradients = [hidden_TD[: layout.answer_positions]] * len(passes)
-    half.backward(half.forward(passes, True)[1], gradients, [1.0] * len(passes))
+    twin = half.at(_zero_pages(len(half._layers), half.prepared_floats))
+    twin.refresh()
+    twin.begin_sum(_zero_pages(half._rank, sum(half._widths)).ravel())
+    twin.backward(twin.forward(passes, True)[1], gradients, [1.0] * len(passes))
+
+
+def _zero_pages(rows: int, columns: int) -> Floats:
+    """Unlike the heap's memory, they go back to the system when they are dropped."""
+    return np.ndarray((rows, columns), np.float32, mmap.mmap(-1, 4 * rows * columns, mmap.MAP_PRIVATE))
+
+
+def blank_adapter(config: ModelConfig, rank: int) -> Adapter:
+    """Zeros that take no memory, from which to make a template."""
+    blank = {
+        name: Factors(*(np.broadcast_to(np.float32(0), (rank, width)) for width in config.shape(name)[::-1]))
+        for name in PROJECTIONS
+    }
+    return {(layer, name): blank[name] for layer in range(config.layers) for name in PROJECTIONS}
 
 
 @lru_cache(maxsize=1)

@@ -11,14 +11,11 @@ from fleettune.model.layer import Graph, Layer
 from fleettune.model.projection import Sink, Start
 
 
-class Stack:
-    def __init__(self, start: Start, layers: range, run: Kernels) -> None:
-        self._start = {(layer, name): start.top(layer, name) for layer in layers for name in PROJECTIONS}
-        self.parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
-        """The trained factors, end to end. An optimizer moves them in place."""
-        self.widths = [x.shape[1] for pair in self._start.values() for x in pair]
-        self._trained = self.as_factors(self.parameters)
-        self._run, self._layers = run, [Layer(start, i, self._trained, run) for i in layers]
+class Layers:
+    """Layers whose factors are kept elsewhere."""
+
+    def __init__(self, layers: list[Layer]) -> None:
+        self._layers = layers
 
     def forward(self, hidden_TD: Floats, layout: Layout, keep_graph: bool = True) -> tuple[Floats, list[Graph]]:
         """The model's last layer gives only the answer positions."""
@@ -31,6 +28,30 @@ class Stack:
             del graph  # or it would live through the next layer
         return hidden_TD, graphs
 
+    def backward_unsummed(self, graphs: list[Graph], gradient_TD: Floats) -> tuple[Floats, list[Outer]]:
+        """Uses up the graphs. Returns the input's gradient, and each factor's, not yet summed over the positions."""
+        outers: dict[tuple[int, str], tuple[Outer, ...]] = {}
+        gradient_TD = self._backward(graphs, gradient_TD, lambda key, *pair: outers.update({key: pair}))
+        keys = sorted(outers, key=lambda key: (key[0], PROJECTIONS.index(key[1])))
+        return gradient_TD, [outer for key in keys for outer in outers[key]]
+
+    def _backward(self, graphs: list[Graph], gradient_TD: Floats, into: Sink) -> Floats:
+        gradient_TD = np.ascontiguousarray(gradient_TD, np.float32)
+        for layer in reversed(self._layers):
+            gradient_TD = layer.backward(graphs.pop(), gradient_TD, into)
+        return gradient_TD
+
+
+class Stack(Layers):
+    def __init__(self, start: Start, layers: range, run: Kernels) -> None:
+        self._start = {(layer, name): start.top(layer, name) for layer in layers for name in PROJECTIONS}
+        self.parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
+        """The trained factors, end to end. An optimizer moves them in place."""
+        self.widths = [x.shape[1] for pair in self._start.values() for x in pair]
+        self._trained = self.as_factors(self.parameters)
+        self._run = run
+        super().__init__([Layer(start, i, self._trained, run) for i in layers])
+
     def backward(self, graphs: list[Graph], gradient_TD: Floats) -> tuple[Floats, Floats]:
         """Uses up the graphs, and returns the gradients of the input and of the parameters."""
         gradients = self.as_factors(gradient := np.empty_like(self.parameters))
@@ -40,18 +61,6 @@ class Stack:
                 self._run.sum_outer(*outer, out)
 
         return self._backward(graphs, gradient_TD, write), self._run.rotate_back(gradient)
-
-    def backward_unsummed(self, graphs: list[Graph], gradient_TD: Floats) -> tuple[Floats, list[Outer]]:
-        """The same, but each factor's gradient is left for the caller to sum over whichever positions it likes."""
-        outers: dict[tuple[int, str], tuple[Outer, ...]] = {}
-        gradient_TD = self._backward(graphs, gradient_TD, lambda key, *pair: outers.update({key: pair}))
-        return gradient_TD, [outer for key in self._start for outer in outers[key]]
-
-    def _backward(self, graphs: list[Graph], gradient_TD: Floats, into: Sink) -> Floats:
-        gradient_TD = np.ascontiguousarray(gradient_TD, np.float32)
-        for layer in reversed(self._layers):
-            gradient_TD = layer.backward(graphs.pop(), gradient_TD, into)
-        return gradient_TD
 
     def read(self) -> Floats:
         """A copy of the parameters."""

@@ -6,9 +6,9 @@ FIRST_LEGS = 8
 MEMORY_S = 2.0
 
 
-def legs_wanted(busy: float, legs: int, queued: int, free_slots: int) -> int:
+def legs_wanted(busy: float, legs: int, queued: int, free_slots: int, cores: int = 1) -> int:
     """How many more legs a server wants. Those that are `queued` are work that its idle time does not show."""
-    return min(math.ceil(max(0.0, 1 - busy) * max(0, FIRST_LEGS + (legs - queued) / 2 - queued)), free_slots)
+    return min(math.ceil(max(0.0, 1 - busy) * max(0, FIRST_LEGS * cores + (legs - queued) / 2 - queued)), free_slots)
 
 
 class BusyShare:
@@ -19,7 +19,7 @@ class BusyShare:
 
     def update(self, now: float, busy_s: float) -> float:
         if (elapsed_s := now - self._at) > 0:
-            latest = (busy_s - self._busy_s) / elapsed_s
+            latest = max(busy_s - self._busy_s, 0.0) / elapsed_s  # a new worker counts from zero
             self._share = latest + (self._share - latest) * math.exp(-elapsed_s / MEMORY_S)
             self._at, self._busy_s = now, busy_s
         return self._share

@@ -1,23 +1,20 @@
 """Forward passes under a fixed version, for devices that measure their loss. Nothing here is ever trained."""
 
-import asyncio
 import math
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import NamedTuple
 
 from fleettune.model import footprint
-from fleettune.model.adapter import VERSION_CODEC, packed_size, unpack
+from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.batch import Layout
 from fleettune.model.codec import Codec, decode
 from fleettune.model.prediction import encode_prediction
-from fleettune.model.server_half import ServerHalf
-from fleettune.split.compute_thread import ComputeThread
-from fleettune.split.hardware import NewHalf
 from fleettune.split.pool import SlotPool
 from fleettune.split.versions import VersionCache
+from fleettune.split.worker.engines import EngineLost
+from fleettune.split.worker.head import Head
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import Roster
@@ -29,14 +26,6 @@ from fleettune.wire.tensors import refusing_bad_tensors
 MOST_SESSIONS = 32
 MOST_EXAMPLES = 256
 PATIENCE_S = 60.0
-KEEP_VERSION_S = 5.0
-
-
-class LoadedVersion(NamedTuple):
-    """A fixed version's server half, kept in memory for evaluation."""
-
-    first_layer: bytes
-    half: ServerHalf
 
 
 @dataclass
@@ -54,6 +43,10 @@ class EvaluationSession:
         self.heard_at = math.inf
         try:
             yield
+        except StoreUnavailable as error:
+            raise TryAgain(f"the version cannot be read: {error}") from None
+        except EngineLost:
+            raise TryAgain("an engine was lost") from None
         finally:
             self.heard_at = time.monotonic()
 
@@ -64,22 +57,16 @@ class Evaluator:
     def __init__(
         self,
         context: Context,
-        worker: ComputeThread,
         versions: VersionCache,
         pool: SlotPool,
         coordinators: Roster,
-        new_half: NewHalf,
     ) -> None:
         self._context = context
         self._config = context.base.config
-        self._worker = worker
         self._versions = versions
         self._pool = pool
         self._coordinators = coordinators
-        self._new_half = new_half
         self._sessions: dict[str, EvaluationSession] = {}
-        self._loading: dict[str, asyncio.Task[LoadedVersion]] = {}
-        self._used_at: dict[str, float] = {}
 
     def session_of(self, device: str) -> EvaluationSession:
         session = self._sessions.get(device)
@@ -100,11 +87,12 @@ class Evaluator:
         if version is None or not 1 <= request.examples <= MOST_EXAMPLES:
             raise Refused(Reason.OVER_TICKET, "the ticket does not allow that version, or so many examples")
         self._sessions.pop(device, None)
-        if len(self._sessions) >= MOST_SESSIONS or not self._has_room_for(version):
+        if len(self._sessions) >= MOST_SESSIONS * self._context.cores or not self._has_room_for(version):
             raise Crowded("too many devices are evaluating")
         self._sessions[device] = EvaluationSession(version, ticket, request.examples)
         with self._sessions[device].being_answered():
-            return pb.EvaluateReply(adapter=(await self._loaded(version)).first_layer)
+            packed = await self._versions.from_below(version.weights)
+        return pb.EvaluateReply(adapter=packed[: packed_size(self._config, range(1), version.rank, VERSION_CODEC)])
 
     async def predict(self, device: str, request: pb.PredictRequest) -> pb.PredictReply:
         session = self.session_of(device)
@@ -124,41 +112,15 @@ class Evaluator:
         if not session.examples_left:
             del self._sessions[device]
         with session.being_answered():
-            half = (await self._loaded(version)).half
-            prediction = await self._worker.compute(half.predict, hidden_TD, layout)
+            under = version.weights, version.rank
+            prediction = await self._versions.compute_under(*under, Head.predict, hidden_TD, layout)
         return pb.PredictReply(version=version.number, **encode_prediction(prediction, Codec.EXACT)._asdict())
 
     def tidy(self, now: float) -> None:
         self._sessions = {name: each for name, each in self._sessions.items() if now < each.heard_at + PATIENCE_S}
-        self._used_at |= {each.version.weights: now for each in self._sessions.values()}
-        self._used_at = {weights: at for weights, at in self._used_at.items() if now < at + KEEP_VERSION_S}
-        self._loading = {weights: task for weights, task in self._loading.items() if weights in self._used_at}
 
     def _has_room_for(self, version: pb.FixedVersion) -> bool:
         """Versions share what the legs leave of the budget, which is all of it once a round has closed."""
         in_use = {each.version.weights for each in self._sessions.values()} | {version.weights}
         spare_bytes = self._pool.budget_bytes - self._pool.used_bytes
-        most = max(1, spare_bytes // footprint.replica_bytes(self._config, version.rank))
-        if len(in_use) > most:
-            return False
-        if len(in_use | self._loading.keys()) > most:
-            self._loading = {weights: task for weights, task in self._loading.items() if weights in in_use}
-        return True
-
-    async def _loaded(self, version: pb.FixedVersion) -> LoadedVersion:
-        self._used_at[version.weights] = time.monotonic()
-        if version.weights not in self._loading:
-            self._loading[version.weights] = asyncio.create_task(self._load(version))
-        try:
-            return await asyncio.shield(self._loading[version.weights])
-        except StoreUnavailable as error:
-            self._loading.pop(version.weights, None)
-            raise TryAgain(f"the version cannot be read: {error}") from None
-
-    async def _load(self, version: pb.FixedVersion) -> LoadedVersion:
-        return await self._worker.compute(self._prepare, await self._versions.get(version.weights), version.rank)
-
-    def _prepare(self, packed: bytes, rank: int) -> LoadedVersion:
-        config = self._config
-        half = self._new_half(unpack(packed, config, range(config.layers), rank, VERSION_CODEC), 1, False)
-        return LoadedVersion(packed[: packed_size(config, range(1), rank, VERSION_CODEC)], half)
+        return len(in_use) <= max(1, spare_bytes // footprint.replica_bytes(self._config, version.rank))

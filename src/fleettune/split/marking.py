@@ -1,27 +1,24 @@
-"""Marks the parts of evaluation sets that coordinators send, when no leg needs the core."""
+"""Marks the parts of evaluation sets that coordinators send, when no leg needs the engines."""
 
 import asyncio
 import logging
 import time
-from functools import partial
 from typing import NoReturn
 
 import msgspec
 
 from fleettune.model.marking import Mark
-from fleettune.split.compute_thread import ComputeThread
+from fleettune.split.versions import VersionCache
+from fleettune.split.worker.head import Head
 from fleettune.store.context import Context
-from fleettune.store.marks import ASK_EVERY_S, SILENT_S, Job, JobRunner, Reply, jobs_subject, replies_subject
+from fleettune.store.marks import ASK_EVERY_S, SILENT_S, Job, Reply, jobs_subject, replies_subject
 
 log = logging.getLogger(__name__)
 
-RANK = 2
-"""After steps and devices' measurements."""
 
-
-async def mark_for_coordinators(context: Context, thread: ComputeThread) -> NoReturn:
+async def mark_for_coordinators(context: Context, versions: VersionCache) -> NoReturn:
     """A job that fails gets no more replies, so its coordinator gives it to another."""
-    runner, bus = JobRunner(context, partial(thread.compute, rank=RANK)), context.store.bus
+    bus = context.store.bus
     heard: asyncio.Queue[Job] = asyncio.Queue()
     working: dict[int, asyncio.Task[list[Mark]]] = {}
     asked_at: dict[int, float] = {}
@@ -33,7 +30,8 @@ async def mark_for_coordinators(context: Context, thread: ComputeThread) -> NoRe
             elif not task.cancelled():
                 heard.put_nowait(job)
 
-        working[job.number] = asyncio.create_task(runner.run(job))
+        under = job.version.weights, job.version.rank or context.recipe.version_rank
+        working[job.number] = asyncio.create_task(versions.compute_under(*under, Head.mark, job.questions, job.end_ids))
         working[job.number].add_done_callback(end)
 
     await bus.subscribe(
@@ -44,7 +42,6 @@ async def mark_for_coordinators(context: Context, thread: ComputeThread) -> NoRe
             for number in [number for number, at in asked_at.items() if time.monotonic() > at + 2 * SILENT_S]:
                 working.pop(number).cancel()
                 del asked_at[number]
-            runner.tidy(time.monotonic())
             try:
                 async with asyncio.timeout(ASK_EVERY_S):
                     job = await heard.get()

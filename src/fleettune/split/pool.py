@@ -38,12 +38,14 @@ class EndedLeg(NamedTuple):
 class SlotPool:
     """A device has at most one slot, found by the name in its certificate: so it cannot reach another's leg."""
 
-    def __init__(self, config: ModelConfig, recipe: Recipe, settings: Settings, max_positions: int) -> None:
+    def __init__(
+        self, config: ModelConfig, recipe: Recipe, settings: Settings, max_positions: int, cores: int = 1
+    ) -> None:
         self.slots: dict[str, Slot] = {}
         self.by_leg: dict[int, Slot] = {}
         self.ended: dict[str, EndedLeg] = {}
         self.working_bytes = 0
-        """The bytes in replicas' weights and in kept graphs."""
+        """The bytes of the passes that steps have taken."""
         self._slot_bytes = footprint.slot_bytes(config, max_positions, Codec.INT8)
         self._crossing_s = encoded_size((max_positions, config.width), Codec.INT8) / SLOWEST_BYTES_PER_S
         graph_bytes = footprint.graph_bytes(config, recipe.cut, max_positions)
@@ -53,7 +55,9 @@ class SlotPool:
         ample = self._fixed_bytes + 4 * graph_bytes + 6 * replica_bytes
         self.budget_bytes = settings.budget_mb << 20 if settings.budget_mb else max(USUAL_BUDGET_BYTES, ample)
         fitting = int(SLOTS_SHARE * (self.budget_bytes - self._fixed_bytes - replica_bytes)) // self._slot_bytes
-        self.capacity = min(settings.slots or fitting, fitting)
+        self.graphs_bytes = int((1 - SLOTS_SHARE) * (self.budget_bytes - self._fixed_bytes - replica_bytes))
+        """What each of the worker's engines may keep."""
+        self.capacity, self.budget_bytes = cores * min(settings.slots or fitting, fitting), cores * self.budget_bytes
 
     def check_has_room(self) -> None:
         if self.capacity < 1:

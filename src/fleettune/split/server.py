@@ -4,32 +4,35 @@ It keeps nothing durable and never logs a tensor. If it dies, its devices get th
 """
 
 import asyncio
+import dataclasses
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Coroutine
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import Any, NoReturn, TypeVar
 
+import psutil
 from msgspec.structs import replace
 
 from fleettune.ledger import records
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.codec import Codec, decode, encoded_size
+from fleettune.model.gpu.claim import count_gpus
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.server_half import is_possible_gradient
-from fleettune.split.compute_thread import ComputeThread
 from fleettune.split.demand import BusyShare, legs_wanted
 from fleettune.split.evaluation import Evaluator
-from fleettune.split.hardware import Hardware, prepare
 from fleettune.split.marking import mark_for_coordinators
+from fleettune.split.orders import Orders
 from fleettune.split.pool import SlotPool
 from fleettune.split.settings import Settings
 from fleettune.split.slot import Exchange, Slot
 from fleettune.split.versions import VersionCache
-from fleettune.split.worker import Worker
+from fleettune.split.worker.engine import Setup
+from fleettune.split.worker.link import LOOK_EVERY_S, WorkerLink
 from fleettune.store.context import Context, check_terms, running
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, announce, beat
+from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, beat
 from fleettune.store.reach import StoreReach
 from fleettune.store.receipts import ask_for_version
 from fleettune.wire import calls
@@ -51,11 +54,17 @@ SPARE_CONNECTIONS = 64
 async def run(context: Context, settings: Settings) -> None:
     coordinators = await Roster.of(context.store, "coordinator")
     keep_freed_memory()
-    hardware, settings = await asyncio.to_thread(prepare, context, settings)
-    server = SplitServer(context, settings, coordinators, hardware)
+    server = SplitServer(context, settings, coordinators)
+    async with running(server.worker.keep_up()):
+        await _serve(context, server, coordinators)
+
+
+async def _serve(context: Context, server: "SplitServer", coordinators: Roster) -> None:
     terms = await asyncio.to_thread(lambda: context.terms)
     # Until it has heard a coordinator it can judge neither its own terms nor a ticket's expiry, so it takes no leg.
-    while not _is_agreed(coordinators, terms):
+    while not (_is_agreed(coordinators, terms) and server.worker.status.engines):
+        if server.worker.status.trouble:
+            raise server.worker.status.trouble
         coordinators.check_rules()
         if context.stopping.is_set():
             return
@@ -77,11 +86,11 @@ async def run(context: Context, settings: Settings) -> None:
         return (reach.admit if call in (calls.OPEN, calls.EVALUATE) else server.admit)(device, call)
 
     async with (
-        running(reach.watch(), server.watch_thread(settings.gpu), server.mark_evaluation_sets()),
-        serving_steps(context.peer_listen, context.credentials, server.worker.step),
+        running(reach.watch(), server.mark_evaluation_sets()),
+        serving_steps(context.peer_listen, context.credentials, server.orders.obey),
         serving(context.listen, context.credentials, handlers, limits, admit, server.has_business, context.is_proxied),
         running(server.tidy(), coordinators.keep_checking_rules(), _keep_agreeing(coordinators, terms)),
-        running(announce(context.store, lambda: replace(server.describe(), terms=terms))),
+        running(server.announce(terms)),
     ):
         await context.stopping.wait()
         await server.drain()
@@ -102,26 +111,35 @@ async def _keep_agreeing(coordinators: Roster, terms: records.Terms) -> NoReturn
 
 
 def pool_for(context: Context, settings: Settings) -> SlotPool:
+    if settings.gpu and not settings.budget_mb:  # slots are in the host's memory
+        settings = dataclasses.replace(settings, budget_mb=psutil.virtual_memory().total // (count_gpus() or 1) >> 20)
     positions = max_positions(context.recipe.batch, context.token_limit)
-    pool = SlotPool(context.base.config, context.recipe, settings, positions)
+    pool = SlotPool(context.base.config, context.recipe, settings, positions, context.cores)
     pool.check_has_room()
     return pool
 
 
 class SplitServer:
-    def __init__(self, context: Context, settings: Settings, coordinators: Roster, hardware: Hardware) -> None:
+    def __init__(self, context: Context, settings: Settings, coordinators: Roster) -> None:
         self._context = context
         self._config = context.base.config
         self._coordinators = coordinators
-        self._hardware = hardware
         self.max_positions = max_positions(context.recipe.batch, context.token_limit)
         self.pool = pool_for(context, settings)
-        self._thread = ComputeThread()
-        self._versions = VersionCache(context)
+        setup = Setup(
+            model=str(context.base.folder),
+            rank=context.recipe.version_rank,
+            cut=context.recipe.cut,
+            gpu=settings.gpu,
+            graphs_bytes=None if settings.gpu and not settings.budget_mb else self.pool.graphs_bytes,
+            longest_piece_s=context.longest_piece_s,
+        )
+        self.worker = WorkerLink(context, setup)
+        self._versions = VersionCache(context, self.worker)
         self._busy = BusyShare(time.monotonic())
         self._opened_at: dict[int, float] = {}
-        self.worker = Worker(context, self._thread, self.pool, hardware.new_half)
-        self.evaluator = Evaluator(context, self._thread, self._versions, self.pool, coordinators, hardware.new_half)
+        self.orders = Orders(context, self.worker, self.pool)
+        self.evaluator = Evaluator(context, self._versions, self.pool, coordinators)
 
     @asynccontextmanager
     async def admit(self, device: str, call: calls.Call) -> AsyncIterator[None]:
@@ -130,8 +148,7 @@ class SplitServer:
             self._slot_of(device)
         elif call is calls.PREDICT:
             self.evaluator.session_of(device)
-        async with self._thread.unless_stuck():
-            yield
+        yield
 
     def has_business(self, device: str) -> bool:
         return device in self.pool.slots
@@ -190,36 +207,41 @@ class SplitServer:
         return await slot.once(request, accept)
 
     def describe(self) -> Member:
-        now, pool, busy_s = time.monotonic(), self.pool, self._thread.busy_s
+        now, pool, status, cores = time.monotonic(), self.pool, self.worker.status, self._context.cores
         self._opened_at = {leg: at for leg, at in self._opened_at.items() if now < at + LOST_AFTER_S}
         legs, queued = len(pool.slots), sum(slot.is_queued(now) for slot in pool.slots.values())
-        free_slots = 0 if self._thread.is_stuck else pool.capacity - legs
+        free_slots = pool.capacity - legs if status.engines else 0
         return self._context.member(
-            is_stuck=self._thread.is_stuck,
-            wants=legs_wanted(self._busy.update(now, busy_s), legs, queued, free_slots),
+            worker=status.boot,
+            cores=cores,
+            is_stuck=not status.engines,
+            wants=legs_wanted(self._busy.update(now, status.busy_s), legs, queued, free_slots, cores=cores),
             opened=list(self._opened_at),
             slots=pool.capacity,
             slots_taken=legs,
             budget_bytes=pool.budget_bytes,
             used_bytes=pool.used_bytes,
-            busy_s=busy_s,
+            busy_s=status.busy_s,
         )
 
-    async def watch_thread(self, is_on_a_gpu: bool) -> NoReturn:
-        await self._thread.watch(is_on_a_gpu, self._context.longest_piece_s)
+    async def announce(self, terms: records.Terms) -> NoReturn:
+        """Also between beats when legs have come or gone, since devices get tickets only by what it has said."""
+        beat_at, legs = 0.0, {*self.pool.by_leg}
+        while True:
+            if time.monotonic() >= beat_at or self.pool.by_leg.keys() != legs:
+                beat_at, legs = time.monotonic() + BEAT_S - LOOK_EVERY_S / 2, {*self.pool.by_leg}
+                await beat(self._context.store, replace(self.describe(), terms=terms))
+            await asyncio.sleep(LOOK_EVERY_S)
 
     async def mark_evaluation_sets(self) -> NoReturn:
-        await mark_for_coordinators(self._context, self._thread)
+        await mark_for_coordinators(self._context, self._versions)
 
     async def tidy(self) -> NoReturn:
         while True:
             await asyncio.sleep(0.5)
-            if self._thread.is_stuck:
-                self.pool.release_all("the server is stuck")
             self.pool.tidy(
                 now := time.monotonic(), self._coordinators.ledger_time() or 0.0, self._context.stopping.is_set()
             )
-            self.worker.tidy(now)
             self.evaluator.tidy(now)
 
     async def drain(self) -> None:
@@ -229,6 +251,8 @@ class SplitServer:
         await asyncio.sleep(1)
         while self.pool.slots and time.monotonic() < give_up_at:
             await asyncio.sleep(0.1)
+        self.worker.cores = 0
+        await self.worker.look()
 
     async def _open(self, slot: Slot) -> pb.OpenReply:
         ticket = slot.ticket
@@ -243,7 +267,7 @@ class SplitServer:
     async def _backward(self, slot: Slot, exchange: Exchange, request: pb.BackwardRequest) -> pb.BackwardReply:
         work = exchange.work
         gradient_AD = decode(request.gradient, (work.layout.answer_positions, self._config.width), work.codec)
-        if not is_possible_gradient(gradient_AD, self._hardware.longest_head_row):
+        if not is_possible_gradient(gradient_AD, self.worker.status.longest_head_row):
             raise Refused(Reason.IMPOSSIBLE_GRADIENT, "no label gives a gradient so large")
         slot.note_gradient(exchange)
         if exchange.gradient.done():

@@ -20,3 +20,7 @@ class Settings:
     gpu: bool = False
     """Whether to compute on a GPU that no other split server has. The default budget is then its free memory, up to
     its share of the host's."""
+    # Its gain was not measured. Each worker holds the model and every cluster's weights, and sums cross between workers
+    # as between machines, so one is the default. Raise it on a machine with several memory nodes.
+    workers: int = 1
+    """How many workers each machine's cores are parted among."""

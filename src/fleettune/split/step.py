@@ -1,22 +1,20 @@
-"""A worker's part in one step: forward passes while a window is open, and then their gradients, all at fixed weights.
+"""A split server's part in one step: forward passes while a window is open, then their gradients, at fixed weights.
 
 Promise 3 is kept here: a gradient that comes after its step has stopped waiting is refused, and is in no sum.
-Forward passes go before any backward pass, so that a short window holds many and devices begin their turnaround early.
 """
 
 import asyncio
 import math
 import time
-from collections.abc import Callable
 from contextlib import suppress
 
 from fleettune.model import footprint
-from fleettune.model.arrays import Floats
 from fleettune.model.codec import BadTensor
-from fleettune.model.server_half import Activations, ServerHalf
-from fleettune.split.compute_thread import ComputeThread
 from fleettune.split.pool import SlotPool
 from fleettune.split.slot import Exchange, Slot
+from fleettune.split.worker.engines import EngineLost
+from fleettune.split.worker.head import Head, SumKey
+from fleettune.split.worker.link import WorkerLink
 from fleettune.store.context import Context
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -26,36 +24,29 @@ from fleettune.wire.tensors import refusal_of
 LAST_CALL_SHARE = 1 / 16
 """How much of a window is left for its last few passes. Any that miss it are first in the next."""
 
-Group = dict[Slot, Exchange]
-"""Passes that go into one product."""
 
-
-class WorkerStep:
-    def __init__(self, context: Context, thread: ComputeThread, pool: SlotPool, step: Step) -> None:
-        self._context, self._thread, self._pool, self._step = context, thread, pool, step
+class ServerStep:
+    def __init__(self, context: Context, worker: WorkerLink, pool: SlotPool, step: Step) -> None:
+        self._context, self._worker, self._pool, self._step = context, worker, pool, step
+        self._sum = SumKey(cluster=step.cluster, replica=step.replica, lane=step.lane, sum=step.sum)
         self._opened_at = time.monotonic()
         self._closes_at = self._opened_at + step.window_s
         self._stirred = asyncio.Event()
         self._unserved: list[Slot] = []
-        self._taken: Group = {}
-        self._held_bytes = 0
+        self._taken: dict[Slot, Exchange] = {}
+        self._held_bytes = self._positions_going_forward = 0
         self.passes: list[CountedPass] = []
-        """Those that are in the half's sum."""
+        """Those whose gradients the worker has summed."""
 
-    async def run(self, half: ServerHalf, load: Callable[[], None]) -> Floats | None:
-        """Returns the sum. `load` gives the half this step's weights and an empty sum, if anybody comes."""
+    async def run(self) -> None:
         try:
-            async with asyncio.TaskGroup() as backward:
+            async with asyncio.TaskGroup() as trips:
                 self._unserved = self._name_legs()
                 while await self._wait_for_passes():
-                    if not self._taken:
-                        await self._thread.compute(load, rank=0)
-                    if not await self._forward(half, backward):
-                        break
+                    self._take_passes(trips)
                 for slot in filter(self._is_ready, self._unserved):
                     if slot.waiting and slot.waiting.arrived_at < self._opened_at:
                         slot.waiting.was_left_behind = True
-            return await self._thread.compute(half.take_sum, rank=0) if self.passes else None
         finally:
             self._hold(-self._held_bytes)
             late = Refused(Reason.LATE_GRADIENT, f"step {self._step.number} has closed: send the activations again")
@@ -67,7 +58,7 @@ class WorkerStep:
 
     def _name_legs(self) -> list[Slot]:
         step, slots = self._step, []
-        for progress in step.workers[0].legs:
+        for progress in step.callees[0].legs:
             if (slot := self._pool.by_leg.get(progress.leg)) and slot.hear(step, progress, self._stirred):
                 slots.append(slot)
         return slots
@@ -83,10 +74,11 @@ class WorkerStep:
         """False once the window has closed, which is early if few others or none are about to come."""
         while (now := time.monotonic()) < self._closes_at:
             if any(map(self._is_ready, self._unserved)):
-                return True
-            if not (expected := sum(self._is_expected(slot, now) for slot in self._unserved)):
+                if self._has_room:
+                    return True
+            elif not (expected := sum(self._is_expected(slot, now) for slot in self._unserved)):
                 break
-            if expected * FEW_ONE_IN <= expected + len(self._taken):
+            elif expected * FEW_ONE_IN <= expected + len(self._taken):
                 self._closes_at = min(self._closes_at, now + LAST_CALL_SHARE * self._step.window_s)
             self._stirred.clear()
             with suppress(TimeoutError):
@@ -94,58 +86,60 @@ class WorkerStep:
                     await self._stirred.wait()
         return False
 
-    def _take_group(self, most_positions: int) -> Group:
-        """Those that have waited longest first."""
-        group, positions = {}, 0
-        for slot in sorted(filter(self._is_ready, self._unserved), key=lambda slot: slot.waiting_since):
-            if positions < most_positions and (exchange := slot.take_waiting()):
-                group[slot], positions = exchange, positions + exchange.work.layout.positions
-                self._unserved.remove(slot)
-        self._taken |= group
-        return group
+    @property
+    def _has_room(self) -> bool:
+        """It gives the worker a product's worth for each of its cores at a time, so that a window bounds a step."""
+        most_positions = self._context.cores * self._worker.status.group_positions
+        return not self._taken or (self._positions_going_forward < most_positions and self._pool.has_room_for(0))
 
-    async def _forward(self, half: ServerHalf, backward: asyncio.TaskGroup) -> bool:
-        """Returns whether there is memory for more. A graph that does not fit is worked out a second time."""
-        if not (group := self._take_group(half.group_positions)):
+    def _take_passes(self, trips: asyncio.TaskGroup) -> None:
+        """Those that have waited longest first."""
+        for slot in sorted(filter(self._is_ready, self._unserved), key=lambda slot: slot.waiting_since):
+            if self._has_room and (exchange := slot.take_waiting()):
+                self._taken[slot], positions = exchange, exchange.work.layout.positions
+                self._unserved.remove(slot)
+                self._positions_going_forward += positions
+                self._hold(size := footprint.pass_bytes(self._context.base.config, positions))
+                trips.create_task(self._take_through(slot, exchange, size))
+
+    async def _take_through(self, slot: Slot, exchange: Exchange, held_bytes: int) -> None:
+        """If the worker loses the pass, `run` puts it back or calls its gradient late."""
+        with suppress(EngineLost):
+            if await self._forward(slot, exchange):
+                await self._backward(slot, exchange)
+        self._hold(-held_bytes)
+        self._stirred.set()
+
+    async def _forward(self, slot: Slot, exchange: Exchange) -> bool:
+        step, work = self._step, exchange.work
+        key, expected = (slot.ticket.leg, step.number), step.callees[0].expected
+        prediction = await self._worker.call(Head.forward, self._sum, key, work, expected, step.patience_s)
+        self._positions_going_forward -= work.layout.positions
+        self._stirred.set()
+        if isinstance(prediction, BadTensor):
+            exchange.prediction.set_exception(refusal_of(prediction))
+        elif prediction:
+            stamp = slot.stamp
+            stamp.replica, stamp.replica_step = step.replica, step.number
+            slot.await_gradient(exchange, pb.ForwardReply(stamp=stamp, **prediction._asdict()))
             return True
-        passes, config, step = [exchange.work for exchange in group.values()], self._context.base.config, self._step
-        positions = sum(each.layout.positions for each in passes)
-        size = footprint.pass_bytes(config, positions)
-        graph_bytes = half.graph_bytes([each.layout for each in passes])
-        has_room, keep_graph = self._pool.has_room_for(size), self._pool.has_room_for(size + graph_bytes)
-        self._hold(held := size + graph_bytes * keep_graph)
-        predictions, activations = await self._thread.compute(half.forward, passes, keep_graph, rank=step.lane)
-        for (slot, exchange), prediction in zip(group.items(), predictions, strict=True):
-            if isinstance(prediction, BadTensor):
-                exchange.prediction.set_exception(refusal_of(prediction))
-                exchange.gradient.set_result(None)
-            else:
-                stamp = slot.stamp
-                stamp.replica, stamp.replica_step = step.replica, step.number
-                slot.await_gradient(exchange, pb.ForwardReply(stamp=stamp, **prediction._asdict()))
-        backward.create_task(self._backward(half, group, activations, held))
-        return has_room
+        return False
+
+    async def _backward(self, slot: Slot, exchange: Exchange) -> None:
+        await asyncio.wait([exchange.gradient], timeout=self._step.patience_s)
+        if not exchange.gradient.done():
+            exchange.gradient.set_result(None)
+        key, weight = (slot.ticket.leg, self._step.number), self._weight(slot, exchange)
+        result = await self._worker.call(Head.backward, self._sum, key, exchange.gradient.result(), weight)
+        if isinstance(result, BadTensor):
+            exchange.result.set_result(refusal_of(result))
+        elif result is not None:
+            self.passes.append(slot.count_step(exchange))
+            exchange.result.set_result(result)
 
     def _hold(self, size: int) -> None:
         self._held_bytes += size
         self._pool.working_bytes += size
-
-    async def _backward(self, half: ServerHalf, group: Group, activations: Activations, held_bytes: int) -> None:
-        await asyncio.wait([exchange.gradient for exchange in group.values()], timeout=self._step.patience_s)
-        for exchange in group.values():
-            if not exchange.gradient.done():
-                exchange.gradient.set_result(None)
-        gradients = [exchange.gradient.result() for exchange in group.values()]
-        weights = [self._weight(slot, exchange) for slot, exchange in group.items()]
-        rank = 1 + self._step.lane
-        results = await self._thread.compute(half.backward, activations, gradients, weights, rank=rank)
-        self._hold(-held_bytes)
-        for (slot, exchange), result in zip(group.items(), results, strict=True):
-            if isinstance(result, BadTensor):
-                exchange.result.set_result(refusal_of(result))
-            elif result is not None:
-                self.passes.append(slot.count_step(exchange))
-                exchange.result.set_result(result)
 
     def _weight(self, slot: Slot, exchange: Exchange) -> float:
         """Up to a full batch, a pass pulls in proportion to its examples, so a device gains nothing by small ones."""

@@ -1,18 +1,27 @@
 """The latest versions, as they are stored. Each is fetched once for all the legs and evaluations that want it."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Concatenate, ParamSpec, TypeVar
 
 from fleettune.model.adapter import VERSION_CODEC, initial_adapter, pack
+from fleettune.split.worker.head import Head
+from fleettune.split.worker.link import WorkerLink
+from fleettune.split.worker.replicas import Lacking
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing
 from fleettune.store.versions import lower_key
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 KEPT = 4
 
 
 class VersionCache:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, worker: WorkerLink) -> None:
+        self._context, self._worker = context, worker
+        self._fixing = asyncio.Lock()
         self._loading: dict[str, asyncio.Task[bytes]] = {}
 
     async def get(self, weights: str) -> bytes:
@@ -30,6 +39,24 @@ class VersionCache:
             return await self.get(lower_key(weights))
         except BlobMissing:
             return await self.get(weights)
+
+    async def compute_under(
+        self,
+        weights: str,
+        rank: int,
+        job: Callable[Concatenate[Head, str, P], Awaitable[T]],
+        *given: P.args,
+        **_: P.kwargs,
+    ) -> T:
+        """Has the worker do that under a fixed version, which it is given first if it lacks it."""
+        while True:
+            try:
+                return await self._worker.call(job, weights, *given, **_)
+            except Lacking:
+                is_first = not self._fixing.locked()
+                async with self._fixing:
+                    if is_first:
+                        await self._worker.call(Head.fix, weights, rank, await self._load(weights))
 
     async def _load(self, weights: str) -> bytes:
         if weights:

@@ -1,13 +1,12 @@
-"""The two messages of a replica's step: the weights going out to its workers, and their summed gradient coming back.
+"""An owner's orders to the workers of its cluster, and their one kind of reply. They travel as MessagePack.
 
-They pass only between servers, as MessagePack.
+A step takes three: `Step` has split servers take passes, `Collect` closes the sums, and `Apply` moves the weights.
+The workers that keep and move some of the layers are the replica's *holders*. Tensors pass only between machines.
 """
 
-import numpy as np
 from msgspec import Struct
 
-from fleettune.model.arrays import Floats
-from fleettune.model.codec import decode_flat, encode_flat
+from fleettune.model.replica import Move
 
 LONGEST_UNSTORED_S = 40.0
 """The longest from one version's snapshot to the next, so that a failover repeats under a minute of steps."""
@@ -23,36 +22,92 @@ class LegProgress(Struct, array_like=True, gc=False):
     """Those of them that are in a published version."""
 
 
-class Worker(Struct, array_like=True):
+class Callee(Struct, array_like=True):
     """A split server, and the legs there that may take part in the step."""
 
     name: str
     address: str
     legs: list[LegProgress]
     place: int = 0
-    """Among all split servers, with legs or without. A step lists its workers in this order, and it shapes the tree."""
+    """Among all split servers, with legs or without. An order lists its callees by this, and it shapes the tree."""
+    expected: int = 0
+    """How many legs the step names at all the split servers of its worker."""
+    passes: list[tuple[int, int]] = []
+    """Of a `Collect`: the leg and the step's number of each pass on its worker that the owner has heard of."""
 
 
-class Step(Struct):
+class Order(Struct, tag=True, kw_only=True):
     cluster: str
     replica: int
     """Rises whenever a cluster's replica is begun again, so that workers can shun an earlier one."""
-    lane: int
     number: int
-    weights: int
-    """Names the parameters, which are left out if every worker has them already."""
-    parameters: bytes
+    """Rises with each order. A worker ignores one that has been overtaken, and answers a repeat as before."""
+    lane: int = 0
+    weights: int = 0
+    """Names the lane's parameters, by how many changes the replica had had."""
+    callees: list[Callee] = []
+    """The one that is called, and then those to which it passes the order on."""
+
+
+class Found(Order, kw_only=True):
+    """Makes a worker the holder of some layers, which are counted from the cut."""
+
+    first: int
+    layers: list[bytes]
+    """Each one's parameters and then their lead, in float32."""
     exact: bool
-    window_s: float
-    """How long a worker takes forward passes."""
-    patience_s: float
+    lineage: int
+    """A holder keeps its optimizer's state for as long as this and its layers stay the same."""
+
+
+class Fork(Order, kw_only=True):
+    """Has a holder copy its weights and its optimizer, for a slow lane."""
+
+
+class Share(Order, kw_only=True):
+    """Has a holder pass its layers of a lane's weights on to the other callees. It fills in the fields."""
+
+    first: int = 0
+    layers: list[bytes] = []
+    exact: bool = False
+
+
+class Collect(Order, kw_only=True):
+    """Closes each callee's sum, and adds up those layers of it at their holder."""
+
+    sum: int
+    holder: int
+    first: int
+    stop: int
+
+
+class Apply(Order, kw_only=True):
+    """Has a holder step on what the `Collect` of that number brought it."""
+
+    collected: int
+    move: Move
+
+
+class Read(Order, kw_only=True):
+    """Asks a holder for its layers, as `Found` has them."""
+
+
+class Step(Order, kw_only=True):
+    """Has split servers take one pass of each of their legs."""
+
+    sum: int = 0
+    """Names the sum that the passes join. One with a higher number begins from nothing."""
+    window_s: float = 0.0
+    """How long a split server takes forward passes."""
+    patience_s: float = 0.0
     """How long it waits for each one's gradient."""
-    workers: list[Worker] = []
-    """The one that is called, and then those to which it passes the step on."""
     is_roll_call: bool = False
     """It asks for no work. It only says that these legs go on, while a step is long in ending here or elsewhere."""
     is_last: bool = False
     """Of a roll call: the round has closed or their step found no quorum, so no more passes will be stored."""
+
+
+AnyOrder = Step | Found | Fork | Share | Collect | Apply | Read
 
 
 class CountedPass(Struct, array_like=True, gc=False):
@@ -64,36 +119,35 @@ class CountedPass(Struct, array_like=True, gc=False):
     """The examples of a pass of a later epoch, whose other counts are zero."""
 
 
-class Sum(Struct):
-    """What some workers did in a step. The passes are exactly those in the gradient."""
+class Outcome(Struct, omit_defaults=True):
+    """What some callees did about an order."""
 
-    gradient: bytes = b""
+    done: list[int] = []
+    """The worker of each one that carried it out."""
+    unreached: list[str] = []
+    """Those that were called, and did not answer."""
     passes: list[CountedPass] = []
     turnarounds_s: dict[int, float] = {}
     """Each leg's recent time from a prediction to its gradient."""
-    workers: int = 0
-    """How many took part."""
     seconds: float = 0.0
-    """The longest that one of them took over its own part."""
-    unreached: list[str] = []
-    """The workers that were called, and did not answer."""
+    """The longest that one of them took over its own part of a step."""
+    summed: list[int] = []
+    """Of a `Collect`: exactly the legs whose passes are in the sum."""
+    has_gradient: bool = False
+    layers: list[bytes] = []
+    probe: list[float] = []
+    """Of an `Apply`: the flat probe of the change."""
 
 
-def add_up(sums: list[Sum], gradient: Floats | None, exact: bool) -> tuple[Sum, Floats | None]:
-    """All the sums as one, whose gradient is returned apart, added to the one that is given."""
-    total = Sum()
-    for each in sums:
+def combined(outcomes: list[Outcome]) -> Outcome:
+    """All of them as one, without their layers and probes."""
+    total = Outcome()
+    for each in outcomes:
+        total.done += each.done
+        total.unreached += each.unreached
         total.passes += each.passes
         total.turnarounds_s |= each.turnarounds_s
-        total.workers += each.workers
-        total.unreached += each.unreached
         total.seconds = max(total.seconds, each.seconds)
-        if each.gradient:
-            part = decode_flat(each.gradient, exact)
-            gradient = part.copy() if gradient is None else np.add(gradient, part, out=gradient)
-    return total, gradient
-
-
-def with_gradient(total: Sum, gradient: Floats | None, exact: bool) -> Sum:
-    total.gradient = b"" if gradient is None else encode_flat(gradient, exact)
+        total.summed += each.summed
+        total.has_gradient |= each.has_gradient
     return total

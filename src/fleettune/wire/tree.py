@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from fleettune.wire.door import Door
 from fleettune.wire.identity import Credentials, dns_name, role_and_name
 from fleettune.wire.serving import listening
-from fleettune.wire.steps import Step, Sum, Worker
+from fleettune.wire.steps import AnyOrder, Callee, Outcome
 
 log = logging.getLogger(__name__)
 
@@ -30,7 +30,7 @@ BEAT_S, SILENT_BEATS = 1.0, 5
 """A worker sends an empty piece this often while a step arrives or is worked on, and is given up after so many beats
 with no piece at all. A ping would not do: it waits behind the weights on a slow link."""
 PIECE_BYTES = 256 << 10
-HUNG_S = 1800.0
+HUNG_S = 3600.0
 """A last resort, far beyond any step's length: a worker whose computing has stopped leaves the step by itself."""
 CUT_OFF_S = 5.0
 IDLE_S = 30.0
@@ -50,7 +50,7 @@ _DIALLING = [
 ]
 
 
-def branches(workers: list[Worker]) -> list[list[Worker]]:
+def branches(workers: list[Callee]) -> list[list[Callee]]:
     """Parts the workers by the leading digit in which their places differ, in base `FAN_OUT`.
 
     So neighbours sum among themselves first, and a worker that comes or goes changes few others' connections.
@@ -108,6 +108,8 @@ class Tree:
         self._route = route
         self._connections: dict[str, _Connection] = {}
         self._given_up: set[_Connection] = set()
+        self.failed_at: dict[str, float] = {}
+        """When each one that did not answer its last call was given up."""
         self._direct_until: dict[str, float] = {}
         self._failing: tuple[float, float] | None = None
         """The first and the last call to fail since one was answered."""
@@ -118,7 +120,7 @@ class Tree:
         first, last = self._failing or (0.0, 0.0)
         return last - first > CUT_OFF_S > time.monotonic() - last
 
-    async def gather(self, step: Step, workers: list[Worker]) -> list[Sum]:
+    async def gather(self, step: AnyOrder, workers: list[Callee]) -> list[Outcome]:
         await self._close_idle()
         now = time.monotonic()
         direct = self._direct_until = {name: until for name, until in self._direct_until.items() if until > now}
@@ -126,28 +128,35 @@ class Tree:
         parts = branches([each for each in workers if each.name not in direct]) + apart
         return await asyncio.gather(*(self._branch(step, branch) for branch in parts))
 
-    async def _branch(self, step: Step, workers: list[Worker]) -> Sum:
-        """After a failure that took time the whole branch sits this step out, since its neighbours may be gone too."""
-        timeout_s, started = HUNG_S + step.window_s + 2 * step.patience_s, time.monotonic()
-        unreached: list[str] = []
-        for first, worker in enumerate(workers):
-            request = msgspec.msgpack.encode(replace(step, workers=workers[first:]))
-            connection = self._connection_to(worker.address)
-            try:
-                reply, self._failing = await connection.call(request, timeout_s), None
-                total = msgspec.msgpack.decode(reply, type=Sum)
-                self._direct_until |= dict.fromkeys(total.unreached, time.monotonic() + DIRECT_S)
-                return replace(total, unreached=unreached + total.unreached)
-            except (grpc.aio.AioRpcError, TimeoutError) as error:
-                log.debug("step %d of %s goes on without %s: %s", step.number, step.cluster, worker.name, error)
-                if isinstance(error, TimeoutError) and self._connections.get(worker.address) is connection:
-                    self._given_up.add(self._connections.pop(worker.address))
-            unreached.append(worker.name)
-            now = time.monotonic()
+    async def call(self, order: AnyOrder, callees: list[Callee]) -> Outcome | None:
+        """Calls the first, which passes the order on to the rest. None if it does not answer."""
+        callee, request = callees[0], msgspec.msgpack.encode(replace(order, callees=callees))
+        connection = self._connection_to(callee.address)
+        try:
+            reply, self._failing = await connection.call(request, HUNG_S), None
+        except (grpc.aio.AioRpcError, TimeoutError) as error:
+            log.debug("order %d of %s goes on without %s: %s", order.number, order.cluster, callee.name, error)
+            if isinstance(error, TimeoutError) and self._connections.get(callee.address) is connection:
+                self._given_up.add(self._connections.pop(callee.address))
+            now = self.failed_at[callee.name] = time.monotonic()
             self._failing = self._failing[0] if self._failing and now < self._failing[1] + CUT_OFF_S else now, now
-            if now > started + BEAT_S:
+            return None
+        outcome = msgspec.msgpack.decode(reply, type=Outcome)
+        self.failed_at.pop(callee.name, None)
+        self.failed_at |= dict.fromkeys(outcome.unreached, time.monotonic())
+        self._direct_until |= dict.fromkeys(outcome.unreached, time.monotonic() + DIRECT_S)
+        return outcome
+
+    async def _branch(self, order: AnyOrder, callees: list[Callee]) -> Outcome:
+        """After a failure that took time the whole branch sits this step out, since its neighbours may be gone too."""
+        started, unreached = time.monotonic(), list[str]()
+        for first, callee in enumerate(callees):
+            if outcome := await self.call(order, callees[first:]):
+                return replace(outcome, unreached=unreached + outcome.unreached)
+            unreached.append(callee.name)
+            if time.monotonic() > started + BEAT_S:
                 break
-        return Sum(unreached=unreached)
+        return Outcome(unreached=unreached)
 
     def _connection_to(self, address: str) -> _Connection:
         if address not in self._connections:
@@ -166,7 +175,7 @@ class Tree:
 
 @asynccontextmanager
 async def serving_steps(
-    listen: str, credentials: Credentials, work: Callable[[Step], Awaitable[Sum]]
+    listen: str, credentials: Credentials, work: Callable[[AnyOrder], Awaitable[Outcome]]
 ) -> AsyncIterator[None]:
     """Takes calls only from aggregators and split servers."""
     door = Door(MAX_STRANGERS)
@@ -188,7 +197,7 @@ async def serving_steps(
             if time.monotonic() > beat_at:
                 beat_at = time.monotonic() + BEAT_S
                 await context.write(b"")
-        working = asyncio.ensure_future(work(msgspec.msgpack.decode(b"".join(pieces), type=Step)))
+        working = asyncio.ensure_future(work(msgspec.msgpack.decode(b"".join(pieces), type=AnyOrder)))
         pieces.clear()
         try:
             while not (await asyncio.wait([working], timeout=BEAT_S))[0]:

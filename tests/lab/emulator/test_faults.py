@@ -6,7 +6,7 @@ import pytest
 
 from fleettune.lab.emulator.devices import links
 from fleettune.lab.emulator.faults.cable import Cable
-from fleettune.lab.emulator.faults.schedule import random_faults, victims
+from fleettune.lab.emulator.faults.schedule import afflicted, random_faults, victims
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.lab.workloads.spec import DeviceSpec, Fault
 from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment
@@ -24,6 +24,24 @@ def test_a_fault_strikes_the_busiest_that_are_well():
     assert victims(fault, deployment(), load, ailing=[]) == ["split-3", "split-2"]
     assert victims(fault, deployment(), load, ailing=["split-3"]) == ["split-2", "split-1"]
     assert victims(fault.model_copy(update={"alone": True}), deployment(), load, ailing=["split-3"]) == []
+
+
+def test_a_fault_strikes_the_busiest_worker_with_all_its_split_servers_and_an_engine_with_none():
+    machine = {"hosts": ["127.0.0.1"], "store": 3, "coordinator": 1, "aggregator": 1, "split": 8}
+    two = Deployment.of({"machines": [machine], "split": {"workers": 2}}, Path(), "")
+    worker, load = Fault(night=1, at=0, role="worker", action="cut_off"), {"split-1": 5, "split-2": 3, "split-4": 4}
+    assert victims(worker, two, load, ailing=[]) == ["split-2"]
+    assert victims(worker, two, load, ailing=["split-4"]) == ["split-1"]
+    assert afflicted(worker, two, "split-2") == ["split-2", "split-4"]
+    engines = Fault(night=1, at=0, role="engine", count=3, action="kill")
+    assert victims(engines, two, load, ailing=[]) == ["split-1", "split-1", "split-4"]
+    assert afflicted(engines, two, "split-1") == []
+
+
+@pytest.mark.parametrize(("role", "action"), [("engine", "cut_off"), ("worker", "empty_disk")])
+def test_a_fault_that_a_worker_or_an_engine_cannot_suffer_is_refused(role, action):
+    with pytest.raises(ValueError, match="choose from kill, pause"):
+        Fault(night=1, at=0, role=role, action=action)
 
 
 def test_random_faults_follow_their_seed_and_all_end():

@@ -35,7 +35,7 @@ def test_it_asks_for_the_fewest_servers_that_finish_in_three_quarters_of_the_win
 @pytest.mark.parametrize(
     ("arguments", "limit", "remedy"),
     [
-        (("--servers", 5), "servers", "add split servers"),
+        (("--servers", 5), "servers", "add cores or GPUs"),
         (("--uplink-mbit-s", 100), "links", "--uplink-mbit-s"),
         (("--server-mbit-s", 1), "links", "--server-mbit-s"),
         (("--store-mb-s", 0.01), "store", "--store-mb-s"),

@@ -71,7 +71,7 @@ def test_no_server_fixes_too_deep_a_cut_in_the_ledger():
 
 def test_adding_servers_moves_no_other():
     before, after = deployment().servers, deployment(coordinator=3, split=5).servers
-    assert before.items() < after.items()
+    assert {(x.name, x.address) for x in before.values()} < {(x.name, x.address) for x in after.values()}
     ports = [server.port + offset for server in after.values() for offset in range(server.ports)]
     assert len(set(ports)) == len(ports)
 

@@ -59,6 +59,21 @@ def test_a_rolling_restart_loses_no_leg_and_a_new_split_server_takes_legs_in_mid
         assert "ended with code" not in site.log("up")
 
 
+def test_a_reload_restarts_only_the_split_servers_whose_share_of_the_cores_has_changed(tmp_path):
+    with running_site(tmp_path) as site:
+
+        def after_reloading(before: int, cores: int) -> list[dict]:
+            site.edit(f"\nsplit = {before}\n", f"\nsplit = {cores}\n")
+            site.run("reload")
+            return [json.loads(site.page(server.name, "/health")) for server in site.deployment.of_role("split")]
+
+        four, six = after_reloading(1, 4), after_reloading(4, 6)
+        assert [server["cores"] for server in six] == [2, 2, 1, 1]
+        assert [old["pid"] == new["pid"] for old, new in zip(four, six, strict=True)] == [False, False, True, True]
+        assert "Cores or GPUs that compute: 6." in site.run("status")
+        assert "ended with code" not in site.log("up")
+
+
 def test_a_stop_lets_the_leg_under_way_end_and_the_schedule_opens_the_round(tmp_path):
     with running_site(tmp_path) as site:
         site.write("a/day.jsonl", 50_000)

@@ -10,7 +10,7 @@ from fleettune.ledger.roll_call import ALLOWANCE_TIMES
 from fleettune.ledger.state import Device
 
 SHORTEST_PASSES, LONGEST_PASSES = 16, 64
-PASSES_A_SERVER = 0.15
+PASSES_A_CORE = 0.15
 RESERVE = 0.25
 """The share of an allowance that is kept for lost legs, for rehearsal and for examples that come later."""
 SPARE_LEGS = 2
@@ -18,14 +18,14 @@ LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
 
 
-def leg_examples(left: int, batch: int, servers: int, is_first: bool = False, epochs: int = 1) -> int:
+def leg_examples(left: int, batch: int, cores: int, is_first: bool = False, epochs: int = 1) -> int:
     """Half of what is left, within limits, so that a cluster's devices take turns and its last legs are short.
 
     A night's first is short too, since it is planned before much of the fleet has called. But each leg costs two
-    records and an update, so with very many split servers, legs lengthen to keep those few. Epochs are taken
+    records and an update, so with very many cores, legs lengthen to keep those few. Epochs are taken
     within a leg, so with several, legs are as long as they may be.
     """
-    passes = max(0 if is_first else min(left / batch / 2, LONGEST_PASSES), SHORTEST_PASSES, servers * PASSES_A_SERVER)
+    passes = max(0 if is_first else min(left / batch / 2, LONGEST_PASSES), SHORTEST_PASSES, cores * PASSES_A_CORE)
     passes = max(passes, LONGEST_PASSES) if epochs > 1 else passes
     examples = batch * round(passes)  # so legs that began together end together, and share a version
     return left if left < 1.5 * examples else examples

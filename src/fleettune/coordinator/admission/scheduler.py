@@ -91,7 +91,7 @@ class Scheduler:
         device, left = state.devices[waiting.name], backlog.total - backlog.position
         usual, pull = self._view.usual(waiting.cluster), device.pulls.get(waiting.cluster, 0.0)
         here = max(1, left - request.for_other_clusters) if request.cluster == waiting.cluster else left
-        allowance, servers = self._view.allowance(waiting.cluster), len(self._view.servers)
+        allowance, cores = self._view.allowance(waiting.cluster), self._view.cores
         epochs = self._view.load(waiting.cluster, self._context.recipe).epochs
         company = self._view.company(waiting.cluster) or Company()
         rehearsers = company.rehearsers_wanted(self._view.slots)
@@ -103,7 +103,7 @@ class Scheduler:
             share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
         else:
             share = legs.share_of(here, pull, allowance, waiting.late_weight or 1.0)
-            examples = legs.leg_examples(left, waiting.plan.batch, servers, is_first=not pull, epochs=epochs)
+            examples = legs.leg_examples(left, waiting.plan.batch, cores, is_first=not pull, epochs=epochs)
         if not share.most_examples:
             return waiting.answer(ASK_AGAIN)
         most_rehearsals = rehearsers, max(1, slots_for_rehearsal(server.slots))

@@ -1,9 +1,10 @@
-"""Shares the marking of evaluation sets among the split servers, a job to each at a time."""
+"""Shares the marking of evaluation sets among the split servers, a job to each of their cores at a time."""
 
 import asyncio
 import logging
 import secrets
 import time
+from collections import Counter
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from typing import NoReturn
@@ -30,7 +31,7 @@ class Markers:
         self._own = JobRunner(context, asyncio.to_thread)
         self._line = asyncio.Lock()
         """Jobs take their turns in order, so that a server loads each version once."""
-        self._busy: set[int] = set()
+        self._jobs: Counter[int] = Counter()
         self._shunned_until: dict[int, float] = {}
         """Both by the servers' boots."""
         self._replies: dict[int, asyncio.Queue[Reply]] = {}
@@ -54,20 +55,21 @@ class Markers:
                 log.warning("%s has stopped marking, so another takes its part", server and server.name)
                 self._shunned_until[boot] = time.monotonic() + SHUNNED_S
             finally:
-                self._busy.discard(boot)
+                self._jobs -= Counter([boot])
         return await self._own.run(job)
 
     def _able(self) -> list[Member]:
         return [each for each in self._split_servers.serving() if each.boot not in self._shunned_until]
 
     async def _take_one(self) -> Member | None:
-        """A free split server, or None for this coordinator."""
+        """A split server with a free core, or None for this coordinator."""
         async with self._line:
             while True:
                 able: Sequence[Member | None] = self._able()
                 for server in able or [None]:
-                    if (boot := server.boot if server else self._context.boot) not in self._busy:
-                        self._busy.add(boot)
+                    boot, cores = (server.boot, server.cores) if server else (self._context.boot, 1)
+                    if self._jobs[boot] < cores:
+                        self._jobs[boot] += 1
                         return server
                 await asyncio.sleep(0.01)
 

@@ -15,7 +15,7 @@ class BusyTime:
     def __init__(self, members: Iterable[Member]) -> None:
         """`members` are the servers as they were when the round opened."""
         self.samples: list[tuple[float, float, float]] = []
-        """The seconds since the round opened, and by then the servers' total seconds busy and seconds alive."""
+        """The seconds since the round opened, and by then their cores' total seconds busy and seconds alive."""
         self._latest = {member.boot: (0.0, member) for member in members}
         self._busy_s = self._alive_s = 0.0
 
@@ -23,8 +23,8 @@ class BusyTime:
         for member in members:
             then_s, before = self._latest.setdefault(member.boot, (at_s, member))
             if member is not before:
-                self._busy_s += member.busy_s - before.busy_s
-                self._alive_s += at_s - then_s
+                self._busy_s += member.cores * (member.busy_s - before.busy_s)
+                self._alive_s += member.cores * (at_s - then_s)
                 self._latest[member.boot] = at_s, member
         if not self.samples or at_s >= self.samples[-1][0] + BEAT_S:
             self.samples.append((round(at_s, 2), round(self._busy_s, 2), round(self._alive_s, 2)))

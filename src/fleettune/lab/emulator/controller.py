@@ -129,9 +129,8 @@ class Controller:
                     load, lagging = await self._health.ask()
                     ailing |= lagging if fault.alone else set()
                 if names := schedule.victims(fault, self._share.deployment, load, ailing):
-                    await machines.tell(
-                        injections=(*machines.directive.injections, *(Injection(index, name) for name in names))
-                    )
+                    injections = (Injection(index, name, number) for number, name in enumerate(names))
+                    await machines.tell(injections=(*machines.directive.injections, *injections))
                     self._display.say_fault(fault, names)
             await asyncio.sleep(5 * _LOOK_S)
 

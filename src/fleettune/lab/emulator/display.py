@@ -33,7 +33,8 @@ class Display:
     def say_fault(self, fault: Fault, names: Sequence[str]) -> None:
         point = f" at {fault.point!r}" if fault.point else ""
         length = "for good" if fault.for_s is None else f"for {fault.for_s:g} s"
-        self.say(f"  fault: {fault.action} {', '.join(names)}{point}, {length}")
+        part = {"worker": "the worker of ", "engine": "an engine of "}.get(fault.role, "")
+        self.say(f"  fault: {fault.action} {part}{', '.join(names)}{point}, {length}")
 
     async def follow(self, night: int, ledger: Ledger, machines: MachineGroup) -> None:
         """Shows the night's progress until it is cancelled."""

@@ -10,10 +10,13 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from typing import NoReturn
 
 from fleettune.lab.emulator.devices.fleet import Fleet
+from fleettune.lab.emulator.faults import schedule
 from fleettune.lab.emulator.faults.victim import Victim
+from fleettune.lab.emulator.faults.workers import WorkerFaults
 from fleettune.lab.emulator.messages import GATHERING, OVER, START, Directive, Fired, Injection, Phase, Progress, Stage
 from fleettune.lab.emulator.meter import Meter
 from fleettune.lab.emulator.share import Share
+from fleettune.lab.emulator.workers import Workers
 from fleettune.ops.launch.supervisor import check_ports, supervising
 from fleettune.store.context import running
 
@@ -32,6 +35,8 @@ class Machine:
         self.stage = START
         self._victims = victims
         self._fleet = fleet
+        self._workers = Workers({share.deployment.worker_of(each.server) for each in victims.values()})
+        self._worker_faults = WorkerFaults(self._workers)
         self._meter = Meter(self._processes)
         self._has_a_past = (share.run / "devices").exists()
         self._first_night = 0
@@ -53,16 +58,21 @@ class Machine:
                 await victim.rig()
             await stack.enter_async_context(supervising([each.supervised for each in victims.values()], _DRAIN_S))
             machine = cls(share, victims, stack.enter_context(Fleet.running(share, capture)))
-            async with running(machine._watch(), machine._follow()):
+            stack.callback(machine._worker_faults.wake_all)
+            async with running(machine._watch(), machine._follow(), machine._meter.keep_weighing()):
                 yield machine
 
     def obey(self, directive: Directive) -> None:
         """The strikes in the first directive that it hears were meant for an earlier life of this machine."""
         for injection in directive.injections:
             if injection.server in self._victims and injection not in self._injections:
+                self._ailing.update(self.afflicted(injection) if self._directive else ())
                 self._injections[injection] = asyncio.create_task(self._strike(injection)) if self._directive else None
         self._directive = directive
         self._directed.set()
+
+    def afflicted(self, injection: Injection) -> list[str]:
+        return schedule.afflicted(self.share.workload.faults[injection.fault], self.share.deployment, injection.server)
 
     def progress(self) -> Progress:
         rows = self._fleet.status_table.rows
@@ -130,23 +140,32 @@ class Machine:
         return self._directive.stage
 
     async def _strike(self, injection: Injection) -> None:
-        fault, victim = self.share.workload.faults[injection.fault], self._victims[injection.server]
-        self._ailing.add(injection.server)
+        fault, names = self.share.workload.faults[injection.fault], self.afflicted(injection)
         try:
-            if fault.point:
-                await victim.stop_at(fault.point)
+            undoings = await self._harm(injection)
         except asyncio.CancelledError:
-            self._ailing.discard(injection.server)
+            self._ailing.difference_update(names)
             raise
-        self._meter.sample()
-        undo = victim.suffer(fault)
         self._fired.append(Fired(injection, time.time()))
         if fault.for_s is not None:
             try:
                 await asyncio.sleep(fault.for_s)
             finally:
-                undo()
-                self._ailing.discard(injection.server)
+                for undo in undoings:
+                    undo()
+                self._ailing.difference_update(names)
+
+    async def _harm(self, injection: Injection) -> list[Callable[[], None]]:
+        """Waits for the fault's point, or for a process to strike. Returns what undoes the harm."""
+        fault, victim = self.share.workload.faults[injection.fault], self._victims[injection.server]
+        if fault.point:
+            await victim.stop_at(fault.point)
+        self._meter.sample()
+        if fault.server_role:
+            return [self._victims[name].suffer(fault) for name in self.afflicted(injection)]
+        while not (targets := self._worker_faults.targets(fault, self.share.deployment.worker_of(victim.server))):
+            await asyncio.sleep(_LOOK_S)
+        return [self._worker_faults.strike(fault, targets)]
 
     async def _watch(self) -> NoReturn:
         while True:
@@ -157,6 +176,7 @@ class Machine:
     def _processes(self) -> Iterator[tuple[str, int]]:
         yield "emulator", os.getpid()
         yield from ((victim.server.role, pid) for victim in self._victims.values() for pid in victim.pids())
+        yield from (("split", pid) for pid in self._workers.pids())
         yield from self._fleet.processes()
 
 

@@ -85,7 +85,7 @@ class MachineGroup:
         hosts = {machine.host for machine in present}
         return {
             *(name for machine in present for name in machine.ailing),
-            *(injection.server for injection in self.directive.injections if injection not in taken),
+            *(name for each in self.directive.injections if each not in taken for name in self._own.afflicted(each)),
             *(server.name for server in self._own.share.deployment.servers.values() if server.host not in hosts),
         }
 

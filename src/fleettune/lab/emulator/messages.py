@@ -31,6 +31,8 @@ class Injection(Struct, frozen=True):
     fault: int
     """Its place in the workload's list."""
     server: str
+    number: int = 0
+    """Its place among the fault's victims, since several engines may go by one server's name."""
 
 
 class Directive(Struct, frozen=True):
@@ -48,6 +50,7 @@ class Fired(Struct, frozen=True):
 class Usage(Struct, frozen=True):
     cpu_seconds: dict[str, float] = {}
     peak_mb: dict[str, float] = {}
+    servers_peak_mb: float = 0.0
 
 
 class Progress(Struct, frozen=True):

@@ -7,8 +7,9 @@ from dataclasses import replace
 from typing import Any
 
 from fleettune.lab.emulator.busy import BusyTime
+from fleettune.lab.emulator.faults.schedule import afflicted
 from fleettune.lab.emulator.machine_group import MachineGroup
-from fleettune.lab.emulator.messages import Phase, Progress
+from fleettune.lab.emulator.messages import Injection, Phase, Progress
 from fleettune.lab.emulator.share import Share
 from fleettune.ledger.state import State
 from fleettune.model.config import ModelConfig
@@ -39,6 +40,7 @@ class Results:
             "model": str(deployment.model),
             "machines": len(deployment.hosts),
             "cores": machines.totals(night)["cores"],
+            "split_cores": deployment.split_cores,
             "settings": deployment.model_dump(mode="json"),
             "nights": self.nights,
             "devices": {
@@ -63,10 +65,14 @@ class Results:
         def peak_mb(role: str) -> float:
             return round(max(machine.usage.peak_mb.get(role, 0.0) for machine in machines), 1)
 
+        def servers_peak_mb(host: str) -> float:
+            return max(machine.usage.servers_peak_mb for machine in machines if machine.host == host)
+
         return {
             "cpu_seconds": {role: cpu_seconds(role) for role in ("device", *SERVER_ROLES)},
             "emulator_cpu_seconds": cpu_seconds("emulator"),
             "peak_mb": {role: peak_mb(role) for role in SERVER_ROLES},
+            "servers_peak_mb": round(sum(map(servers_peak_mb, {machine.host for machine in machines})), 1),
             "faults": self._faults(machines),
             "ended": {device: why for machine in machines for device, why in machine.ended.items()},
             "histories_cut_short": [
@@ -85,6 +91,10 @@ class Results:
             by_fault[fired.injection.fault].append(fired)
         return [
             self._share.workload.faults[index].model_dump(exclude_defaults=True)
-            | {"t": firings[0].t, "nodes": [fired.injection.server for fired in firings]}
+            | {"t": firings[0].t, "nodes": [name for fired in firings for name in self._nodes(fired.injection)]}
             for index, firings in by_fault.items()
         ]
+
+    def _nodes(self, injection: Injection) -> list[str]:
+        fault = self._share.workload.faults[injection.fault]
+        return afflicted(fault, self._share.deployment, injection.server) or [injection.server]

@@ -7,7 +7,7 @@ import numpy as np
 
 from fleettune.lab.report.testimony import Testimony
 from fleettune.lab.report.timings import AFTERMATH_S, Timings, longest_gap
-from fleettune.lab.runs.run_info import Fault, Night
+from fleettune.lab.runs.run_info import Fault, Night, RunInfo
 from fleettune.ops.console.devices import DeviceNight
 from fleettune.ops.console.figures import Figures, Nights, night_figures, ratio
 from fleettune.ops.transcript import lines
@@ -17,12 +17,12 @@ ENOUGH_TO_CLUSTER = 20
 
 
 def emulated_night(
-    nights: Nights, measured: Night, testimony: Testimony, cores: int, tasks: Mapping[str, str] | None
+    nights: Nights, measured: Night, testimony: Testimony, run: RunInfo, tasks: Mapping[str, str] | None
 ) -> Figures:
     """`tasks` gives each device's true task, if the workload tells it."""
     figures, ledger, timings = night_figures(nights, measured.night), nights.night(measured.night), testimony.timings
     tokens, seconds, cpu = figures["tokens_merged"], figures["seconds"], measured.cpu_seconds
-    server_core_s = _server_core_seconds(ledger, cpu, seconds, cores)
+    server_core_s = _server_core_seconds(ledger, cpu, seconds, run)
     server_cpu_s = sum(cpu.values()) - cpu.get("device", 0)
     devices = {
         name: device | {"bytes_up": testimony.bytes_up[name], "bytes_down": testimony.bytes_down[name]}
@@ -33,9 +33,10 @@ def emulated_night(
         "faults_fired": len(measured.faults),
         "cpu_seconds": cpu,
         "peak_mb": measured.peak_mb,
+        "servers_peak_mb": measured.servers_peak_mb,
         "server_cores": ratio(server_core_s, seconds, 2),
         "tokens_per_s_per_server_core": ratio(tokens, server_core_s, 1),
-        "tokens_per_s_per_core": ratio(tokens, seconds * cores, 1),
+        "tokens_per_s_per_core": ratio(tokens, seconds * run.cores, 1),
         "tokens_per_server_cpu_s": ratio(tokens, server_cpu_s, 1),
         "tokens_per_cpu_s": ratio(tokens, sum(cpu.values()), 1),
         "split_busy_share": _busy_share(measured.split_busy, figures["seconds_to_95"]),
@@ -54,11 +55,11 @@ def _busy_share(samples: Sequence[tuple[float, float, float]], until_s: float) -
     return ratio(float(np.interp(until_s, at_s, busy_s)), float(np.interp(until_s, at_s, alive_s)))
 
 
-def _server_core_seconds(ledger: lines.Transcript, cpu: Mapping[str, float], seconds: float, cores: int) -> float:
-    """A split server holds a whole core, busy or idle, as far as devices leave one. Others count for what they used."""
-    split_servers = len({leg.server for leg in ledger.of(lines.Leg)})
+def _server_core_seconds(ledger: lines.Transcript, cpu: Mapping[str, float], seconds: float, run: RunInfo) -> float:
+    """An engine holds a whole core, busy or idle, as far as devices leave one. Others count for what they used."""
+    engines = run.split_cores or len({leg.server for leg in ledger.of(lines.Leg)})
     others = sum(used for role, used in cpu.items() if role not in ("device", "split"))
-    held = min(split_servers * seconds + others, cores * seconds - cpu.get("device", 0))
+    held = min(engines * seconds + others, run.cores * seconds - cpu.get("device", 0))
     return max(held, cpu.get("split", 0) + others)
 
 

@@ -22,7 +22,7 @@ def report_run(folder: Path) -> Figures:
     testimonies = hear_devices(nights, emulation.nights, histories(folder / "devices"))
     report: Figures = {"name": emulation.name, "workload": emulation.workload, "cores": emulation.cores}
     report["nights"] = [
-        emulated_night(nights, night, testimonies[night.night], emulation.cores, tasks.get(night.night))
+        emulated_night(nights, night, testimonies[night.night], emulation, tasks.get(night.night))
         for night in emulation.nights
     ]
     write_report(folder, nights, report, template_of(__package__, "emulation.html"))

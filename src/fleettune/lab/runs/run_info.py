@@ -24,7 +24,9 @@ class Night(msgspec.Struct):
     histories_cut_short: list[str] = []
     """Devices whose machine was lost that night, and with it the last lines that they wrote."""
     split_busy: list[tuple[float, float, float]] = []
-    """The seconds since the round opened, and by then the split servers' total seconds busy and seconds alive."""
+    """The seconds since the round opened, and by then the split cores' total seconds busy and seconds alive."""
+    servers_peak_mb: float | None = None
+    """The peak of all of a machine's servers together, as proportional set sizes, summed over the machines."""
 
 
 class RunInfo(msgspec.Struct):
@@ -33,6 +35,8 @@ class RunInfo(msgspec.Struct):
     cores: int
     devices: dict[str, Profile]
     nights: list[Night]
+    split_cores: int | None = None
+    """None in a run of 0.1.0, where each split server was one core."""
 
     @classmethod
     def read(cls, run: Path) -> "RunInfo":

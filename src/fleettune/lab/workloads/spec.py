@@ -4,7 +4,7 @@ import csv
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Literal, Self
+from typing import Annotated, Any, Literal, Self
 
 from pydantic import (
     BaseModel,
@@ -22,7 +22,8 @@ from fleettune.lab.workloads.fleet import BEHAVIOURS
 from fleettune.ops.launch.reading import read_toml, validated
 
 Share = Annotated[float, Field(ge=0, le=1)]
-Role = Literal["split", "aggregator", "coordinator", "store"]
+ServerRole = Literal["split", "aggregator", "coordinator", "store"]
+Role = Literal[ServerRole, "worker", "engine"]
 Action = Literal["kill", "pause", "cut_off", "empty_disk", "old_disk", "full_disk", "clock_skew", "slow_disk"]
 
 POINTS: dict[str, tuple[str, ...]] = {
@@ -30,8 +31,11 @@ POINTS: dict[str, tuple[str, ...]] = {
     "aggregator": ("saving", "saved", "acknowledging", "merging", "publishing", "published", "deleting"),
     "coordinator": ("assigning", "assigned", "regrouped", "closing", "closed"),
     "store": (),
+    "worker": (),
+    "engine": (),
 }
 """The moments in each role's work at which a fault can be made to strike."""
+_ONLY_ACTIONS = {"worker": ("kill", "pause", "cut_off"), "engine": ("kill", "pause")}
 
 
 class _Checked(BaseModel):
@@ -52,17 +56,34 @@ class Fault(_Checked):
     alone: bool = False
     """Waits until every server of the role is back from earlier faults."""
 
+    @property
+    def server_role(self) -> ServerRole | None:
+        """The role of the servers that it is done to, if any. A worker is cut off by cutting off its split servers."""
+        if self.role == "worker" or self.role == "engine":
+            return "split" if self.action == "cut_off" else None
+        return self.role
+
     @field_validator("point")
     @classmethod
     def _by_its_present_name(cls, point: str) -> str:
         """Workloads written for the first release still run."""
         return {"seating": "assigning", "seated": "assigned"}.get(point, point)
 
+    @model_validator(mode="before")
+    @classmethod
+    def _ends_if_the_servers_mend_it(cls, fields: Any) -> Any:
+        """A worker or an engine that is killed is replaced at once."""
+        if isinstance(fields, dict) and fields.get("role") in ("worker", "engine") and fields.get("action") == "kill":
+            return {"for_s": 0.0} | fields
+        return fields
+
     @model_validator(mode="after")
     def _suits_its_role(self) -> Self:
         if self.point is not None and self.point not in POINTS[self.role]:
             fix = f"choose from {', '.join(POINTS[self.role])}" if POINTS[self.role] else "leave `point` out"
             raise ValueError(f"the role {self.role} has no point {self.point!r}: {fix}")
+        if (actions := _ONLY_ACTIONS.get(self.role)) and self.action not in actions:
+            raise ValueError(f"the role {self.role} cannot suffer {self.action}: choose from {', '.join(actions)}")
         if self.action == "clock_skew" and self.role == "store":
             raise ValueError("a store node's clock cannot be skewed without root: choose another role")
         return self

@@ -21,10 +21,12 @@ from fleettune.model.gpu.codec import Blocks, decode_rows, encode_rows
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.layer import of_any_size, positions
 from fleettune.model.gpu.packing import Packing
+from fleettune.model.gradient_sum import SHORTEST
+from fleettune.model.kernels import PORTABLE
 from fleettune.model.kernels.portable import BLOCK
 from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction
 from fleettune.model.recipe import pass_length
-from fleettune.model.server_half import SHORTEST, Pass, ServerHalf, with_rows
+from fleettune.model.server_half import Pass, ServerHalf, with_rows
 
 MOST_PASSES = 64
 """The most passes in one product. For a moment, each takes as much memory as the weights."""
@@ -72,9 +74,10 @@ class GpuHalf(ServerHalf):
         gpu.make_current()  # a half is made on the thread that computes with it
         super().__init__(gpu.base, version, cut, exact)
         self._gpu, self._layers, self.group_positions = gpu, range(cut, gpu.config.layers), 8192
-        self._write(self._stack.parameters)
+        self._run = PORTABLE  # whose prepared weights are plain float32
+        self._write(self._own_stack.parameters)
         self._sum_LN: Tensor | None = None
-        del self._stack
+        del self._own_stack
 
     def load(self, parameters: bytes) -> None:
         self._write(decode_flat(parameters, self._exact))
@@ -89,6 +92,7 @@ class GpuHalf(ServerHalf):
 
     def begin_sum(self, total: Floats) -> None:
         super().begin_sum(total)
+        total.fill(0)
         self._sum_LN = None
 
     def plain(self, total: Floats) -> Floats:

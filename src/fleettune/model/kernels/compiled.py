@@ -31,7 +31,7 @@ def _load(name: str) -> ModuleType | None:
 
 class Compiled(Kernels):
     def __init__(self, build: ModuleType) -> None:
-        if not hasattr(build, "rotate_back"):
+        if not hasattr(build, "add_outers"):
             raise ImportError(f"{build.__file__} was built from older sources: run `make install` again.")
         self._build = build
 

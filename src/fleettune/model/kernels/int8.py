@@ -4,16 +4,16 @@ Both operands are rotated in blocks of 64 along the summed dimension, as on the 
 Then each row is rounded under one scale. Norms, attention, the residual stream and the factors stay in float32.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from types import ModuleType
 from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.model.arrays import Floats, Indices
+from fleettune.model.arrays import Factors, Floats, Indices
 from fleettune.model.kernels import packed
 from fleettune.model.kernels.compiled import Compiled
-from fleettune.model.kernels.portable import ACTIVATIONS, BLOCK, Operand
+from fleettune.model.kernels.portable import ACTIVATIONS, BLOCK, Operand, Outer
 from fleettune.model.weights import Weight, widen
 from fleettune.progress import note_progress
 
@@ -42,14 +42,35 @@ class Int8(Compiled):
         return out
 
     def adapt(self, weight: Weight, backward: bool, down: Floats, up: Floats, lasting: bool = False) -> _Adapted:
-        """A small matrix takes in its factors' product, which saves each pass a third of their arithmetic."""
-        if lasting and not self._shared:
+        shapes = _shapes(up.shape[1], down.shape[1], len(down), merged=lasting and not self._shared)
+        self._pack_factors(weight, backward, (down, up), parts := [self.empty(*shape) for shape in shapes])
+        return self._adapted(weight, backward, parts)
+
+    def prepared_shapes(self, outputs: int, inputs: int, rank: int) -> list[tuple[int, int]]:
+        return _shapes(outputs, inputs, rank, not self._shared) + _shapes(inputs, outputs, rank, not self._shared)
+
+    def prepare(self, weight: Weight, factors: Factors, parts: Sequence[Floats]) -> None:
+        self._pack_factors(weight, False, factors, parts[: len(parts) // 2])
+        self._pack_factors(weight, True, factors[::-1], parts[len(parts) // 2 :])
+
+    def prepared(self, weight: Weight, parts: Sequence[Floats]) -> tuple[_Adapted, _Adapted]:
+        middle = len(parts) // 2
+        return self._adapted(weight, False, parts[:middle]), self._adapted(weight, True, parts[middle:])
+
+    def _pack_factors(self, weight: Weight, backward: bool, factors: Sequence[Floats], parts: Sequence[Floats]) -> None:
+        down, up = factors
+        self._build.pack(down, parts[0])
+        if len(parts) == 2:
             whole = up.T @ down
             whole += weight.values.T if backward else weight.values
-            return _Adapted(packed.Packed(self._panels(whole)), self._panels(down), None, None)
-        matrix, rank = self._packed(weight, self._columns if backward else self._rows), _padded(len(down))
-        self._build.pack_upright(up, panels := self.empty(up.shape[1], rank // 4 + 1), scales := self.empty(1, rank))
-        return _Adapted(matrix, self._panels(down), panels, scales)
+            self._build.pack(whole, parts[1])
+        else:
+            self._build.pack_upright(up, *parts[1:])
+
+    def _adapted(self, weight: Weight, backward: bool, parts: Sequence[Floats]) -> _Adapted:
+        if len(parts) == 2:
+            return _Adapted(packed.Packed(parts[1]), parts[0], None, None)
+        return _Adapted(self._packed(weight, self._columns if backward else self._rows), *parts)
 
     def multiply_adapted(self, x: Operand, adapted: _Adapted, start: Floats | None) -> tuple[Floats, Floats]:
         matrix, down, up, scales = adapted
@@ -65,6 +86,12 @@ class Int8(Compiled):
 
     def sum_outer(self, thin: Floats, x: Operand, out: Floats) -> None:
         self._build.sum_outer(thin, x, out)
+
+    def add_squares(self, outer: Outer, spans_P2: Floats, squares_P: Floats) -> None:
+        self._build.add_squares(*outer, spans_P2, squares_P)
+
+    def add_outers(self, outer: Outer, spans_P2: Floats, scales_P: Floats, start: Floats | None, out: Floats) -> None:
+        self._build.add_outers(*outer, spans_P2, scales_P, start, out)
 
     def rotate_back(self, sums: Floats) -> Floats:
         self._build.rotate_back(sums)
@@ -139,6 +166,15 @@ class Int8(Compiled):
     @staticmethod
     def _columns_in_runs(stored: np.ndarray) -> Iterator[np.ndarray]:
         return (run.T for run in Int8._rows_in_runs(stored))
+
+
+def _shapes(outputs: int, inputs: int, rank: int, merged: bool) -> list[tuple[int, int]]:
+    """Of `down`, and then of `up` and its scales, or of the matrix with the factors' product `merged` into it.
+
+    Merging saves each pass a third of the factors' arithmetic, which pays for a small matrix.
+    """
+    down = (rank := _padded(rank)), inputs // 4 + 1
+    return [down, (outputs, inputs // 4 + 1)] if merged else [down, (outputs, rank // 4 + 1), (1, rank)]
 
 
 def _padded(rows: int) -> int:

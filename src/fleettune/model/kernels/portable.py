@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fleettune.model.arrays import Floats, Indices
+from fleettune.model.arrays import Factors, Floats, Indices
 from fleettune.model.weights import Weight
 from fleettune.progress import note_progress
 
@@ -58,6 +58,18 @@ class Kernels:
         """A matrix and its factors, ready to multiply by. More trouble may be taken over one that is `lasting`."""
         return weight, backward, down, up
 
+    def prepared_shapes(self, outputs: int, inputs: int, rank: int) -> list[tuple[int, int]]:
+        """Of the arrays that `prepare` fills."""
+        return [(rank, inputs), (rank, outputs)]
+
+    def prepare(self, weight: Weight, factors: Factors, parts: Sequence[Floats]) -> None:
+        """Does the work of a lasting `adapt`, both ways, into memory that processes may share."""
+        parts[0][:], parts[1][:] = factors
+
+    def prepared(self, weight: Weight, parts: Sequence[Floats]) -> tuple[Adapted, Adapted]:
+        """Forward and backward, as views of whatever `prepare` last wrote there."""
+        return (weight, False, *parts), (weight, True, *parts[::-1])
+
     def multiply_adapted(self, x: Operand, adapted: Adapted, start: Floats | None) -> tuple[Floats, Floats]:
         """start + x @ weight.T + thin @ up, and thin, which is x @ down.T. Backward, the weight is not transposed."""
         weight, backward, down, up = adapted
@@ -77,6 +89,18 @@ class Kernels:
     def sum_outer(self, thin: Floats, x: Operand, out: Floats) -> None:
         """Fills `out` with the first rows of thin.T @ x, still rotated if the build's operands are."""
         np.matmul(thin[:, : len(out)].T, x, out=out)
+
+    def add_squares(self, outer: Outer, spans_P2: Floats, squares_P: Floats) -> None:
+        """For each span, which is a first row and an end, adds the square of the length of those rows' `sum_outer`."""
+        for index, (first, end) in enumerate(spans_P2.astype(int)):
+            own = (outer.thin[first:end].T @ outer.x[first:end]).ravel()
+            squares_P[index] += own @ own
+
+    def add_outers(self, outer: Outer, spans_P2: Floats, scales_P: Floats, start: Floats | None, out: Floats) -> None:
+        """out = start + the very sums that `add_squares` measures, each times its scale. It needs at least one span."""
+        out[:] = 0 if start is None else start
+        for (first, end), scale in zip(spans_P2.astype(int), scales_P, strict=True):
+            self.add_scaled(outer.thin[first:end].T @ outer.x[first:end], scale, out)
 
     def rotate_back(self, sums: Floats) -> Floats:
         """Undoes the rotation in place. It keeps lengths and sums, so once is enough, after the last addition."""

@@ -37,13 +37,13 @@ _NEVER_ASSUMED = "servers", "gpu", "model", "like", "json"
 @click.option("--window", type=_POSITIVE, default=4 * 3600.0, help="In seconds.")
 @click.option("--model", help="A folder with a config.json, or 1b for Llama 3.2 1B.  [default: the small model]")
 @click.option("--cut", type=_SOME, default=1, help="The layers that a device runs.")
-@click.option("--servers", type=_SOME, help="Split servers.  [default: as many as the window needs]")
+@click.option("--servers", type=_SOME, help="Cores, or GPUs, that compute.  [default: as many as the window needs]")
 # Plans for `split.gpu`, so give it only with that. Off, since the GPU's rate is assumed, not measured
 # (journal/plan.md).
-@click.option("--gpu", is_flag=True, help="Each split server is a GPU, and not a core.")
-@click.option("--server-gflops", type=_POSITIVE, help="A server's useful rate.  [default: by --model and --gpu]")
+@click.option("--gpu", is_flag=True, help="They are GPUs, and not cores.")
+@click.option("--server-gflops", type=_POSITIVE, help="Each one's useful rate.  [default: by --model and --gpu]")
 @click.option("--like", type=click.Path(path_type=Path), help="Measure that rate from a like night's report.json.")
-@click.option("--server-mbit-s", type=_POSITIVE, default=10_000.0, help="Each split server's link to the others.")
+@click.option("--server-mbit-s", type=_POSITIVE, default=10_000.0, help="Each machine's link to the others.")
 @click.option("--uplink-mbit-s", type=_POSITIVE, default=20_000.0, help="The site's link to the devices.")
 @click.option("--store-mb-s", type=_POSITIVE, default=150.0, help="What the store can write: 150 for three nodes.")
 @click.option("--json", is_flag=True)
@@ -114,7 +114,7 @@ def _tokens_a_split_second(report: Path) -> float:
 
 
 def _describe(night: "Projection", window_s: float, assumed: dict[str, Any]) -> Iterator[str]:
-    yield f"Projected for {night.tokens:,.0f} tokens on {night.servers:,} split servers. The night takes at least:"
+    yield f"Projected for {night.tokens:,.0f} tokens on {night.servers:,} cores or GPUs. The night takes at least:"
     for name, limit in night.limits.items():
         yield f"  {name:16}{duration(limit.seconds):>12}   {limit.why}"
     binding = night.limits[night.binds]

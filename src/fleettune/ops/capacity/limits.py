@@ -125,7 +125,7 @@ def project(fleet: list[Devices], work: Work, site: Site) -> Projection:
     slowest = max(normal, key=lambda kind: kinds[kind].seconds)
     why = f"{passes:,.0f} passes of {work.server_flops / 1e9:,.1f} GFLOP, {BUSY_SHARE:.0%} busy"
     limits = {
-        "servers": Limit(server_s / servers, why, "add split servers"),
+        "servers": Limit(server_s / servers, why, "add cores or GPUs"),
         "links": _links(kinds, work, site, kinds[slowest].seconds / work.passes, server_s / servers),
         "store": _store(kinds, work, site),
         "slowest device": Limit(
@@ -177,7 +177,7 @@ def _links(kinds: dict[str, DeviceCost], work: Work, site: Site, step_s: float, 
     moved = sum(cost.devices * cost.bytes for cost in kinds.values())
     factors = packed_size(work.config, range(work.cut, work.config.layers), Recipe.version_rank, Codec.HALF)
     steps = max(serving_s / step_s, work.passes)
-    between_servers = f"{steps:,.0f} steps of {2 * factors / 1e6:,.1f} MB of weights and gradient on each server's link"
+    between_servers = f"{steps:,.0f} steps of {2 * factors / 1e6:,.1f} MB of weights and gradient on a machine's link"
     return max(
         Limit(moved / site.uplink, f"{moved / 1e9:,.1f} GB to and from devices", "raise --uplink-mbit-s"),
         Limit(steps * 2 * factors / site.server_link, between_servers, "raise --server-mbit-s"),

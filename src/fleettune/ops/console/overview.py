@@ -33,6 +33,7 @@ class ServerView(Struct):
     slots: int = 0
     used_bytes: int = 0
     budget_bytes: int = 0
+    cores: int = 0
 
 
 class Overview(Progress):
@@ -100,6 +101,8 @@ def explain_round(view: Overview) -> Explanation:
     roles = Counter(server.role for server in view.servers)
     up = Counter(server.role for server in view.servers if server.health == "up")
     sentences.append(f"Servers up: {', '.join(f'{role} {up[role]} of {roles[role]}' for role in roles)}.")
+    if cores := sum(server.cores for server in view.servers):
+        sentences.append(f"  Cores or GPUs that compute: {cores:,}.")
     return Explanation(sentences, msgspec.to_builtins(view))
 
 
@@ -148,4 +151,5 @@ def _servers(watch: Watch) -> list[ServerView]:
 
 def _heard(member: Member) -> ServerView:
     room = member.slots_taken, member.slots, member.used_bytes, member.budget_bytes
-    return ServerView(member.role, member.name, "draining" if member.draining else "up", *room)
+    cores = member.cores if member.role == "split" else 0
+    return ServerView(member.role, member.name, "draining" if member.draining else "up", *room, cores=cores)

@@ -2,6 +2,7 @@
 
 import hashlib
 import ipaddress
+import math
 import re
 import socket
 from collections import Counter
@@ -30,6 +31,7 @@ from fleettune.store.settings import Settings as StoreSettings
 LOOPBACK = "127.0.0.1"
 MOST_SPLIT_SERVERS = 130
 """The most on one machine."""
+_FEWEST_FRONT_ENDS, _CORES_A_FRONT_END = 4, 4
 
 _FIRST_PORT = {"store": 0, "coordinator": 30, "aggregator": 40, "split": 60}
 """Above a machine's `port`. Each role has its own range, so that adding a server moves no other."""
@@ -61,6 +63,10 @@ class Server:
     name: str
     host: str
     port: int
+    cores: int = 1
+    """The cores or GPUs that a split server brings to its worker."""
+    worker: int = 0
+    """Which of its machine's workers that is."""
 
     @property
     def address(self) -> str:
@@ -113,6 +119,12 @@ def _shortened(host: str) -> str:
     return f"{host[: _LONGEST_HOST_IN_NAME - 9]}-{hashlib.sha256(host.encode()).hexdigest()[:8]}"
 
 
+def split_servers_for(cores: int, settings: SplitSettings) -> int:
+    """Enough that a fault on one leaves others at work, and the same number for each worker."""
+    wanted = max(_FEWEST_FRONT_ENDS, math.ceil(cores / _CORES_A_FRONT_END))
+    return cores if settings.gpu else min(cores, settings.workers * math.ceil(wanted / settings.workers))
+
+
 class _Section(BaseModel):
     model_config = ConfigDict(extra="forbid", frozen=True, use_attribute_docstrings=True, allow_inf_nan=False)
 
@@ -129,22 +141,25 @@ class Machines(_Section):
     coordinator: int = Field(default=0, ge=0, le=10)
     aggregator: int = Field(default=0, ge=0, le=20)
     split: int = Field(default=0, ge=0, le=MOST_SPLIT_SERVERS)
-    """A split server uses one core."""
+    """The cores, or GPUs, that compute on each machine. Up to four cores share a split server."""
     # Spreads an emulation's devices over machines, for a fleet that one cannot hold. It gains a real deployment
     # nothing, so it is off. Turn it on for machines that `fleettune emulate` may load (journal/many-machines.md).
     emulates_devices: bool = False
     """Whether `fleettune emulate` runs a share of the workload's devices here."""
 
-    def servers(self, role: str) -> list[Server]:
+    def servers(self, role: str, settings: SplitSettings = SplitSettings()) -> list[Server]:  # noqa: B008
         """One from each host in turn, so that a store group spans machines wherever it can."""
+        count = split_servers_for(self.split, settings) if role == "split" else getattr(self, role)
         return [
             Server(
-                role,
-                f"{role}-{index + 1}" if host == LOOPBACK else f"{_shortened(host)}-{role}-{index + 1}",
-                host,
-                self.port + _FIRST_PORT[role] + index * _PORTS_EACH.get(role, 1),
+                role=role,
+                name=f"{role}-{index + 1}" if host == LOOPBACK else f"{_shortened(host)}-{role}-{index + 1}",
+                host=host,
+                port=self.port + _FIRST_PORT[role] + index * _PORTS_EACH.get(role, 1),
+                cores=len(range(index, self.split, count)) if role == "split" else 1,
+                worker=index % settings.workers if role == "split" else 0,
             )
-            for index in range(getattr(self, role))
+            for index in range(count)
             for host in self.hosts
         ]
 
@@ -233,7 +248,20 @@ class Deployment(_Section):
 
     @cached_property
     def servers(self) -> dict[str, Server]:
-        return {each.name: each for role in SERVER_ROLES for group in self.machines for each in group.servers(role)}
+        groups = (group.servers(role, self.split) for role in SERVER_ROLES for group in self.machines)
+        return {server.name: server for group in groups for server in group}
+
+    @cached_property
+    def workers(self) -> dict[str, list[Server]]:
+        """Each worker's split servers, by `worker_of`."""
+        workers: dict[str, list[Server]] = {}
+        for server in self.of_role("split"):
+            workers.setdefault(self.worker_of(server), []).append(server)
+        return workers
+
+    @property
+    def split_cores(self) -> int:
+        return sum(server.cores for server in self.of_role("split"))
 
     @property
     def hosts(self) -> list[str]:
@@ -270,6 +298,10 @@ class Deployment(_Section):
 
     def folder(self, server: Server) -> Path:
         return self.data / server.name
+
+    def worker_of(self, server: Server) -> str:
+        """A word that the split servers of one worker share with no other, of this deployment or another."""
+        return hashlib.sha256(repr((str(self.data), server.host, server.worker)).encode()).hexdigest()[:16]
 
     def keys_of(self, server: Server) -> Path:
         return self.keys / server.host / server.name

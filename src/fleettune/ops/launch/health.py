@@ -22,6 +22,8 @@ async def health_of(server: Server, is_local: bool) -> Health:
     try:
         async with aiohttp.request("GET", f"http://{host}:{server.monitor_port}/health", timeout=_PATIENCE) as reply:
             answer = await reply.json()
+        if (answer.get("cores", server.cores), answer.get("worker", server.worker)) != (server.cores, server.worker):
+            return Health(answer["pid"], "it still has an earlier share of the machine's cores")
         return Health(answer["pid"], answer["trouble"])
     except (aiohttp.ClientError, OSError, ValueError, KeyError):
         return Health(None, "it does not answer")

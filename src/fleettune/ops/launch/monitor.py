@@ -63,6 +63,7 @@ class Monitor:
     async def _health(self, _: web.Request) -> web.Response:
         trouble = (await self._read()).trouble
         answer = {"name": self._server.name, "pid": os.getpid(), "trouble": trouble}
+        answer |= {"cores": self._server.cores, "worker": self._server.worker} if self._server.role == "split" else {}
         return web.json_response(answer, status=503 if trouble else 200)
 
     async def _metrics(self, _: web.Request) -> web.Response:

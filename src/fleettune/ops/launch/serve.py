@@ -142,6 +142,8 @@ def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: St
         listen=f"{server.listen_host}:{wiring.port}",
         peer_address=server.peer_address if server.role == "split" else "",
         peer_listen=f"{server.listen_host}:{wiring.port + PEER_PORTS_ABOVE}" if server.role == "split" else "",
+        machine=deployment.worker_of(server),
+        cores=server.cores,
         routes=wiring.routes,
         base=BaseModel(deployment.model),
         store=store,

@@ -111,7 +111,7 @@ def _slots(reading: Reading, member: Member) -> None:
     reading.gauge("slots_taken", "Legs now.", member.slots_taken)
     reading.gauge("slot_budget_bytes", "For slots, versions and graphs.", member.budget_bytes)
     reading.gauge("slot_used_bytes", "Of that budget.", member.used_bytes)
-    reading.metrics.append(CounterMetricFamily("fleettune_busy_seconds", "Spent on arithmetic.", member.busy_s))
+    reading.metrics.append(CounterMetricFamily("fleettune_busy_seconds", "An engine's mean, computing.", member.busy_s))
 
 
 async def _lag(reading: Reading, context: Context, ledger: Ledger) -> None:

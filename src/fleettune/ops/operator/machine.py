@@ -57,6 +57,8 @@ class Machine:
         self._roles = roles
         self._running: dict[Server, tuple[Supervised, asyncio.Task[NoReturn]]] = {}
         self._is_up = False
+        self._outdated: asyncio.Queue[tuple[Deployment, Supervised]] = asyncio.Queue()
+        """Split servers that still run with an earlier share of the cores."""
 
     async def run(self) -> None:
         """SIGHUP reads the deployment file again. SIGTERM or Ctrl-C drains the servers, and a second one kills them."""
@@ -69,6 +71,7 @@ class Machine:
                 async with asyncio.TaskGroup() as self._tasks:
                     await self._match(deployment)
                     chores = [self._tasks.create_task(chore) for chore in (self._announce(), self._keep_logs())]
+                    restarting = self._tasks.create_task(self._restart_outdated())
                     while await signals.get() == signal.SIGHUP:
                         await self._reload()
                     for chore in chores:
@@ -76,7 +79,7 @@ class Machine:
                     log.info("Stopping, once the legs under way have ended. Ctrl-C again stops at once.")
                     endings = [self._tasks.create_task(each) for each in (self._stop(self._running), _hurry(signals))]
                     await asyncio.wait(endings, return_when=asyncio.FIRST_COMPLETED)
-                    for task in (*endings, *(keeper for _, keeper in self._running.values())):
+                    for task in (restarting, *endings, *(keeper for _, keeper in self._running.values())):
                         task.cancel()
             finally:
                 for supervised, _ in self._running.values():
@@ -98,7 +101,8 @@ class Machine:
         wanted = [server for server in deployment.on(self._host) if server.role in self._roles]
         if not wanted:
             raise UserError(f"{self._host} has no server to run: give it one under [[machines]].")
-        new = [server for server in wanted if server not in self._running]
+        before = {(server.name, server.port): server for server in self._running}
+        new = [server for server in wanted if (server.name, server.port) not in before]
         if self._running and any(server.role == "store" for server in self._running.keys() ^ set(wanted)):
             raise UserError("Store nodes cannot be added, moved or removed by a reload: see docs/runbook.md.")
         check_stored_formats(deployment, new)
@@ -107,7 +111,24 @@ class Machine:
             log.info("Starting %s at %s.", server.name, server.address)
             supervised = Supervised(deployment, self._deployment_file, server)
             self._running[server] = supervised, self._tasks.create_task(self._keep(supervised))
+        for server in wanted:
+            if (former := before.get((server.name, server.port), server)) != server:
+                supervised, _ = self._running[server] = self._running.pop(former)
+                supervised.server = server
+                self._outdated.put_nowait((deployment, supervised))
         await self._stop(self._running.keys() - set(wanted))
+
+    async def _restart_outdated(self) -> NoReturn:
+        """One at a time, so that the others keep the worker and its clusters' weights."""
+        while True:
+            deployment, supervised = await self._outdated.get()
+            if supervised.child:
+                log.info("Restarting %s, whose share of the cores has changed.", supervised.server.name)
+                await supervised.child.stop(STOPPING_S)
+                try:
+                    await wait_until_well(deployment, [supervised.server], self._host)
+                except UserError as error:
+                    log.error("%s", error)
 
     async def _keep(self, supervised: Supervised) -> NoReturn:
         """An error at start-up ends the command. Later, one server's error must not stop the others."""

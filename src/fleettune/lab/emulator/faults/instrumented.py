@@ -19,12 +19,12 @@ from fleettune.aggregator.merge import Merge
 from fleettune.lab.emulator.faults.slow_disk import delay_syncs
 from fleettune.ledger import records
 from fleettune.ops.launch.serve import Wiring, serve
-from fleettune.split.step import WorkerStep
-from fleettune.split.worker import Worker
+from fleettune.split.orders import Orders
+from fleettune.split.step import ServerStep
 from fleettune.store.blobs import Blobs
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import HALF
-from fleettune.wire.steps import Step, Sum
+from fleettune.wire.steps import AnyOrder, Outcome
 
 _SWITCHES = np.dtype([("point", "S16"), ("skew_s", np.float64), ("sync_s", np.float64), ("slows_disk", np.bool_)])
 _AROUND_PROPOSAL: dict[type, tuple[str | None, str | None]] = {
@@ -66,14 +66,14 @@ def _rig(switch: np.void) -> None:
         reach("merging")
         return weight
 
-    async def step_then_stop(worker: Worker, request: Step) -> Sum:
-        summed = await step(worker, request)
+    async def step_then_stop(orders: Orders, request: AnyOrder) -> Outcome:
+        summed = await step(orders, request)
         reach("summed" if summed.passes else None)
         return summed
 
-    add, step, true_time = Merge.add, Worker.step, time.time
-    surround(WorkerStep, "_backward", lambda half: ("stepping", None))
-    Worker.step = step_then_stop  # type: ignore[method-assign, assignment]
+    add, step, true_time = Merge.add, Orders.obey, time.time
+    surround(ServerStep, "_backward", lambda slot: ("stepping", None))
+    Orders.obey = step_then_stop  # type: ignore[method-assign, assignment]
     surround(Ledger, "propose", lambda record: _AROUND_PROPOSAL.get(type(record), (None, None)))
     surround(Blobs, "put", lambda label: ("saving", "saved") if label.startswith(HALF) else (None, None))
     surround(Blobs, "delete", lambda key: (None, "deleting" if key else None))

@@ -6,7 +6,7 @@ from random import Random
 from typing import get_args
 
 from fleettune.lab.emulator.messages import Injection
-from fleettune.lab.workloads.spec import POINTS, Action, Fault, Role
+from fleettune.lab.workloads.spec import POINTS, Action, Fault, ServerRole
 from fleettune.ledger.state import State
 from fleettune.ops.launch.deployment import Deployment
 
@@ -18,7 +18,7 @@ def random_faults(count: int, seed: int, nights: int) -> list[Fault]:
     """Every one ends, and the store suffers one at a time: three nodes promise no more."""
     random, faults = Random(f"faults/{seed}"), []
     for index in range(count):
-        role = random.choice(get_args(Role))
+        role = random.choice(get_args(ServerRole))
         unfit = ("clock_skew",) if role == "store" else ("full_disk", "old_disk")  # the others keep nothing on disk
         points = [point for point in POINTS[role] if point not in _RARE_POINTS]
         faults.append(
@@ -51,12 +51,28 @@ def load_by_server(state: State) -> Counter[str]:
 
 
 def victims(fault: Fault, deployment: Deployment, load: Mapping[str, int], ailing: Collection[str]) -> Sequence[str]:
-    """The busiest that are not under another fault. None if the fault has to wait."""
-    names = [server.name for server in deployment.of_role(fault.role)]
-    well = [name for name in names if name not in ailing]
-    if fault.alone and well != names:
+    """The busiest that are not under another fault. None if the fault has to wait.
+
+    A worker goes by the name of its first split server, and an engine by that of the one that brought it.
+    """
+    if fault.role == "worker":
+        nodes = [[server.name for server in servers] for servers in deployment.workers.values()]
+    elif fault.role == "engine":
+        nodes = [[server.name] for server in deployment.of_role("split") for _ in range(server.cores)]
+    else:
+        nodes = [[server.name] for server in deployment.of_role(fault.role)]
+    well = [names for names in nodes if not any(name in ailing for name in names)]
+    if fault.alone and well != nodes:
         return []
-    return sorted(well, key=lambda name: -load.get(name, 0))[: fault.count]
+    well.sort(key=lambda names: -sum(load.get(name, 0) for name in names))
+    return [names[0] for names in well[: fault.count]]
+
+
+def afflicted(fault: Fault, deployment: Deployment, victim: str) -> list[str]:
+    """The servers that are under the fault once it has struck one of `victims`. An engine's leaves them all at work."""
+    if fault.role == "worker":
+        return [server.name for server in deployment.workers[deployment.worker_of(deployment.servers[victim])]]
+    return [] if fault.role == "engine" else [victim]
 
 
 def due(faults: Sequence[Fault], night: int, trained: float, struck: Collection[Injection]) -> list[int]:

@@ -28,7 +28,7 @@ class Victim:
         self.cable = Cable()
         self.supervised = Supervised(share.deployment, share.deployment_file, server)
         self._share = share
-        self._faults = [fault for fault in share.workload.faults if fault.role == server.role]
+        self._faults = [fault for fault in share.workload.faults if fault.server_role == server.role]
         self._old_disk = share.scratch / server.name
         self._switch_file = share.scratch / f"{server.name}.switches"
         self._switches = instrumented.switches(self._switch_file)

@@ -71,7 +71,7 @@ static void rotate_and_round(const float *values, Index count, float top, float 
 
 /* An operand whose rows weigh the rows of panels from `interleave`, so each weight takes over its row's scale. */
 INLINE void round_weights(Matrix weights, const float *scales, Matrix operand, float *spare) {
-    const Index count = weights.columns;
+    const Index count = weights.columns, depth = depth_of(operand);
     for (Index i = 0; i < weights.rows; i++) {
         for (Index j = 0; j < count / LANES; j++) ((Vector *)spare)[j] = vectors(weights, i)[j] * ((Vector *)scales)[j];
         const float scale = peak_of(spare, count) * (1.0f / TOP), inverse = 1 / scale;
@@ -80,7 +80,7 @@ INLINE void round_weights(Matrix weights, const float *scales, Matrix operand, f
             const Integers levels = (Integers)(((Vector *)spare)[j] * inverse + ROUNDER) - (int32_t)bits_of(ROUNDER);
             ((Bytes *)row(operand, i))[j] = __builtin_convertvector(levels, Bytes), sums += levels << 24 >> 24;
         }
-        row(operand, i)[count / 4] = scale, ((Word *)row(operand, i))[count / 4 + 1] = sum_of_levels(sums);
+        row(operand, i)[depth] = scale, ((Word *)row(operand, i))[depth + 1] = sum_of_levels(sums);
     }
 }
 

@@ -54,6 +54,8 @@ KERNEL(add_scaled) {
     DO(add_scaled, "rnw")            \
     DO(encode_half, "rW")            \
     DO(sum_outer, "rrw")             \
+    DO(add_squares, "rrrw")          \
+    DO(add_outers, "rrrrrw")         \
     DO(gate, "rrnnww")               \
     DO(gate_gradient, "rrnnww")      \
     DO(softmax_run, "wrRnnwwww")

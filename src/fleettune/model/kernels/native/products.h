@@ -64,26 +64,104 @@ KERNEL(multiply_adapted) {
     return NULL;
 }
 
+/* What becomes of a sum of outer products: out = start + scale * it. If `out` is only a shape, it is measured. */
+typedef struct {
+    Matrix start, out;
+    float scale;
+    Vector squares[WIDTH];
+} Use;
+
+/* Four rows of before + weights @ panels. They are so shallow that storing them would cost more than their sums. */
+static void use_rows(Matrix weights, Matrix panels, Matrix before, Index i, Use *use) {
+    const Index depth = depth_of(weights);
+    Use u = *use;
+    for (Index j = 0; j < panels.rows; j += WIDTH) {
+        Integers sums[4][WIDTH];
+        UNROLLED(r, 4)
+            UNROLLED(v, WIDTH) sums[r][v] = (Integers)((Words){0} - OFFSET * ((Word *)row(weights, i + r))[depth + 1]);
+        Index k = 0;
+        do {
+            Words loaded[WIDTH];
+            UNROLLED(v, WIDTH) loaded[v] = ((const Words *)row(panels, j + v))[k];
+            UNROLLED(r, 4) {
+                const Words word = (Words){0} + ((Word *)row(weights, i + r))[k];
+                UNROLLED(v, WIDTH) sums[r][v] = add_dots(sums[r][v], loaded[v], word);
+            }
+        } while (++k < depth);
+#ifdef __AVX512VNNI__ /* or GCC keeps two copies of each sum, and spills them */
+        UNROLLED(r, 4) UNROLLED(v, WIDTH) __asm__ volatile("" : "+v"(sums[r][v]));
+#endif
+        UNROLLED(r, 4) {
+            if (i + r == u.out.rows) break;
+            Vector own[WIDTH] = {0}, from[WIDTH] = {0};
+            if (before.values)
+                UNROLLED(v, WIDTH) own[v] = vectors(before, i + r)[j + v];
+            UNROLLED(v, WIDTH) own[v] += __builtin_convertvector(sums[r][v], Vector) * scale_of(weights, i + r);
+            if (!u.out.values) {
+                UNROLLED(v, WIDTH) u.squares[v] += own[v] * own[v];
+                continue;
+            }
+            if (u.start.values)
+                UNROLLED(v, WIDTH) from[v] = vectors(u.start, i + r)[j + v];
+            UNROLLED(v, WIDTH) vectors(u.out, i + r)[j + v] = from[v] + u.scale * own[v];
+        }
+    }
+    *use = u;
+}
+
 /* Positions differ much in the size of their gradients, so only a run of them shares a scale.
    The result is left rotated, as `x` is. */
-KERNEL(sum_outer) {
+static const char *outer(Matrix thin, Matrix x, Use *use) {
     enum { RUN = 128 };
-    const Matrix thin = arguments[0], x = arguments[1], out = arguments[2];
-    REQUIRE(thin.rows > 0 && is_operand(x, thin.rows, out.columns) && thin.columns % THIN == 0 &&
-            out.rows <= thin.columns);
+    const Index rank = rounded_up(use->out.rows, 4), width = use->out.columns;
+    REQUIRE(thin.rows > 0 && is_operand(x, thin.rows, width) && thin.columns % THIN == 0 && rank <= thin.columns);
     SCRATCH(turned, thin.columns, RUN);
-    SCRATCH(weights, out.rows, RUN / 4 + 2);
-    SCRATCH(panels, out.columns / LANES, (RUN / 4 + 1) * LANES);
-    float scales[RUN], spare[RUN];
+    SCRATCH(weights, rank, RUN / 4 + 2);
+    SCRATCH(panels, width / LANES, (LESSER(RUN, x.rows + 3) / 4 + 1) * LANES);
+    SCRATCH(so_far, x.rows > RUN ? rank : 0, width);
+    Use keep = {NONE, so_far, 1};
     for (Index first = 0; first < x.rows; first += RUN) {
-        const Index count = rounded_up(LESSER(RUN, x.rows - first), LANES);
-        weights.columns = count / 4 + 2, panels.columns = (count / 4 + 1) * LANES;
+        const Index depth = LESSER(RUN, x.rows - first + 3) / 4, count = rounded_up(4 * depth, LANES);
+        float scales[RUN] = {0}, spare[RUN];
+        weights.columns = depth + 2, panels.columns = (depth + 1) * LANES;
         for (Index i = 0; i < count; i += LANES) transpose(rows_of(thin, first + i, LANES), turned.values + i, RUN);
         interleave(rows_of(x, first, RUN), panels, scales);
-        round_weights((Matrix){turned.values, out.rows, count, RUN}, scales, weights, spare);
-        add_products(&(Product){weights, panels}, 1, first ? out : NONE, out);
+        round_weights((Matrix){turned.values, rank, count, RUN}, scales, weights, spare);
+        for (Index i = 0; i < rank; i += 4)
+            use_rows(weights, panels, first ? so_far : NONE, i, first + RUN < x.rows ? &keep : use);
     }
     return NULL;
+}
+
+KERNEL(sum_outer) { return outer(arguments[0], arguments[1], &(Use){NONE, arguments[2], 1}); }
+
+/* Of one span of the first two arguments' rows. Spans share no scale, so none can blur another. */
+static const char *outer_of_span(const Matrix *arguments, Index p, Use *use) {
+    const Matrix thin = arguments[0], x = arguments[1];
+    const float *span = row(arguments[2], p);
+    REQUIRE(arguments[2].columns == 2 && 0 <= span[0] && span[0] < span[1] && span[1] <= LESSER(x.rows, thin.rows));
+    return outer(rows_of(thin, span[0], span[1] - span[0]), rows_of(x, span[0], span[1] - span[0]), use);
+}
+
+KERNEL(add_squares) {
+    const Matrix squares = arguments[3];
+    REQUIRE(has_shape(squares, 1, arguments[2].rows) && arguments[1].columns > 2);
+    const char *need = NULL;
+    for (Index p = 0; p < squares.columns && !need; p++) {
+        Use measure = {.out = {NULL, arguments[0].columns, 4 * depth_of(arguments[1])}};
+        need = outer_of_span(arguments, p, &measure);
+        UNROLLED(v, WIDTH) squares.values[p] += sum_of(measure.squares[v]);
+    }
+    return need;
+}
+
+KERNEL(add_outers) {
+    const Matrix scales = arguments[3], start = arguments[4], out = arguments[5];
+    REQUIRE(scales.columns > 0 && has_shape(scales, 1, arguments[2].rows) && (!start.values || alike(start, out)));
+    const char *need = NULL;
+    for (Index p = 0; p < scales.columns && !need; p++)
+        need = outer_of_span(arguments, p, &(Use){p ? out : start, out, scales.values[p]});
+    return need;
 }
 
 KERNEL(rotate_back) {

@@ -48,7 +48,7 @@ def init(
     click.echo(f"Keep {deployment.authority} to yourself, with a copy somewhere safe: it cannot be made again.")
     if not cores and not all(map(is_here, deployment.hosts)):
         click.echo(
-            "Other machines have one split server each: raise `split` to their spare cores and run `fleettune keys`."
+            "Other machines compute on one core each: raise `split` to their spare cores and run `fleettune keys`."
         )
     if len(deployment.hosts) > 1:
         click.echo(f"Give each machine {DEPLOYMENT_FILE}, the model, and of keys/ only its own folder.")
@@ -121,7 +121,8 @@ def up(deployment_file: Path, machine: str | None, only: tuple[str, ...]) -> Non
 def reload(deployment_file: Path, machine: str | None) -> None:
     """Start this machine's new servers, and drain those removed.
 
-    It has the running `fleettune up` read the deployment file again. A changed setting needs `fleettune restart`.
+    It has the running `fleettune up` read the deployment file again. Split servers whose share of the cores has changed
+    are restarted in turn. Any other changed setting needs `fleettune restart`.
     """
     from fleettune.ops.launch.deployment import Deployment
     from fleettune.ops.operator import machine as servers
@@ -170,7 +171,7 @@ def restart(names: tuple[str, ...], deployment_file: Path, machine: str | None) 
     help="A copy of keys/pool.secret, or - for standard input.",
 )
 @click.option("--store", multiple=True, required=True, metavar="HOST:PORT", help="Any of the first three store nodes.")
-@click.option("--servers", type=click.IntRange(1, 128), help="How many split servers.  [default: one for each core]")
+@click.option("--servers", type=click.IntRange(1, 128), help="How many cores, or GPUs, compute.  [default: all cores]")
 @click.option(
     "--host",
     type=IPv4Address,

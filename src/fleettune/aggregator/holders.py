@@ -1,0 +1,187 @@
+"""A replica as its owner reaches it: its layers are parted among some workers, which keep them and step them.
+
+A worker is called through any of its split servers. If a holder cannot be reached at all, the replica is lost, and
+the cluster begins again from its last version.
+"""
+
+import asyncio
+import itertools
+import math
+import time
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from fleettune.model.replica import Move, Replica
+from fleettune.store.presence import Member, Roster
+from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, Fork, Found, Outcome, Read, Share
+from fleettune.wire.tree import Tree
+
+LEAST_SHARD_BYTES = 4 << 20
+"""A smaller shard saves less time than its calls take."""
+SHUNNED_S = 60.0
+"""For so long after a split server has failed to answer, others are preferred."""
+
+Passes = Mapping[int, list[tuple[int, int]]]
+"""For each worker, the leg and the step's number of each of its passes."""
+NONE: Passes = {}
+
+
+class ReplicaLost(Exception):
+    pass
+
+
+class Workers(NamedTuple):
+    """The split servers that are alive, and the way to call them."""
+
+    roster: Roster
+    tree: Tree
+    is_store_in_reach: Callable[[], bool] = lambda: True
+
+
+class Collected(NamedTuple):
+    number: int
+    legs: frozenset[int]
+    """Those whose passes are in every holder's sum, which has no others."""
+    has_gradient: bool
+
+
+class Holders:
+    def __init__(self, replica: Replica, workers: Workers, *, cluster: str, number: int, lineage: int) -> None:
+        self.weights = 0
+        """How many changes the replica has had."""
+        self.is_exact: bool | None = None
+        self._replica, self._workers = replica, workers
+        self._cluster, self._number, self._lineage = cluster, number, lineage
+        self._orders = itertools.count(1)
+        self._layers: dict[int, range] = {}
+        self._last_heard: dict[int, Member] = {}
+        """Both by each holder's boot."""
+        self._supplied: dict[int, set[int]] = defaultdict(set)
+        """For each lane, the workers that are known to have its weights."""
+        self._founding = asyncio.Lock()
+        self._read_weights = 0
+
+    @property
+    def are_leaving(self) -> bool:
+        """Whether some holder's split servers are all stopping, while another worker's are not."""
+        alive = self._workers.roster.alive()
+        staying = {each.worker for each in alive if not each.draining} - {0}
+        return bool(staying and self._layers.keys() & {each.worker for each in alive} - staying)
+
+    def heading(self, lane: int = 0, weights: int | None = None) -> dict[str, Any]:
+        """The fields that every order has."""
+        own = {"cluster": self._cluster, "replica": self._number, "number": next(self._orders)}
+        return own | {"lane": lane, "weights": self.weights if weights is None else weights}
+
+    async def supply(self, lane: int, weights: int, workers: Collection[int]) -> None:
+        """Gives the lane's weights to those of these workers that lack them. The first call chooses the holders."""
+        async with self._founding:
+            if workers and not self._layers:
+                await self._found()
+        if self._layers and (lacking := set(workers) - self._supplied[lane] - {0}):
+            heading = self.heading(lane, weights)
+            others: Passes = {worker: [] for worker in lacking}
+            outcomes = await self._tell_all(
+                lambda _, own: Share(**heading, first=own.start, exact=bool(self.is_exact)), others
+            )
+            self._supplied[lane] |= lacking.intersection(*(each.done for each in outcomes))
+
+    def doubt(self, lane: int, workers: Collection[int]) -> None:
+        """These took no part in a step, so they may lack its weights."""
+        self._supplied[lane].difference_update(workers)
+
+    async def fork(self, lane: int) -> None:
+        await self._tell_all(lambda *_: Fork(**self.heading(lane)))
+        self._note_changed(lane)
+
+    async def collect(self, lane: int, sum_id: int, passes: Passes) -> Collected:
+        """A worker that only some holders reached is left out, and they collect again."""
+        while True:
+            heading = self.heading(lane) | {"sum": sum_id}
+
+            def order(holder: int, own: range, heading: dict[str, Any] = heading) -> Collect:
+                return Collect(**heading, holder=holder, first=own.start, stop=own.stop)
+
+            outcomes = await self._tell_all(order, passes)
+            legs = frozenset.intersection(*(frozenset(each.summed) for each in outcomes))
+            if all(len(each.summed) == len(legs) for each in outcomes):
+                return Collected(heading["number"], legs, outcomes[0].has_gradient)
+            passes = {worker: kept for worker, own in passes.items() if (kept := [x for x in own if x[0] in legs])}
+
+    async def apply(self, lane: int, collected: Collected, move: Move) -> None:
+        outcomes = await self._tell_all(lambda *_: Apply(**self.heading(lane), collected=collected.number, move=move))
+        self._replica.note_taken(move, np.sum([each.probe for each in outcomes], axis=0))
+        self.weights += 1
+        self._note_changed(0)
+
+    async def read(self) -> None:
+        """Brings the owner's copy of the parameters and their lead up to date."""
+        if self._read_weights != self.weights:
+            outcomes, replica = await self._tell_all(lambda *_: Read(**self.heading())), self._replica
+            parameters_LN, lead_LN = (x.reshape(replica.layers, -1) for x in (replica.parameters, replica.lead))
+            for layer, data in enumerate(data for each in outcomes for data in each.layers):
+                parameters_LN[layer], lead_LN[layer] = np.frombuffer(data, np.float32).reshape(2, -1)
+            self._read_weights = self.weights
+
+    async def _found(self) -> None:
+        """The largest workers are preferred, and each cluster prefers others among equals."""
+        replica, cores = self._replica, Counter[int]()
+        serving = self._workers.roster.serving()
+        for server in [each for each in serving if not self._failed_at(each)] or serving:
+            cores[server.worker] += server.cores
+        count = min(len(cores), replica.layers, math.ceil(replica.parameters.nbytes / LEAST_SHARD_BYTES))
+        chosen = sorted(cores, key=lambda each: (-cores[each], zlib.crc32(f"{each} {self._cluster}".encode())))
+        self._layers = {
+            holder: range(place * replica.layers // count, (place + 1) * replica.layers // count)
+            for place, holder in enumerate(chosen[:count])
+        }
+        parameters_LN, lead_LN = (x.reshape(replica.layers, -1) for x in (replica.parameters, replica.lead))
+
+        def order(_: int, own: range) -> Found:
+            layers = [b"".join((parameters_LN[layer].data, lead_LN[layer].data)) for layer in own]
+            return Found(
+                **self.heading(), first=own.start, layers=layers, exact=bool(self.is_exact), lineage=self._lineage
+            )
+
+        try:
+            await self._tell_all(order)
+        except ReplicaLost:  # nothing is, yet
+            self._layers = {}
+        self._note_changed(0)
+
+    def _note_changed(self, lane: int) -> None:
+        self._supplied[lane] = set(self._layers) if len(self._layers) == 1 else set()
+
+    async def _tell_all(self, order: Callable[[int, range], AnyOrder], others: Passes = NONE) -> list[Outcome]:
+        """Each holder passes its order on to the `others`."""
+        servers = defaultdict[int, list[tuple[int, Member]]](list)
+        for place, server in sorted(enumerate(self._workers.roster.alive()), key=lambda x: self._failed_at(x[1])):
+            servers[server.worker].append((place, server))
+
+        def callee(place: int, server: Member) -> Callee:
+            return Callee(server.name, server.peer_address, [], place=place, passes=others.get(server.worker, []))
+
+        async def tell(holder: int, order: AnyOrder) -> Outcome:
+            """The roster may only be late, so the server that last answered is tried unless it has since failed."""
+            below = sorted(
+                (callee(*servers[x][0]) for x in others if x != holder and servers[x]), key=lambda x: x.place
+            )
+            last = self._last_heard.get(holder)
+            for place, server in servers[holder] or ([(0, last)] if last and not self._failed_at(last) else []):
+                outcome = await self._workers.tree.call(order, [callee(place, server), *below])
+                if outcome and holder in outcome.done:
+                    self._last_heard[holder] = server
+                    return outcome
+                if holder not in {each.worker for each in self._workers.roster.alive()}:
+                    break
+            raise ReplicaLost(f"a holder did not carry out {type(order).__name__}")
+
+        return await asyncio.gather(*(tell(holder, order(holder, own)) for holder, own in self._layers.items()))
+
+    def _failed_at(self, server: Member) -> float:
+        failed_at = self._workers.tree.failed_at.get(server.name, 0.0)
+        return failed_at if time.monotonic() < failed_at + SHUNNED_S else 0.0

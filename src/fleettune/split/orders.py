@@ -1,0 +1,83 @@
+"""Carries out an owner's orders with the machine's worker, and passes them on to the split servers below this one."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from fleettune.split.pool import SlotPool
+from fleettune.split.step import ServerStep
+from fleettune.split.worker.engines import EngineLost
+from fleettune.split.worker.head import Head
+from fleettune.split.worker.link import WorkerLink
+from fleettune.store.context import Context
+from fleettune.wire.steps import AnyOrder, Collect, Outcome, Share, Step, combined
+from fleettune.wire.tree import Tree
+
+
+class Orders:
+    def __init__(self, context: Context, worker: WorkerLink, pool: SlotPool) -> None:
+        self._context, self._worker, self._pool = context, worker, pool
+        self._tree = Tree(context.credentials, context.route)
+        self._latest_replicas: dict[str, int] = {}
+        self._running: dict[tuple[str, int], asyncio.Task[None]] = {}
+
+    async def obey(self, order: AnyOrder) -> Outcome:
+        """An earlier replica of the cluster gets nothing, so two halves of a parted deployment never share a leg."""
+        if order.replica < self._latest_replicas.get(order.cluster, 0):
+            return Outcome()
+        self._latest_replicas[order.cluster], others = order.replica, order.callees[1:]
+        match order:
+            case Collect():
+                below = await self._tree.gather(order, others)
+                own = await self._tell_worker(order, below)
+                return replace(combined([own, *below]), layers=own.layers) if own.done else Outcome()
+            case Share() if not order.layers:
+                own = await self._tell_worker(order)
+                below = await self._tree.gather(replace(order, layers=own.layers), others if own.done else [])
+            case Step() | Share():
+                part = self._step(order) if isinstance(order, Step) else self._tell_worker(order)
+                own, below = await asyncio.gather(part, self._tree.gather(order, others))
+            case _:
+                return await self._tell_worker(order)
+        return combined([own, *below])
+
+    async def _tell_worker(self, order: AnyOrder, below: Sequence[Outcome] = ()) -> Outcome:
+        own = replace(order, callees=[replace(order.callees[0], legs=[])])
+        try:
+            return await self._worker.call(Head.obey, own, [each.layers for each in below if each.layers])
+        except EngineLost:
+            return Outcome()
+
+    async def _step(self, step: Step) -> Outcome:
+        """Ends any step of that lane which its caller has given up."""
+        started, legs = time.monotonic(), step.callees[0].legs
+        if step.is_roll_call:
+            for each in legs:
+                if slot := self._pool.by_leg.get(each.leg):
+                    slot.hear_roll_call(each.stored, step.is_last)
+            return Outcome()
+        if not (outcome := await self._tell_worker(step)).done:
+            return outcome
+        while (earlier := self._running.get(key := (step.cluster, step.lane))) and earlier.cancel():
+            await asyncio.wait([earlier])
+        own = ServerStep(self._context, self._worker, self._pool, step)
+        running = self._running[key] = asyncio.create_task(own.run())
+        running.add_done_callback(_drop_traceback)
+        await asyncio.wait([running])
+        if running.cancelled():
+            return Outcome()
+        running.result()
+        slots = filter(None, (self._pool.by_leg.get(each.leg) for each in legs))
+        turnarounds_s = {slot.ticket.leg: slot.turnaround_s for slot in slots if slot.turnaround_s}
+        return replace(outcome, passes=own.passes, turnarounds_s=turnarounds_s, seconds=time.monotonic() - started)
+
+
+def _drop_traceback(task: asyncio.Task[None]) -> None:
+    """A cancelled task group leaves its frames, and so a step's tensors, in a cycle of references (Python 3.11)."""
+    if task.cancelled():
+        try:
+            task.result()
+        except asyncio.CancelledError as error:
+            error.__traceback__ = None

@@ -1,0 +1,240 @@
+"""An engine: the process that computes on one core or GPU, a job at a time. It keeps only graphs and caches."""
+
+import gc
+import os
+import socket
+import time
+from collections.abc import Callable, Collection, Sequence
+from concurrent.futures import wait
+from functools import cache, partial
+from typing import NamedTuple, NoReturn
+
+import msgspec
+import numpy as np
+
+from fleettune.errors import UserError
+from fleettune.model.adapter import VERSION_CODEC, of_layers, packed_size, unpack
+from fleettune.model.arrays import Adapter, Floats
+from fleettune.model.base import BaseModel
+from fleettune.model.batch import Layout
+from fleettune.model.codec import BadTensor, decode_flat, encode_flat
+from fleettune.model.gpu.claim import claim_gpu
+from fleettune.model.marking import InPieces, Mark, Marker, Question
+from fleettune.model.muon import Muon, flatten
+from fleettune.model.prediction import EncodedPrediction, Prediction
+from fleettune.model.probe import flat_probe
+from fleettune.model.replica import Move
+from fleettune.model.server_half import Activations, Pass, ServerHalf, blank_adapter, warm_up
+from fleettune.split.worker.frames import framed, read
+from fleettune.split.worker.memory import Block, SharedMemory
+from fleettune.threads import WatchedThreads
+
+LOOK_EVERY_S = 0.5
+
+
+class Setup(msgspec.Struct, frozen=True):
+    """All that a worker is told at its start. Split servers that differ in any of it get workers of their own."""
+
+    model: str
+    rank: int
+    cut: int
+    gpu: bool
+    graphs_bytes: int | None
+    """What each engine may keep in graphs. None on a GPU means all that it has free."""
+    longest_piece_s: float
+
+
+class Form(NamedTuple):
+    rank: int
+    cut: int
+    exact: bool
+
+
+class Weights(NamedTuple):
+    """A server half's prepared weights, with a row for each layer."""
+
+    block: Block
+    form: Form
+    changes: int = 0
+
+
+class Shard(NamedTuple):
+    """A holder's layers of a replica, with a row for each."""
+
+    first: int
+    values: Block
+    """The parameters and their lead. A step writes to `spare`, so one that is cut short can be taken again."""
+    spare: Block
+    momentum: Block
+    roots: Block
+    covariances: Block
+    steps: int = 0
+
+
+class Gradient(NamedTuple):
+    """One layer's, in parts: the engines' sums here, and other machines' encoded sums."""
+
+    layer: int
+    sums: Sequence[Block]
+    encoded: Sequence[bytes]
+
+
+class Engine:
+    """The head makes one, and each fork of it serves. Its other public methods are the jobs."""
+
+    def __init__(self, setup: Setup) -> None:
+        self.setup, self.base, self.memory = setup, BaseModel(setup.model), SharedMemory()
+        self.usual = Form(setup.rank, setup.cut, exact=False)
+        self.optimizer = Muon(
+            of_layers(blank_adapter(config := self.base.config, setup.rank), range(setup.cut, config.layers))
+        )
+        self._new_half: Callable[[Adapter, int, bool], ServerHalf] = partial(ServerHalf, self.base)
+        self._room_bytes = setup.graphs_bytes or 0
+        self._like = cache(lambda form: self._new_half(blank_adapter(config, form.rank), form.cut, form.exact))
+        self._halves: dict[Block, tuple[ServerHalf, int]] = {}
+        self._graphs: dict[int, tuple[ServerHalf, Activations, int]] = {}
+        self._markers: dict[Block, Marker] = {}
+        self._markings: dict[int, InPieces[list[Mark]]] = {}
+        if not setup.gpu:  # before the forks, which then share all that it leaves
+            warm_up(self._like(self.usual))
+
+    def serve(self, head: socket.socket) -> NoReturn:
+        """Hangs up if a job is stuck, as on a GPU or a disk that no longer answers. The head then ends it."""
+        jobs, thread = head.makefile("rb"), WatchedThreads(1, partial(np.seterr, all="ignore"))
+        while job := read(jobs):
+            outcome = thread.submit(job[0], self, *job[1])
+            while not wait([outcome], LOOK_EVERY_S).done:
+                if thread.stuck_s(LOOK_EVERY_S, self.setup.gpu, self.setup.longest_piece_s):
+                    head.shutdown(socket.SHUT_RDWR)
+            head.sendall(
+                b"".join(framed((error, None) if (error := outcome.exception()) else (None, outcome.result())))
+            )
+        os._exit(os.EX_OK)
+
+    def begin(self) -> int:
+        """Takes a GPU if it is to have one. Returns the most positions that one product should have."""
+        if self.setup.gpu:
+            number = claim_gpu()
+            try:
+                from fleettune.model.gpu.engine import Gpu
+                from fleettune.model.gpu.half import GpuHalf
+
+                gpu = Gpu(self.base, f"cuda:{number}")
+            except (AssertionError, RuntimeError) as error:  # the first is what a build without CUDA raises
+                raise UserError(f"PyTorch cannot use GPU {number} ({error}): mend that, or unset split.gpu.") from None
+            gc.freeze()  # or each full collection would walk all of PyTorch
+            self._new_half, self._room_bytes = partial(GpuHalf, gpu), self._room_bytes or gpu.spare_bytes()
+            warm_up(self._like(self.usual))
+        return self._like(self.usual).group_positions
+
+    def forget(self, blocks: Sequence[Block], number: int = 0) -> None:
+        """Drops what it has made of those blocks, and the graph or the marking of that number."""
+        for block in blocks:
+            self._halves.pop(block, None)
+            self._markers.pop(block, None)
+            self.memory.unmap(block)
+        self._graphs.pop(number, None)
+        self._markings.pop(number, None)
+
+    def forward(self, number: int, weights: Weights, passes: list[Pass]) -> list[EncodedPrediction | BadTensor]:
+        """A graph that does not fit is worked out a second time."""
+        half = self._half(weights)
+        size = half.graph_bytes([each.layout for each in passes])
+        keeps = size + sum(kept for _, _, kept in self._graphs.values()) <= self._room_bytes
+        predictions, activations = half.forward(passes, keeps)
+        self._graphs[number] = half, activations, size * keeps
+        return predictions
+
+    def backward(
+        self, number: int, gradients: list[Floats | None], weights: list[float], new_sum: Block | None
+    ) -> list[bytes | BadTensor | None]:
+        half, activations, _ = self._graphs.pop(number)
+        if new_sum:
+            half.begin_sum(self.memory[new_sum].ravel())
+        return half.backward(activations, gradients, weights)
+
+    def predict(self, weights: Weights, hidden_TD: Floats, layout: Layout) -> Prediction:
+        return self._half(weights).predict(hidden_TD, layout)
+
+    def prepared_floats(self, form: Form) -> int:
+        return self._like(form).prepared_floats
+
+    def take_encoded(self, weights: Weights, layer: int, encoded: bytes) -> None:
+        self._prepare(weights, layer, decode_flat(encoded, weights.form.exact))
+
+    def take_held(self, weights: Weights, layer: int, shard: Shard, fork: Sequence[Block] = ()) -> None:
+        """Prepares one of a shard's layers. A `fork` gets a copy of its parameters, and of its optimizer's roots."""
+        self._prepare(weights, layer, parameters_N := self.memory[shard.values][row := layer - shard.first, 0])
+        if fork:
+            self.memory[fork[0]][row, 0], self.memory[fork[1]][row] = parameters_N, self.memory[shard.roots][row]
+
+    def take_stored(self, weights: Weights, layer: int, version: Block) -> None:
+        config, (rank, cut, _) = self.base.config, weights.form
+        start, stop = (packed_size(config, range(cut + each), rank, VERSION_CODEC) for each in (layer, layer + 1))
+        packed = self.memory[version].view(np.uint8)[start:stop].tobytes()
+        self._prepare(weights, layer, flatten(unpack(packed, config, range(1), rank, VERSION_CODEC)))
+
+    def encode_held(self, values: Block, row: int, exact: bool) -> bytes:
+        return encode_flat(self.memory[values][row, 0], exact)
+
+    def encode_gradient(self, form: Form, gradient: Gradient) -> bytes:
+        return encode_flat(self._added_up(form, gradient), form.exact)
+
+    def reset(self, shard: Shard, layer: int, keeps_optimizer: bool = False) -> None:
+        self.memory[shard.momentum][layer - shard.first] = 0
+        if not keeps_optimizer:
+            self._optimizer(shard, layer).forget()
+
+    def step(self, weights: Weights, shard: Shard, gradient: Gradient, move: Move) -> np.ndarray:
+        """Moves one layer into the shard's spare block, and prepares it. Returns its part of the change's probe."""
+        layer, row = gradient.layer, gradient.layer - shard.first
+        optimizer, momentum_N = self._optimizer(shard, layer), self.memory[shard.momentum][row]
+        change_N = move.change(self._added_up(weights.form, gradient), optimizer, momentum_N)
+        (after_2N := self.memory[shard.spare][row])[:] = self.memory[shard.values][row]
+        move.apply(change_N, *after_2N)
+        self._prepare(weights, layer, after_2N[0])
+        return flat_probe(change_N, layer * len(change_N), weights.block.shape[0] * len(change_N))
+
+    def begin_marking(
+        self, number: int, version: Block, rank: int, questions: list[Question], end_ids: Collection[int]
+    ) -> None:
+        if version not in self._markers:
+            config, layers = self.base.config, range(self.base.config.layers)
+            packed = self.memory[version].tobytes()[: packed_size(config, layers, rank, VERSION_CODEC)]
+            self._markers = {version: Marker.for_sets(self.base, unpack(packed, config, layers, rank, VERSION_CODEC))}
+        self._markings[number] = self._markers[version].marking(questions, end_ids)
+
+    def mark_on(self, number: int, seconds: float) -> list[Mark] | None:
+        """None if it is not finished in that time."""
+        until = time.monotonic() + seconds
+        try:
+            while time.monotonic() < until:
+                next(self._markings[number])
+        except StopIteration as end:
+            return end.value
+        return None
+
+    def _half(self, weights: Weights) -> ServerHalf:
+        block = weights.block
+        half, changes = self._halves.get(block) or (self._like(weights.form).at(self.memory[block]), -1)
+        if changes != weights.changes:
+            half.refresh()
+        self._halves[block] = half, weights.changes
+        return half
+
+    def _prepare(self, weights: Weights, layer: int, parameters_N: Floats) -> None:
+        self._like(weights.form).prepare(layer, parameters_N, self.memory[weights.block][layer])
+
+    def _optimizer(self, shard: Shard, layer: int) -> Muon:
+        rows = slice(layer - shard.first, layer - shard.first + 1)
+        state = self.memory[shard.roots][rows], self.memory[shard.covariances][rows]
+        return self.optimizer.over(*state, layer, shard.steps)
+
+    def _added_up(self, form: Form, gradient: Gradient) -> Floats:
+        total_N = np.zeros(self.optimizer.layer_floats, np.float32)
+        for block in gradient.sums:
+            total_N += self.memory[block][gradient.layer]
+        total_N = self._like(form).plain(total_N)
+        for data in gradient.encoded:
+            total_N += decode_flat(data, form.exact)
+        return total_N

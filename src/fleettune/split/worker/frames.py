@@ -1,0 +1,35 @@
+"""Messages between a machine's own processes: pickles, each after its length. Both ends must be one user's."""
+
+import asyncio
+import os
+import pickle
+import socket
+import struct
+from typing import Any, BinaryIO
+
+BUFFER_BYTES = 1 << 24
+_LENGTH, _PEER = struct.Struct("<Q"), struct.Struct("3i")
+
+
+def framed(message: object) -> tuple[bytes, bytes]:
+    data = pickle.dumps(message, pickle.HIGHEST_PROTOCOL)
+    return _LENGTH.pack(len(data)), data
+
+
+async def receive(reader: asyncio.StreamReader) -> Any:
+    """Raises `EOFError` or `OSError` once the other end has gone."""
+    return pickle.loads(await reader.readexactly(*_LENGTH.unpack(await reader.readexactly(_LENGTH.size))))
+
+
+def read(file: BinaryIO) -> Any:
+    """None once the other end has gone."""
+    return pickle.loads(file.read(*_LENGTH.unpack(length))) if (length := file.read(_LENGTH.size)) else None
+
+
+def peer_of(writer: asyncio.StreamWriter) -> int:
+    """The process at the other end. Raises `PermissionError` if it is another user's."""
+    facts = writer.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size)
+    pid, user, _ = _PEER.unpack(facts)
+    if user != os.geteuid():
+        raise PermissionError(f"process {pid}, of user {user}, is at the worker's socket")
+    return int(pid)

@@ -1,0 +1,218 @@
+"""The worker's head. It answers its machine's split servers, whose calls are its public methods but for `serve`."""
+
+import asyncio
+import logging
+import secrets
+import socket
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Collection, Iterator
+from contextlib import closing, contextmanager, suppress
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from fleettune.errors import UserError
+from fleettune.model.arrays import Floats
+from fleettune.model.batch import Layout
+from fleettune.model.codec import BadTensor
+from fleettune.model.marking import Mark, Question
+from fleettune.model.prediction import EncodedPrediction, Prediction
+from fleettune.model.server_half import Pass, longest_row
+from fleettune.split.worker.engine import Engine, Form, Weights
+from fleettune.split.worker.engines import EngineLost, Engines, all_of
+from fleettune.split.worker.frames import BUFFER_BYTES, framed, peer_of, receive
+from fleettune.split.worker.memory import Block
+from fleettune.split.worker.replicas import Lacking, ReplicaHere
+from fleettune.split.worker.sums import OpenSum, Pace, PassKey, SumBlocks, new_number
+from fleettune.wire.steps import Collect, Order, Outcome, Step
+
+log = logging.getLogger(__name__)
+
+TIDY_S = 0.5
+KEEP_S = 10.0
+"""How long fixed versions and the engines' sums are kept without use."""
+KEEP_LANES_S, KEEP_SHARD_S = 1800.0, 2 * 86_400.0
+"""A shard's optimizer serves the next night too."""
+MARKING_RANK, MARKING_PIECE_S = 2, 0.1
+"""Marking comes after steps and devices' measurements."""
+
+
+class Status(NamedTuple):
+    boot: int = 0
+    engines: int = 0
+    """Those that are ready."""
+    trouble: UserError | None = None
+    busy_s: float = 0.0
+    group_positions: int = 1
+    longest_head_row: float = 0.0
+
+
+class SumKey(NamedTuple):
+    cluster: str
+    replica: int
+    lane: int
+    sum: int
+
+
+@dataclass
+class FixedVersion:
+    stored: Block
+    rank: int
+    prepared: asyncio.Task[Weights] | None = None
+    blocks: list[Block] = field(default_factory=list)
+    users: int = 0
+    used_at: float = 0.0
+
+
+class Head:
+    def __init__(self, engine: Engine, tasks: asyncio.TaskGroup) -> None:
+        self._engine, self._tasks, self._boot = engine, tasks, secrets.randbits(63)
+        self._engines, self._longest_head_row = Engines(engine, tasks), longest_row(engine.base.head)
+        self._layers = engine.base.config.layers
+        self._blocks = SumBlocks(self._engines, self._layers - engine.setup.cut, engine.optimizer.layer_floats)
+        self._replicas: dict[str, ReplicaHere] = defaultdict(lambda: ReplicaHere(engine, self._engines, self._new_sum))
+        self._versions: dict[str, FixedVersion] = {}
+        self._cores: dict[str, int] = {}
+        self._callers = 0
+
+    async def serve(self, listener: socket.socket) -> None:
+        """Returns once no split server is left."""
+        with closing(await asyncio.start_unix_server(self._hear, sock=listener, limit=BUFFER_BYTES)):
+            await asyncio.sleep(TIDY_S)
+            while self._callers:
+                self._tidy(time.monotonic())
+                await asyncio.sleep(TIDY_S)
+
+    async def status(self, server: str, cores: int) -> Status:
+        """A split server's cores stay at work if it dies. One that is leaving brings none."""
+        self._cores[server] = cores
+        self._engines.resize(max(1, sum(self._cores.values())))
+        return Status(
+            boot=self._boot,
+            engines=len(self._engines.ready),
+            trouble=self._engines.trouble,
+            busy_s=self._engines.busy_s,
+            group_positions=self._engines.group_positions,
+            longest_head_row=self._longest_head_row,
+        )
+
+    async def obey(self, order: Order, below: list[list[bytes]]) -> Outcome:
+        if isinstance(order, Collect) and order.holder != self._boot:
+            order = replace(order, holder=0)
+        try:
+            return replace(await self._replicas[order.cluster].obey(order, below), done=[self._boot])
+        except (Lacking, EngineLost):
+            return Outcome()
+
+    async def forward(
+        self, into: SumKey, key: PassKey, work: Pass, expected: int, patience_s: float
+    ) -> EncodedPrediction | BadTensor | None:
+        return await own.forward(key, work, expected, patience_s) if (own := self._sum(into)) else None
+
+    async def backward(
+        self, into: SumKey, key: PassKey, gradient: Floats | None, weight: float
+    ) -> bytes | BadTensor | None:
+        return await own.backward(key, gradient, weight) if (own := self._sum(into)) else None
+
+    async def fix(self, weights: str, rank: int, stored: bytes) -> None:
+        """Keeps a version for `predict` and `mark`, which raise `Lacking` without it."""
+        if weights not in self._versions:
+            block = self._engine.memory.new(len(stored) // 4 + 1)
+            self._engine.memory[block].view(np.uint8)[: len(stored)] = np.frombuffer(stored, np.uint8)
+            self._versions[weights] = FixedVersion(block, rank)
+        self._versions[weights].used_at = time.monotonic()
+
+    async def predict(self, weights: str, hidden_TD: Floats, layout: Layout) -> Prediction:
+        with self._using(weights) as version:
+            version.prepared = version.prepared or asyncio.create_task(self._prepare(version))
+            return (await self._engines.submit(None, 1, Engine.predict, await version.prepared, hidden_TD, layout))[1]
+
+    async def mark(self, weights: str, questions: list[Question], end_ids: Collection[int]) -> list[Mark]:
+        number, submit = new_number(), self._engines.submit
+        with self._using(weights) as version:
+            given = number, version.stored, version.rank, questions, end_ids
+            process, _ = await submit(None, MARKING_RANK, Engine.begin_marking, *given)
+            process.claims += 1
+            try:
+                while True:
+                    _, marks = await submit(process, MARKING_RANK, Engine.mark_on, number, MARKING_PIECE_S)
+                    if marks is not None:
+                        return marks
+            finally:
+                process.claims -= 1
+                self._engines.forget(process, number=number)
+
+    async def _hear(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        """A call goes on if its caller dies, since another split server may repeat it."""
+
+        async def answer(number: int, method: Callable[..., Awaitable[Any]], given: tuple[Any, ...]) -> None:
+            try:
+                reply: object = number, None, await method(self, *given)
+            except (Lacking, EngineLost) as error:
+                reply = number, error, None
+            if not writer.is_closing():
+                writer.writelines(framed(reply))
+
+        self._callers += 1
+        with closing(writer), suppress(EOFError, OSError):
+            peer_of(writer)
+            while True:
+                self._tasks.create_task(answer(*await receive(reader)))
+        self._callers -= 1
+
+    def _sum(self, key: SumKey) -> OpenSum | None:
+        own = (replica := self._replicas[key.cluster]).lanes[key.lane].sum
+        return own if own and (replica.number, own.id) == (key.replica, key.sum) else None
+
+    def _new_sum(self, step: Step, weights: Weights, pace: Pace) -> OpenSum:
+        def all_positions() -> int:
+            """A slow lane's step is spread over many of the usual lane's, so it takes nothing from their share."""
+            sums = (lane.sum for each in self._replicas.values() for lane in each.lanes.values() if lane.sum)
+            return sum(each.positions for each in sums if each.lane <= step.lane)
+
+        return OpenSum(
+            id=step.sum,
+            weights=weights,
+            lane=step.lane,
+            pace=pace,
+            engines=self._engines,
+            blocks=self._blocks,
+            tasks=self._tasks,
+            all_positions=all_positions,
+        )
+
+    @contextmanager
+    def _using(self, weights: str) -> Iterator[FixedVersion]:
+        if not (version := self._versions.get(weights)):
+            raise Lacking
+        version.users += 1
+        try:
+            yield version
+        finally:
+            version.users, version.used_at = version.users - 1, time.monotonic()
+
+    async def _prepare(self, version: FixedVersion) -> Weights:
+        run, form = self._engines.run, Form(version.rank, cut=1, exact=False)
+        try:
+            weights = Weights(self._engine.memory.new(self._layers - 1, await run(Engine.prepared_floats, form)), form)
+            version.blocks.append(weights.block)
+            await all_of(run(Engine.take_stored, weights, layer, version.stored) for layer in range(self._layers - 1))
+        except EngineLost:
+            version.prepared = None
+            raise
+        return weights
+
+    def _tidy(self, now: float) -> None:
+        self._engines.end_the_stopped()
+        self._blocks.free_idle(now - KEEP_S)
+        for name, version in list(self._versions.items()):
+            if not version.users and now > version.used_at + KEEP_S:
+                self._engines.free(self._versions.pop(name).stored, *version.blocks)
+        for replica in (each for each in self._replicas.values() if not each.turn.locked()):
+            if now > replica.used_at + KEEP_LANES_S:
+                replica.drop_lanes()
+            if now > replica.used_at + KEEP_SHARD_S:
+                replica.drop_shard()

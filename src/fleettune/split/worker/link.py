@@ -1,0 +1,105 @@
+"""A split server's way to its machine's worker. Whichever server finds no worker there starts one."""
+
+import asyncio
+import hmac
+import itertools
+import os
+import socket
+import subprocess
+import sys
+from collections.abc import Awaitable, Callable
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Any, Concatenate, NoReturn, ParamSpec, TypeVar
+
+import msgspec
+import psutil
+
+from fleettune.split.worker.engine import Setup
+from fleettune.split.worker.engines import EngineLost
+from fleettune.split.worker.frames import BUFFER_BYTES, framed, peer_of, receive
+from fleettune.split.worker.head import Head, Status
+from fleettune.store.context import Context, running
+from fleettune.threads import STUCK_S
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+LOOK_EVERY_S = 0.25
+
+
+class WorkerLink:
+    def __init__(self, context: Context, setup: Setup) -> None:
+        self.status, self.cores = Status(), context.cores
+        self._context, self._setup = context, msgspec.json.encode(setup).decode()
+        facts = self._setup, context.machine, context.store.identity, Path(__file__).stat().st_mtime_ns
+        self._address = "\0fleettune-" + hmac.digest(context.seal.key, repr(facts).encode(), "sha256").hex()
+        """Of the code too, so that servers which restart on a new release get a new worker."""
+        self._writer: asyncio.StreamWriter | None = None
+        self._calls: dict[int, asyncio.Future[Any]] = {}
+        self._numbers = itertools.count()
+
+    async def call(self, method: Callable[Concatenate[Head, P], Awaitable[T]], *given: P.args, **_: P.kwargs) -> T:
+        """Raises `EngineLost` also if the whole worker is."""
+        if not self._writer or self._writer.is_closing():
+            raise EngineLost
+        reply = self._calls[number := next(self._numbers)] = asyncio.Future[T]()
+        self._writer.writelines(framed((number, method, given)))
+        return await reply
+
+    async def look(self) -> None:
+        with suppress(EngineLost):
+            self.status = await self.call(Head.status, self._context.name, self.cores)
+
+    async def keep_up(self) -> NoReturn:
+        while True:
+            self._start_if_there_is_none()
+            with suppress(ConnectionError), socket.socket(socket.AF_UNIX) as own:
+                own.connect(self._address)  # uvloop cannot dial an abstract name
+                reader, writer = await asyncio.open_unix_connection(sock=own.dup(), limit=BUFFER_BYTES)
+                with closing(writer):
+                    pid, self._writer = peer_of(writer), writer
+                    async with running(self._watch(pid)):
+                        await self._hear_replies(reader)
+            self.status = self.status._replace(boot=0, engines=0)
+            while self._calls:
+                if not (reply := self._calls.popitem()[1]).done():
+                    reply.set_exception(EngineLost())
+            await asyncio.sleep(LOOK_EVERY_S)
+
+    async def _hear_replies(self, reader: asyncio.StreamReader) -> None:
+        with suppress(EOFError, OSError):
+            while True:
+                number, error, result = await receive(reader)
+                if not (reply := self._calls.pop(number)).done():
+                    reply.set_exception(error) if error else reply.set_result(result)
+
+    async def _watch(self, pid: int) -> None:
+        """Ends a worker that is paused, or has gone silent. It counts looks, so a pause of its own blames nobody."""
+        with suppress(psutil.NoSuchProcess):
+            worker, looking, silent_s = psutil.Process(pid), asyncio.create_task(self.look()), 0.0
+            while silent_s < STUCK_S:
+                await asyncio.sleep(LOOK_EVERY_S)
+                if looking.done():
+                    looking, silent_s = asyncio.create_task(self.look()), 0.0
+                elif worker.status() == psutil.STATUS_STOPPED:
+                    break
+                elif self.status.boot:  # until then it is packing the model's matrices
+                    silent_s += LOOK_EVERY_S
+            worker.kill()
+
+    def _start_if_there_is_none(self) -> None:
+        """Only one server can bind the socket. The worker inherits it, so the name is free as soon as that ends."""
+        with socket.socket(socket.AF_UNIX) as listener:
+            try:
+                listener.bind(self._address)
+            except OSError:
+                return
+            listener.listen(socket.SOMAXCONN)
+            self._started = subprocess.Popen(
+                [sys.executable, "-m", __package__, self._setup, str(listener.fileno())],
+                env=os.environ | {"FLEETTUNE_MACHINE": self._context.machine, "OPENBLAS_NUM_THREADS": "1"},
+                stdin=subprocess.DEVNULL,
+                pass_fds=[listener.fileno()],
+                process_group=0,
+            )

@@ -1,0 +1,212 @@
+"""One step's passes on one machine: deals them out among the engines, and knows whose gradients are in which sum.
+
+Each engine adds to a sum of its own. One that holds anything which the owner has not heard of is left out whole, so
+that a step moves the weights by exactly the passes that it names.
+"""
+
+import asyncio
+import itertools
+import math
+import time
+from collections import defaultdict
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from fleettune.model.arrays import Floats
+from fleettune.model.codec import BadTensor
+from fleettune.model.prediction import EncodedPrediction
+from fleettune.model.server_half import Pass
+from fleettune.split.worker.engine import Engine, Weights
+from fleettune.split.worker.engines import EngineLost, Engines, Process
+from fleettune.split.worker.memory import Block
+
+LINGER_SHARE = 0.5
+"""A pass waits for those still expected for this share of a forward product's time, since a product of its own would
+read all the matrices again."""
+SPARE_S = 1.0
+"""A split server says when a gradient is late. The worker waits so much longer, in case that server has stopped."""
+
+PassKey = tuple[int, int]
+"""A leg, and the number of the `Step` that took its pass."""
+_numbers = itertools.count(1)
+
+
+def new_number() -> int:
+    """For something that an engine keeps between two jobs."""
+    return next(_numbers)
+
+
+@dataclass
+class Pace:
+    """What a lane's last step was like."""
+
+    positions: int = 0
+    forward_s: float = 0.0
+
+
+@dataclass(eq=False)
+class Trip:
+    key: PassKey
+    work: Pass
+    prediction: asyncio.Future[EncodedPrediction | BadTensor | None] = field(default_factory=asyncio.Future)
+    gradient: asyncio.Future[Floats | None] = field(default_factory=asyncio.Future)
+    weight: float = 0.0
+    result: asyncio.Future[bytes | BadTensor | None] = field(default_factory=asyncio.Future)
+
+    def give_up(self) -> None:
+        for future in self.prediction, self.gradient, self.result:
+            if not future.done():
+                future.set_result(None)
+
+
+@dataclass
+class EngineSum:
+    block: Block
+    passes: set[PassKey] = field(default_factory=set)
+    unfinished: int = 0
+    """The backward jobs that have not answered. If their engine is lost, they never do."""
+    has_gradient: bool = False
+
+
+class SumBlocks:
+    """An engine gets its own blocks again: it has their pages mapped, and no other is still writing to them."""
+
+    def __init__(self, engines: Engines, layers: int, layer_floats: int) -> None:
+        self._engines, self._shape = engines, (layers, layer_floats)
+        self._spare: dict[Process, list[Block]] = defaultdict(list)
+
+    def take(self, process: Process) -> Block:
+        return self._spare[process].pop() if self._spare[process] else self._engines.memory.new(*self._shape)
+
+    def give_back(self, process: Process, block: Block) -> None:
+        self._spare[process].append(block)
+
+    def free_idle(self, since: float) -> None:
+        for process in [each for each in self._spare if each.is_gone or (not each.running and each.since < since)]:
+            self._engines.free(*self._spare.pop(process))
+
+
+@dataclass(eq=False, kw_only=True)
+class OpenSum:
+    id: int
+    weights: Weights
+    lane: int
+    pace: Pace
+    engines: Engines
+    blocks: SumBlocks
+    tasks: asyncio.TaskGroup
+    all_positions: Callable[[], int]
+    """Those of all the worker's open sums, among which the engines are shared."""
+
+    def __post_init__(self) -> None:
+        self.sealed: list[EngineSum] | None = None
+        self._trips: dict[PassKey, Trip] = {}
+        self._undealt: list[Trip] = []
+        self._sums: dict[Process, EngineSum] = {}
+        self._arrived: dict[int, int] = defaultdict(int)
+        self._positions = self._undealt_positions = 0
+        self._patience_s = 0.0
+        self._timer: asyncio.TimerHandle | None = None
+        self.used_at = time.monotonic()
+
+    @property
+    def positions(self) -> int:
+        """About how many this step has here, if any are under way."""
+        return max(self._positions, self.pace.positions) if self._trips else 0
+
+    async def forward(
+        self, key: PassKey, work: Pass, expected: int, patience_s: float
+    ) -> EncodedPrediction | BadTensor | None:
+        """None if the pass must wait for another step."""
+        if self.sealed is not None:
+            return None
+        trip = self._trips[key] = Trip(key, work)
+        self._undealt.append(trip)
+        self._positions += work.layout.positions
+        self._undealt_positions += work.layout.positions
+        self._arrived[key[1]] += 1
+        self._patience_s, self.used_at = patience_s, time.monotonic()
+        is_plenty = self._undealt_positions >= len(self.engines.ready) * self.engines.group_positions
+        if self._arrived[key[1]] >= expected or is_plenty:
+            self._deal()
+        elif not self._timer:
+            self._timer = asyncio.get_running_loop().call_later(LINGER_SHARE * self.pace.forward_s, self._deal)
+        return await asyncio.shield(trip.prediction)
+
+    async def backward(self, key: PassKey, gradient: Floats | None, weight: float) -> bytes | BadTensor | None:
+        """None if the gradient is in no sum."""
+        if (trip := self._trips.get(key)) is None or trip.gradient.done():
+            return None
+        trip.weight = weight
+        trip.gradient.set_result(gradient)
+        return None if gradient is None else await asyncio.shield(trip.result)
+
+    def seal(self, heard: Collection[PassKey]) -> list[EngineSum]:
+        """Takes no more passes. Returns the sums that are whole, and have only passes that were heard of."""
+        if self.sealed is None:
+            self.sealed = [each for each in self._sums.values() if not each.unfinished]
+            self.pace.positions, self._undealt = self._positions or self.pace.positions, []
+            for trip in self._trips.values():
+                trip.give_up()
+        return [each for each in self.sealed if each.passes.issubset(heard)]
+
+    def release(self) -> None:
+        self.seal(())
+        self.sealed = []
+        while self._sums:
+            process, own = self._sums.popitem()
+            self.blocks.give_back(process, own.block)
+
+    def _deal(self) -> None:
+        """Parts the passes into even groups, for as many engines as are their share."""
+        if self._timer:
+            self._timer.cancel()
+        trips, positions = self._undealt, self._undealt_positions
+        self._undealt, self._undealt_positions, self._timer = [], 0, None
+        share = len(self.engines.ready) * positions / max(self.all_positions(), 1)
+        count = min(len(trips), max(round(share), math.ceil(positions / self.engines.group_positions)))
+        sizes, groups = [0] * count, [list[Trip]() for _ in range(count)]
+        for trip in sorted(trips, key=lambda trip: -trip.work.layout.positions):
+            groups[least := sizes.index(min(sizes))].append(trip)
+            sizes[least] += trip.work.layout.positions
+        for group in groups:
+            self.tasks.create_task(self._take_through(group))
+
+    async def _take_through(self, group: list[Trip]) -> None:
+        number, passes = new_number(), [trip.work for trip in group]
+        with suppress(EngineLost):
+            process, replies = await self.engines.submit(None, self.lane, Engine.forward, number, self.weights, passes)
+            self.pace.forward_s += (process.took_s - self.pace.forward_s) / 8
+            process.claims += 1
+            for trip, reply in zip(group, replies, strict=True):
+                if not trip.prediction.done():
+                    trip.prediction.set_result(reply)
+                if isinstance(reply, BadTensor):
+                    trip.give_up()
+            await asyncio.wait([trip.gradient for trip in group], timeout=self._patience_s + SPARE_S)
+            for trip in (trip for trip in group if not trip.gradient.done()):
+                trip.give_up()
+            if self.sealed is None and any(trip.gradient.result() is not None for trip in group):
+                await self._backward(process, number, group)
+            else:
+                self.engines.forget(process, number=number)
+            process.claims -= 1
+        for trip in group:
+            trip.give_up()
+            self._trips.pop(trip.key, None)
+
+    async def _backward(self, process: Process, number: int, group: list[Trip]) -> None:
+        """A pass of weight zero adds nothing, so the owner need not name it."""
+        new = None if process in self._sums else self.blocks.take(process)
+        own = self._sums[process] = EngineSum(new) if new else self._sums[process]
+        gradients, weights = [trip.gradient.result() for trip in group], [trip.weight for trip in group]
+        own.unfinished += 1
+        _, results = await self.engines.submit(process, 1 + self.lane, Engine.backward, number, gradients, weights, new)
+        own.unfinished -= 1
+        for trip, gradient, result in zip(group, gradients, results, strict=True):
+            if isinstance(result, bytes) and trip.weight and gradient is not None:
+                own.passes.add(trip.key)
+                own.has_gradient = own.has_gradient or bool(gradient.any())
+            if not trip.result.done():
+                trip.result.set_result(result)
