@@ -136,6 +136,23 @@ def test_a_ragged_head_in_any_type(int8, tmp_path, dtype):
     assert_close(int8.predict(head, 10 * noise(9, 64)), PORTABLE.predict(head, 10 * noise(9, 64)), 0.005)
 
 
+def test_a_capped_head_in_int8(int8):
+    hidden_AD = 3 * noise(9, BASE.config.width)
+    capped, plain = (PORTABLE.predict(BASE.head, hidden_AD, cap) for cap in (8.0, 0.0))
+    assert_close(int8.predict(BASE.head, hidden_AD, 8.0), capped, 0.01)
+    assert np.all(capped[1] < plain[1] - 0.1)
+
+
+def test_capped_attention_in_c(native):
+    heads = Heads(np.array([[70, 0, 70]], np.float32), *rope_angles(None, 32, 70), 0.5, 40, cap=2.0)
+    *qkv, gradient = np.split(noise(280, 64), 4)
+    ours, theirs = (
+        [run.attend(qkv, heads), *run.attend_gradient(qkv, heads, gradient)] for run in (Compiled(native), PORTABLE)
+    )
+    assert_close(ours, theirs, 1e-4)
+    assert not np.allclose(ours[0], PORTABLE.attend(qkv, heads._replace(cap=0.0)), atol=0.1)
+
+
 def test_a_nan_is_not_laundered_into_a_number(native, int8):
     for run in Compiled(native), int8:
         assert all(np.isnan(x).all() for x in through_a_layer(run, LAYOUTS[3], scale=np.float32("nan")))

@@ -39,6 +39,8 @@ class ModelConfig:
     gain_offset: float = 0.0  # added to every norm's stored weight
     embedding_scale: float = 1.0
     query_scale: float | None = None  # None for the usual one
+    score_cap: float = 0.0  # the soft caps of attention's scores and of the logits; 0 for none
+    logit_cap: float = 0.0
 
     @property
     def score_scale(self) -> float:

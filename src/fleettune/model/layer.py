@@ -118,8 +118,8 @@ class Layer:
         longest, (rope, window) = max(layout.lengths), self._attention
         queries = layout.answers if self._is_last else layout.own_lengths
         examples_E3 = np.array([layout.lengths, layout.shared_lengths, queries], np.float32).T.copy()
-        angles = rope_angles(rope, self._config.head_dim, longest)
-        return Heads(examples_E3, *angles, self._config.score_scale, min(window or longest, longest))
+        angles, window = rope_angles(rope, self._config.head_dim, longest), min(window or longest, longest)
+        return Heads(examples_E3, *angles, self._config.score_scale, window, self._config.score_cap)
 
 
 def _at_every_position(x_AD: Floats, layout: Layout) -> Floats:

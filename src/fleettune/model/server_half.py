@@ -215,7 +215,7 @@ class ServerHalf:
 
     def _head(self, output_AD: Floats) -> Prediction:
         normed_AD = self._run.normalize(output_AD, self._norm)
-        mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD)
+        mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD, self._base.config.logit_cap)
         return Prediction(mean_row_AD, normed_AD, log_sum_exp_A)
 
 

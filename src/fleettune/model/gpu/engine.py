@@ -4,6 +4,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from fleettune.errors import UserError
 from fleettune.model.base import BaseModel
 from fleettune.model.config import PROJECTIONS
 from fleettune.model.gpu.layer import Frozen, layer
@@ -15,6 +16,8 @@ _ANSWERS_AT_ONCE = 1024
 class Gpu:
     def __init__(self, base: BaseModel, device: str, dtype: torch.dtype = torch.bfloat16) -> None:
         """The device may be "cpu", which is how tests run without a GPU."""
+        if base.config.score_cap or base.config.logit_cap:
+            raise UserError("The GPU engine does not compute soft caps, which Gemma 2 has: unset split.gpu.")
         self.base, self.config, self.device, self.dtype = base, base.config, torch.device(device), dtype
         self.layer = torch.compile(layer) if self.device.type == "cuda" else layer
         torch.backends.cuda.matmul.allow_tf32 = dtype != torch.float32

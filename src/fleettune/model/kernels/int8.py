@@ -106,7 +106,7 @@ class Int8(Compiled):
         self._build.gate_gradient(saved, gradient_TF, *ACTIVATIONS[activation], *gradients)
         return gradients
 
-    def predict(self, head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:
+    def predict(self, head: Weight, hidden_AD: Floats, cap: float = 0.0) -> tuple[Floats, Floats]:
         (answers, width), build, hidden = hidden_AD.shape, self._build, self.operand(hidden_AD)
         to_logits = self._packed(head, self._rows_in_runs).words.reshape(-1, _RUN, width // 4 + 1)
         from_logits = self._packed(head, self._columns_in_runs).words.reshape(-1, width, _RUN // 4 + 1)
@@ -117,7 +117,7 @@ class Int8(Compiled):
             note_progress()
             build.multiply(hidden, to_run, None, logits_AV)
             is_half = head.dtype == "F16"
-            build.softmax_run(logits_AV, hidden_AD, rows, len(rows), is_half, peak_A, total_A, sum_AD, weights)
+            build.softmax_run(logits_AV, hidden_AD, rows, len(rows), is_half, peak_A, total_A, sum_AD, weights, cap)
             build.multiply(weights, from_run, sum_AD, sum_AD)
         return sum_AD / total_A[:, None], peak_A + np.log(total_A)
 

@@ -38,6 +38,7 @@ class Heads(NamedTuple):
     sine: Floats
     scale: float
     window: int
+    cap: float = 0.0  # of the scores, for `soft_cap`
 
 
 class Outer(NamedTuple):
@@ -45,6 +46,16 @@ class Outer(NamedTuple):
 
     thin: Floats
     x: Operand
+
+
+def soft_cap(x: Floats, cap: float) -> Floats:
+    """Squashes values to between -cap and cap. A cap of 0 is none."""
+    return cap * np.tanh(x / cap) if cap else x
+
+
+def times_cap_slope(x: Floats, capped: Floats, cap: float) -> Floats:
+    """x times the derivative of `soft_cap` where it gave `capped`."""
+    return x * (1 - np.square(capped / cap)) if cap else x
 
 
 class Kernels:
@@ -150,28 +161,31 @@ class Kernels:
             given = _by_head(gradient[block.asking], dk, heads)
             slopes = given @ block.values.mT
             slopes -= np.vecdot(slopes, block.weights)[..., None]
-            slopes *= block.weights
+            slopes *= times_cap_slope(block.weights, block.scores, heads.cap)
             dq[block.asking] = _by_position(_turned(slopes @ block.keys, heads, block.query_places, -1)) * heads.scale
             key_slopes = (slopes.mT @ block.queries).sum(axis=1, keepdims=True)
             dk[block.seen] += _by_position(_turned(key_slopes, heads, block.key_places, -1))
             dv[block.seen] += _by_position((block.weights.mT @ given).sum(axis=1, keepdims=True))
         return dq, dk, dv
 
-    def predict(self, head: Weight, hidden_AD: Floats) -> tuple[Floats, Floats]:
-        """The softmax-weighted mean of the head's rows, and the log-sum-exp. The logits are never held whole."""
+    def predict(self, head: Weight, hidden_AD: Floats, cap: float = 0.0) -> tuple[Floats, Floats]:
+        """The softmax-weighted mean of the head's rows, and the log-sum-exp. The logits are never held whole.
+
+        Under a `soft_cap`, each row counts times the cap's slope, so the mean is still the log-sum-exp's gradient.
+        """
         peak_A1 = np.full((len(hidden_AD), 1), -np.inf, np.float32)
         total_A1, sum_AD = np.zeros_like(peak_A1), np.zeros_like(hidden_AD)
         for _, tile in head.tiles():
             note_progress()
             for first in range(0, len(tile), _WORDS_AT_ONCE):
                 rows_VD = tile[first : first + _WORDS_AT_ONCE]
-                weights_AV = hidden_AD @ rows_VD.T
-                last_peak_A1, peak_A1 = peak_A1, np.maximum(peak_A1, weights_AV.max(axis=1, keepdims=True))
-                weights_AV -= peak_A1
+                logits_AV = soft_cap(hidden_AD @ rows_VD.T, cap)
+                last_peak_A1, peak_A1 = peak_A1, np.maximum(peak_A1, logits_AV.max(axis=1, keepdims=True))
+                weights_AV = logits_AV - peak_A1
                 np.exp(weights_AV, out=weights_AV)
                 shrink_A1 = np.exp(last_peak_A1 - peak_A1)
                 total_A1 = total_A1 * shrink_A1 + weights_AV.sum(axis=1, keepdims=True)
-                sum_AD = sum_AD * shrink_A1 + weights_AV @ rows_VD
+                sum_AD = sum_AD * shrink_A1 + times_cap_slope(weights_AV, logits_AV, cap) @ rows_VD
         return sum_AD / total_A1, (peak_A1 + np.log(total_A1))[:, 0]
 
     def likeliest(self, head: Weight, hidden_AD: Floats) -> Indices:
@@ -219,6 +233,7 @@ class _Block(NamedTuple):
     keys: Floats
     values: Floats
     weights: Floats
+    scores: Floats  # kept only under a cap
 
 
 def _blocks(qkv: Sequence[Floats], heads: Heads) -> Iterator[_Block]:
@@ -233,13 +248,14 @@ def _blocks(qkv: Sequence[Floats], heads: Heads) -> Iterator[_Block]:
             own, seen = slice(first, end), slice(max(0, first + 1 - heads.window), end)
             rows = slice(next_query, next_query := next_query + end - first)
             queries = _turned(_by_head(q[rows] * heads.scale, k, heads), heads, own, 1)
-            weights = queries @ keys[:, :, seen].mT
+            scores = soft_cap(queries @ keys[:, :, seen].mT, heads.cap)
+            weights = scores.copy() if heads.cap else scores
             behind = np.arange(first, end)[:, None] - np.arange(seen.start, end)
             weights += np.where((behind >= 0) & (behind < heads.window), np.float32(0), -np.inf)
             weights -= weights.max(axis=-1, keepdims=True)
             np.exp(weights, out=weights)
             weights /= weights.sum(axis=-1, keepdims=True)
-            yield _Block(rows, path[seen], own, seen, queries, keys[:, :, seen], values[:, :, seen], weights)
+            yield _Block(rows, path[seen], own, seen, queries, keys[:, :, seen], values[:, :, seen], weights, scores)
 
 
 def _by_head(x: Floats, k: Floats, heads: Heads) -> Floats:

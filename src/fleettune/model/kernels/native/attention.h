@@ -84,8 +84,8 @@ INLINE void fetch(const float *values, Index count) {
    how many first positions are the example before's, and how many last ones ask. */
 KERNEL(attend) {
     const Matrix q = arguments[0], k = arguments[1], v = arguments[2], examples = arguments[3], *angles = &arguments[4];
-    const Matrix attended = arguments[8], dq = arguments[9], dk = arguments[10], dv = arguments[11];
-    const float scale = *arguments[6].values;
+    const Matrix attended = arguments[9], dq = arguments[10], dk = arguments[11], dv = arguments[12];
+    const float scale = *arguments[6].values, cap = *arguments[8].values;
     const Index window = *arguments[7].values, width = 2 * angles[0].columns;
     REQUIRE(width > 0 && width % QUERIES == 0 && alike(angles[0], angles[1]) && examples.columns == 3 && window > 0);
     REQUIRE(k.columns > 0 && k.columns % width == 0 && q.columns % k.columns == 0 && alike(k, v) && alike(q, attended));
@@ -102,7 +102,7 @@ KERNEL(attend) {
     SCRATCH(path, 1, longest); /* the row of each of this example's places */
     SCRATCH(keyed, 4 * room, width);
     SCRATCH(asked, 2 * QUERIES, width);
-    SCRATCH(pairs, 2 * room, QUERIES);
+    SCRATCH(pairs, 3 * room, QUERIES); /* the weights, their slopes, and the cap's */
     SCRATCH(turned, width, QUERIES);
     for (Index i = 0, next_key = 0, next_query = 0; i < examples.rows; next_query += (Index)row(examples, i++)[2]) {
         const Index length = row(examples, i)[0], shared = row(examples, i)[1], silent = length - row(examples, i)[2];
@@ -135,6 +135,7 @@ KERNEL(attend) {
                         if (dq.values) fetch(row(ASKED(dq), j), width);
                     }
                     Matrix weights = pair_up(SEEN(keys), queries, turned, pairs);
+                    if (cap) cap_in_place(weights.values, weights.rows * pairs.down, cap, row(pairs, 2 * room));
                     softmax_columns(weights, first - from, window);
                     if (!dq.values) {
                         multiply_floats(weights, true, SEEN(values), false, ASKED(attended));
@@ -142,6 +143,7 @@ KERNEL(attend) {
                     }
                     Matrix slopes = pair_up(SEEN(values), ASKED(attended), turned, rows_of(pairs, room, room));
                     softmax_gradient(weights, slopes);
+                    if (cap) EACH(j, slopes.rows * pairs.down) slopes.values[j] *= row(pairs, 2 * room)[j];
                     weights.columns = slopes.columns = count;
                     multiply_floats(slopes, true, SEEN(keys), false, query_slopes);
                     multiply_floats(slopes, false, queries, true, SEEN(key_slopes));

@@ -42,7 +42,7 @@ KERNEL(add_scaled) {
 #define EACH_KERNEL(DO)              \
     DO(normalize, "rrnw")            \
     DO(normalize_gradient, "rrnrrw") \
-    DO(attend, "rrrrrrnnwwww")       \
+    DO(attend, "rrrrrrnnnwwww")      \
     DO(encode_blocks, "rnW")         \
     DO(decode_blocks, "Rnw")         \
     DO(operand, "rw")                \
@@ -58,5 +58,5 @@ KERNEL(add_scaled) {
     DO(add_outers, "rrrrrw")         \
     DO(gate, "rrnnww")               \
     DO(gate_gradient, "rrnnww")      \
-    DO(softmax_run, "wrRnnwwww")
-#define MOST_ARGUMENTS 12
+    DO(softmax_run, "wrRnnwwwwn")
+#define MOST_ARGUMENTS 13

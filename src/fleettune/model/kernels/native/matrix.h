@@ -157,3 +157,11 @@ INLINE float exponential(float x) {
     const float tail = 1 / 6.0f + r * (1 / 24.0f + r * (1 / 120.0f + r * (1 / 720.0f)));
     return float_of(bits_of(biased) << 23) * (1 + r * (1 + r * (1 / 2.0f + r * tail)));
 }
+
+/* cap * tanh(x / cap), and its derivative where it gave `capped`. */
+INLINE float soft_cap(float x, float cap) { return cap - 2 * cap / (exponential(x * (2 / cap)) + 1); }
+INLINE float cap_slope(float capped, float cap) { return 1 - capped * capped * (1 / (cap * cap)); }
+
+static void cap_in_place(float *x, Index count, float cap, float *slopes) {
+    EACH(j, count) slopes[j] = cap_slope(x[j] = soft_cap(x[j], cap), cap);
+}

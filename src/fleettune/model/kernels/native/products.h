@@ -229,9 +229,12 @@ KERNEL(softmax_run) {
     REQUIRE(hidden.rows == logits.rows && alike(hidden, sums) && has_shape(peaks, 1, sums.rows) &&
             alike(peaks, totals));
     REQUIRE(stored.columns == 2 * words * width || stored.columns == 4 * words * width);
+    const float cap = *arguments[9].values;
     SCRATCH(exact, 1, width);
+    SCRATCH(cap_slopes, 1, words);
     for (Index i = 0; i < logits.rows; i++) {
         float *weights = row(logits, i), *sum = row(sums, i), best = -INFINITY, total = 0;
+        if (cap) cap_in_place(weights, words, cap, cap_slopes.values);
 #pragma omp simd reduction(max : best)
         for (Index j = 0; j < words; j++) best = GREATER(weights[j], best);
         const float peak = GREATER(best, peaks.values[i]), shrink = exponential(peaks.values[i] - peak);
@@ -246,11 +249,13 @@ KERNEL(softmax_run) {
             if (!(weights[j] > likely)) continue;
             const Index row_bytes = stored.columns / words;
             widen((char *)stored.values + j * row_bytes, row_bytes / width, *arguments[4].values, exact.values, width);
-            const float weight = exponential(dot(exact.values, row(hidden, i), width) - peak);
-            EACH(k, width) sum[k] += weight * exact.values[k];
+            const float plain = dot(exact.values, row(hidden, i), width), logit = cap ? soft_cap(plain, cap) : plain;
+            const float weight = exponential(logit - peak), pull = cap ? weight * cap_slope(logit, cap) : weight;
+            EACH(k, width) sum[k] += pull * exact.values[k];
             total += weight - weights[j], weights[j] = 0;
         }
         peaks.values[i] = peak, totals.values[i] = total;
+        if (cap) EACH(j, words) weights[j] *= cap_slopes.values[j];
         rotate_and_round(weights, logits.columns, TOP, row(out, i), weights);
     }
     return NULL;
