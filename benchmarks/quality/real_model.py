@@ -1,6 +1,6 @@
 """Fine-tunes a real model across a small emulated fleet, and has transformers and PEFT judge the adapters.
 
-`docs/real-model.md` says how to run it. It ends with code 1 unless every task's adapter beats the base model.
+`docs/models.md` says how to run it. It ends with code 1 unless every task's adapter beats the base model.
 """
 
 import json
@@ -25,12 +25,12 @@ ANSWER_TOKENS = 40
 
 
 @click.command()
-@click.argument("model", type=click.Path(exists=True, path_type=Path))
+@click.argument("model", default="HuggingFaceTB/SmolLM2-135M-Instruct")
 @click.option("--out", type=click.Path(path_type=Path), default="runs/real-model", show_default=True)
 @click.option("--codec", type=click.Choice(["exact", "half", "int8", "int4"]), help="[default: the cluster's own]")
 @click.option("--seed", default=0, help="Of the workload.")
-def main(model: Path, out: Path, codec: str | None, seed: int) -> None:
-    """MODEL is a Hugging Face folder or a GGUF file. Runs into one folder share a workload for each seed."""
+def main(model: str, out: Path, codec: str | None, seed: int) -> None:
+    """MODEL is a name, a folder or a GGUF file. Runs into one folder share a workload for each seed."""
     workload, run = out / f"workload-{seed}", out / f"{codec or 'default'}-{seed}"
     if not workload.exists():
         fleettune("workload", workload, *FLEET.split(), "--window", WINDOW_S, "--seed", seed)

@@ -22,7 +22,7 @@ from fleettune.model.adapter import VERSION_CODEC, initial_adapter, packed_size,
 from fleettune.model.arrays import Adapter, Factors
 from fleettune.model.base import BaseModel
 from fleettune.model.config import ModelConfig
-from fleettune.model.export import export_peft
+from fleettune.model.export import base_settings, export_peft
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials
@@ -302,7 +302,7 @@ class Adapters:
 
 def _name_base(folder: Path, base: str) -> None:
     settings = json.loads((path := folder / SETTINGS_FILE).read_bytes())
-    replace_file(path, json.dumps(settings | {"base_model_name_or_path": base}, indent=2).encode())
+    replace_file(path, json.dumps(settings | base_settings(base), indent=2).encode())
 
 
 def _draft_of(folder: Path) -> Path:

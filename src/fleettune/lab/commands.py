@@ -110,7 +110,7 @@ def score(
 
 @click.command()
 @click.argument("workload", type=click.Path(path_type=Path))
-@click.option("--model", type=click.Path(path_type=Path), help="A model's folder.  [default: the small model]")
+@click.option("--model", type=click.Path(path_type=Path), help="A name or a folder.  [default: the small model]")
 @click.option("--token-limit", type=click.IntRange(min=2), default=192, show_default=True)
 @click.option("--rank", type=click.IntRange(min=1), default=32, show_default=True)
 @click.option("--task", "tasks", multiple=True, help="[default: each in turn]")
@@ -141,8 +141,9 @@ def references(
     references_for = _references_for(optimizers, rates, cache)
     from fleettune.lab.scoring.efficiency import FIRST_HALVINGS, QUICK_HALVINGS
     from fleettune.model.base import SMALL_MODEL, BaseModel
+    from fleettune.model.hub import folder_of
 
-    for kept in references_for(workload, BaseModel(model or SMALL_MODEL), token_limit, rank):
+    for kept in references_for(workload, BaseModel(folder_of(model or SMALL_MODEL)), token_limit, rank):
         if not set(tasks) <= kept.heldout.keys():
             raise UserError(f"Choose each --task from {', '.join(kept.heldout)}.")
         sizes = halvings or (QUICK_HALVINGS if rates else range(FIRST_HALVINGS, -1, -1))

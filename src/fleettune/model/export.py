@@ -1,6 +1,7 @@
 """An adapter as a folder that `PeftModel.from_pretrained` loads."""
 
 import json
+import re
 from collections.abc import Callable
 from itertools import product
 from pathlib import Path
@@ -28,7 +29,7 @@ _PLAIN_STARTS = ("true", "false", "gaussian", "eva", "orthogonal")
 def export_peft(
     adapter: Adapter, config: ModelConfig, folder: Path | str, base: str | None = None, dtype: str = "float32"
 ) -> None:
-    """`base` is the base model's folder or its name on a hub. With it, `AutoPeftModelForCausalLM` loads the folder."""
+    """With `base`, as `base_settings` takes it, `AutoPeftModelForCausalLM` loads the folder."""
     tensors = {}
     for layer in range(config.layers):
         for projection in PROJECTIONS:
@@ -38,7 +39,7 @@ def export_peft(
             tensors[f"{name}.lora_B.weight"] = np.ascontiguousarray(b_RO.T, dtype)
     settings = {
         "peft_type": "LORA",
-        "base_model_name_or_path": base,
+        **base_settings(base),
         "task_type": "CAUSAL_LM",
         "r": len(a_RI),
         "lora_alpha": len(a_RI),  # a scale of one: ours is already in the factors
@@ -50,6 +51,12 @@ def export_peft(
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "adapter_model.safetensors").write_bytes(save(tensors, metadata={"format": "pt"}))
     (folder / "adapter_config.json").write_text(json.dumps(settings, indent=2) + "\n")
+
+
+def base_settings(base: str | None) -> dict[str, str | None]:
+    """How PEFT names a base model that is a folder, OWNER/NAME or OWNER/NAME@COMMIT."""
+    pinned = re.fullmatch("(.+)@([0-9a-f]{40})", base or "")
+    return {"base_model_name_or_path": pinned[1] if pinned else base, "revision": pinned[2] if pinned else None}
 
 
 def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:

@@ -11,7 +11,7 @@ import numpy as np
 from safetensors.numpy import save_file
 
 from fleettune.errors import UserError
-from fleettune.model import gguf_tokenizer
+from fleettune.model import gguf_tokenizer, hub
 from fleettune.model.rope import Llama3Scaling, Rope
 
 _MODULES = {
@@ -51,6 +51,11 @@ _FORMAT = 4
 """The conversion's version. It is in a converted folder's name, so that an older one is not reused."""
 
 
+def as_setting(model: Path, cache: Path) -> str:
+    """What a deployment file says for the option --model: a name as it is, or else the whole path of `as_folder`."""
+    return str(model if hub.is_name(model) else as_folder(model, cache).resolve())
+
+
 def as_folder(path: Path, cache: Path) -> Path:
     """A folder is returned as it is. A file is converted to 16-bit weights once, into a folder under `cache`."""
     if path.is_dir():
@@ -68,7 +73,7 @@ def as_folder(path: Path, cache: Path) -> Path:
                 if not folder.exists():  # another process may have been quicker
                     draft.rename(folder)
     except OSError as error:
-        raise UserError(f"Cannot convert {path} ({error}): give a model folder or a .gguf file.") from error
+        raise UserError(f"Cannot convert {path} ({error}): give a folder, a .gguf file or OWNER/NAME.") from error
     except (ValueError, KeyError, IndexError, NotImplementedError, FloatingPointError) as error:
         raise UserError(f"{path} is not a whole, plain GGUF model ({error}): use its Hugging Face folder.") from error
     return folder

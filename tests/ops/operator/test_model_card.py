@@ -22,6 +22,7 @@ from tests.model.test_chat import HEADERS, model
 def test_the_cards_code_asks_and_stops_as_ask_does(tmp_path, monkeypatch, template, bare_pairs):
     encoder = Encoder(folder := model(tmp_path / "model", template), bare_pairs=bare_pairs)
     net = Mock(name_or_path=folder, generate=Mock(return_value=torch.zeros((1, 99), dtype=torch.long)))
+    net.active_peft_config.revision = None
     monkeypatch.setattr("peft.AutoPeftModelForCausalLM.from_pretrained", lambda _: net)
     card, names = _how_to_ask(encoder), {"adapter_folder": "", "prompt": "Wet?"}
     exec(re.search(r"```python\n(.*)```", card, re.DOTALL)[1], names)

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from fleettune.lab.emulator.sizing import free_ports
-from fleettune.model.base import SMALL_MODEL
+from tests.support.hub import smollm2
 
 TUTORIAL = Path(__file__).parents[3] / "docs" / "tutorial.md"
 
@@ -29,6 +29,7 @@ def is_a_device_of(process: psutil.Process, group: int) -> bool:
 
 @pytest.mark.slow
 def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path):
+    smollm2()
     with free_ports() as port, (tmp_path / "output").open("w") as output:
         script = blocks(TUTORIAL.read_text(), "bash").replace("--port 7400", f"--port {port}")
         environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
@@ -52,6 +53,6 @@ def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path):
     assert loss < base_loss / 10
 
     adapter = tmp_path / "my-deployment" / "my-adapter"
-    names = {"base_folder": SMALL_MODEL, "adapter_folder": adapter, "prompt": "The big bag arrived torn. Send it to?"}
+    names = {"adapter_folder": adapter, "prompt": "The big bag arrived torn. Send it to?"}
     exec(blocks((adapter / "README.md").read_text(), "python"), names)
     assert names["answer"] == "repacking line"

@@ -27,7 +27,7 @@ from fleettune.lab.emulator.share import Share
 from fleettune.lab.report.writing import report_run
 from fleettune.lab.workloads.spec import Workload
 from fleettune.model.base import check_whole
-from fleettune.model.gguf import as_folder
+from fleettune.model.gguf import as_setting
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.keys import issue_keys
 from fleettune.ops.launch.reading import override, read_toml
@@ -87,7 +87,7 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
     settings.setdefault("coordinator", {}).setdefault("idle_call_s", _IDLE_CALL_S)
     settings.setdefault("aggregator", {})["ledger_rounds"] = workload.nights + 2  # the audit reads every record
     if options.model:
-        settings["model"] = str(as_folder(options.model, Path.home() / ".cache" / "fleettune").resolve())
+        settings["model"] = as_setting(options.model, Path.home() / ".cache" / "fleettune")
     override(settings, options.assignments)
     deployment = Deployment.new(settings, folder, str(options.deployment_file or "--set"))
     share = Share(run, workload, deployment, deployment.this_host(options.machine))
@@ -113,12 +113,12 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
         authority.issue("operator", "operator").save(deployment.operator_keys)
     issue_keys(deployment, authority, deployment.on(share.host))
     with suppress(FileExistsError):
-        (run / "base").symlink_to(deployment.model, target_is_directory=True)
+        (run / "base").symlink_to(deployment.model_folder, target_is_directory=True)
     return share
 
 
 def _check(share: Share) -> None:
-    check_whole(share.deployment.model)
+    check_whole(share.deployment.model_folder)
     if not any(group.emulates_devices for group in share.deployment.machines):
         raise UserError("No machine runs devices: set emulates_devices = true under [[machines]].")
     if share.shard and share.devices and not any(share.workload.data_folder(each).is_dir() for each in share.devices):

@@ -37,7 +37,7 @@ class Results:
         emulation = {
             "workload": str(workload.folder),
             "name": workload.name,
-            "model": str(deployment.model),
+            "model": str(deployment.model_folder),
             "machines": len(deployment.hosts),
             "cores": machines.totals(night)["cores"],
             "split_cores": deployment.split_cores,
@@ -51,12 +51,12 @@ class Results:
         replace_file(self._path, json.dumps(emulation, indent=1).encode() + b"\n")
 
     async def _export_adapters(self, night: int, store: Store, state: State) -> None:
-        config = ModelConfig.load(self._share.deployment.model)
+        config = ModelConfig.load(self._share.deployment.model_folder)
         for name, cluster in state.clusters.items():
             if not cluster.ended and (version := cluster.released).weights:
                 adapter = await read_version(store, config, self._share.deployment.recipe, version)
                 folder = self._share.run / "adapters" / f"night-{night}" / name
-                export_peft(adapter, config, folder, str(self._share.deployment.model.resolve()))
+                export_peft(adapter, config, folder, str(self._share.deployment.model_folder.resolve()))
 
     def _figures(self, machines: list[Progress]) -> dict[str, Any]:
         def cpu_seconds(role: str) -> float:

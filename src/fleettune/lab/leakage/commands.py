@@ -11,7 +11,7 @@ from fleettune.errors import UserError
 from fleettune.ops.launch.children import ONE_THREAD
 
 _PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
-_model = click.option("--model", type=_PATH, help="A model's folder.  [default: the small model]")
+_model = click.option("--model", type=_PATH, help="A Hugging Face name or folder.  [default: the small model]")
 _examples = click.option("--examples", type=_COUNT, default=128, help="How many of DATA's are used.")
 _json = click.option("--json", "as_json", is_flag=True, help="Print the figures for a script.")
 
@@ -84,8 +84,9 @@ def server(data: Path, model: Path | None, cuts: tuple[int, ...], codec: str, ex
     from fleettune.lab.leakage.curious_server import leakage_by_cut, usable_examples
     from fleettune.model.base import SMALL_MODEL, BaseModel
     from fleettune.model.codec import Codec
+    from fleettune.model.hub import folder_of
 
-    base = BaseModel(model or SMALL_MODEL)
+    base = BaseModel(folder_of(model or SMALL_MODEL))
     rows = leakage_by_cut(base, usable_examples(data, base, examples), cuts, Codec[codec.upper()])
     if as_json:
         click.echo(json.dumps([row._asdict() for row in rows]))
@@ -109,8 +110,9 @@ def fingerprints(data: Path, model: Path | None, examples: int, trials: int, as_
     from fleettune.lab.leakage.curious_server import usable_examples
     from fleettune.lab.leakage.fingerprint_attack import guess_words
     from fleettune.model.base import SMALL_MODEL, BaseModel
+    from fleettune.model.hub import folder_of
 
-    base = BaseModel(model or SMALL_MODEL)
+    base = BaseModel(folder_of(model or SMALL_MODEL))
     guesses = guess_words(base, usable_examples(data, base, examples), trials)
     if as_json:
         click.echo(json.dumps([row._asdict() for row in guesses]))

@@ -35,7 +35,7 @@ _NEVER_ASSUMED = "servers", "gpu", "model", "like", "json"
 @click.option("--instruction", type=_COUNT, default=0, help="The tokens with which every prompt begins alike.")
 @click.option("--tasks", type=_SOME, default=3)
 @click.option("--window", type=_POSITIVE, default=4 * 3600.0, help="In seconds.")
-@click.option("--model", help="A folder with a config.json, or 1b for Llama 3.2 1B.  [default: the small model]")
+@click.option("--model", help="A Hugging Face name or folder, or 1b for Llama 3.2 1B.  [default: the small model]")
 @click.option("--cut", type=_SOME, default=1, help="The layers that a device runs.")
 @click.option("--servers", type=_SOME, help="Cores, or GPUs, that compute.  [default: as many as the window needs]")
 # Plans for `split.gpu`, so give it only with that. Off, since the GPU's rate is assumed, not measured
@@ -53,11 +53,13 @@ def plan(**given: Any) -> None:
 
     from fleettune.model.base import SMALL_MODEL
     from fleettune.model.config import ModelConfig
+    from fleettune.model.hub import folder_of
     from fleettune.model.recipe import Recipe
     from fleettune.ops.capacity import hardware
     from fleettune.ops.capacity.limits import Site, Work, project
 
-    config = hardware.LLAMA_1B if given["model"] == "1b" else ModelConfig.load(Path(given["model"] or SMALL_MODEL))
+    model = folder_of(Path(given["model"] or SMALL_MODEL), weights=False)
+    config = hardware.LLAMA_1B if given["model"] == "1b" else ModelConfig.load(model)
     prompt, completion = given["tokens"]
     if given["instruction"] >= prompt:
         raise UserError("--instruction is a part of the prompt: make it shorter than the first of --tokens.")

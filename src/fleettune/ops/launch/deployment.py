@@ -18,6 +18,7 @@ from fleettune.aggregator.settings import Settings as AggregatorSettings
 from fleettune.coordinator.settings import Settings as CoordinatorSettings
 from fleettune.device.examples.replacing import Replacer
 from fleettune.errors import UserError
+from fleettune.model import hub
 from fleettune.model.base import SMALL_MODEL, default_limit
 from fleettune.model.recipe import MOST_EPOCHS, Recipe
 from fleettune.model.tokens import SMALL_MODEL_LIMIT
@@ -196,7 +197,8 @@ class Releases(_Section):
 
 class Deployment(_Section):
     model: Path = SMALL_MODEL
-    """A Hugging Face folder of the Llama family. By default, the small one that ships. Paths are from this file."""
+    """A folder, or OWNER/NAME@COMMIT on the Hugging Face Hub, which each machine downloads. By default, the small
+    model that ships. Paths are from this file."""
     token_limit: int = Field(default=SMALL_MODEL_LIMIT, ge=2, le=2**20)
     """A longer example loses the middle of its prompt. Unless it is set: 1024, or 192 for the small model."""
     authority: Path = Path("authority")
@@ -235,16 +237,27 @@ class Deployment(_Section):
         """`source` names the settings in an error, and their paths are relative to `folder`."""
         deployment = validated(cls, with_current_keys(settings), source)
         paths = {name: (folder / path.expanduser()).resolve() for name, path in deployment if isinstance(path, Path)}
+        paths |= {"model": deployment.model} if hub.is_name(deployment.model, folder) else {}
         limit = {} if "token_limit" in settings else {"token_limit": default_limit(paths["model"])}
         return deployment.model_copy(update=paths | limit)
 
     @classmethod
     def new(cls, settings: dict[str, Any], folder: Path, source: str) -> Self:
-        """As `of`, for a deployment that has no store yet: on one machine, blobs get one folder unless they are set."""
+        """As `of`, for a deployment that has no store yet.
+
+        A model's name gets its commit. On one machine, blobs get one folder unless they are set.
+        """
         deployment, store = cls.of(settings, folder, source), settings.get("store", {})
         if deployment.has_store_on_one_machine and "blobs" not in store:
-            return cls.of(settings | {"store": store | {"blobs": FOLDER}}, folder, source)
-        return deployment
+            settings = settings | {"store": store | {"blobs": FOLDER}}
+        if not deployment.model.is_absolute():
+            settings = settings | {"model": hub.name_of(deployment.model_folder)}
+        return cls.of(settings, folder, source)
+
+    @cached_property
+    def model_folder(self) -> Path:
+        """Downloads a model that is named, if this machine lacks it. `of` has made every real path absolute."""
+        return self.model if self.model.is_absolute() else hub.download(str(self.model))
 
     @cached_property
     def servers(self) -> dict[str, Server]:

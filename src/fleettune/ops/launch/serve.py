@@ -145,7 +145,7 @@ def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: St
         machine=deployment.worker_of(server),
         cores=server.cores,
         routes=wiring.routes,
-        base=BaseModel(deployment.model),
+        base=BaseModel(deployment.model_folder),
         store=store,
         recipe=deployment.recipe,
         token_limit=deployment.token_limit,

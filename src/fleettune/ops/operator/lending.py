@@ -49,7 +49,7 @@ async def lend(
         settings |= {"keys": os.fspath(folder / "keys"), "data": os.fspath(logs)}
         host = host or pool.own_address(node)
         deployment = pool.with_pool_machine(Deployment.of(settings, Path(), "The settings"), host, servers)
-        check_whole(deployment.model)
+        check_whole(deployment.model_folder)
         for server in deployment.on(str(host)):
             shutil.copytree(folder / "secret", deployment.keys_of(server))
         (file := folder / DEPLOYMENT_FILE).write_text(as_toml(deployment))

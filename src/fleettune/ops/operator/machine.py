@@ -185,6 +185,8 @@ def prepare(deployment: Deployment, servers: Sequence[Server]) -> None:
             )
         issue_keys(deployment, Authority.load(deployment.authority), lacking)
     note_disks(deployment, servers)
+    if any(server.role != "store" for server in servers):
+        _ = deployment.model_folder  # downloaded here, since a server that waited for it would be taken for hung
 
 
 async def reload(deployment: Deployment, host: str) -> None:

@@ -9,7 +9,7 @@ from typing import Any
 
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel, check_whole
-from fleettune.model.gguf import as_folder
+from fleettune.model.gguf import as_setting
 from fleettune.ops.launch.deployment import LOOPBACK, Deployment
 from fleettune.ops.launch.keys import REKEYING_FILE, discard_keys, issue_keys
 from fleettune.ops.launch.pool import issue_secret
@@ -37,10 +37,10 @@ def found(
         raise UserError(f"{file} exists already: edit it, or name another folder.")
     settings: dict[str, Any] = {"machines": machines(hosts or [LOOPBACK], port, cores)}
     if model:
-        settings["model"] = str(as_folder(model, folder / "model").resolve())
+        settings["model"] = as_setting(model, folder / "model")
     override(settings, assignments)
     deployment = Deployment.new(settings, folder, "The options")
-    check_whole(deployment.model)
+    check_whole(deployment.model_folder)
     _check_sizes(deployment)
     unfinished = file.with_suffix(".unfinished")
     try:
@@ -86,7 +86,7 @@ def is_here(host: str) -> bool:
 
 
 def _check_sizes(deployment: Deployment) -> None:
-    config, recipe = BaseModel(deployment.model).config, deployment.recipe
+    config, recipe = BaseModel(deployment.model_folder).config, deployment.recipe
     recipe.check_fits(config)
     SlotPool(config, recipe, deployment.split, max_positions(recipe.batch, deployment.token_limit)).check_has_room()
 

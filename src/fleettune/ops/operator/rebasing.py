@@ -8,6 +8,7 @@ from fleettune.ledger import records
 from fleettune.ledger.rebasing import rebase
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
+from fleettune.model import hub
 from fleettune.model.base import BaseModel, check_whole
 from fleettune.model.parts import identity_of
 from fleettune.ops.launch.deployment import Deployment
@@ -23,8 +24,10 @@ _ADVICE = "let a round finish on the old model, as with `fleettune open --wait`,
 
 async def change_model(deployment: Deployment, store: Store, ledger: Ledger, backup_folder: Path) -> str:
     """Returns what it did. The backup comes first, since the old adapters are then deleted."""
-    check_whole(deployment.model)
-    base, recipe = BaseModel(deployment.model), deployment.recipe
+    check_whole(deployment.model_folder)
+    if not deployment.model.is_absolute() and str(deployment.model) != (name := hub.name_of(deployment.model_folder)):
+        raise UserError(f'Give the model its commit, so that every machine gets the same: write model = "{name}".')
+    base, recipe = BaseModel(deployment.model_folder), deployment.recipe
     recipe.check_fits(base.config)
     record = records.Rebase(records.Terms(identity_of(base), recipe.version_rank, recipe.cut))
     if running := await running_servers(store):

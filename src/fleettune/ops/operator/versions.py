@@ -10,6 +10,7 @@ from fleettune.errors import UserError
 from fleettune.ledger.records import Terms
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import State, Version
+from fleettune.model import hub
 from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.export import export_peft
@@ -113,7 +114,7 @@ def to_release(state: State, task: str, number: int | None, needs_approval: bool
 
 def base_of(deployment: Deployment, state: State) -> BaseModel:
     """The model in the deployment file, if it is the one that was trained."""
-    base, recipe = BaseModel(deployment.model), deployment.recipe
+    base, recipe = BaseModel(deployment.model_folder), deployment.recipe
     if state.terms:
         check_terms(Terms(identity_of(base), recipe.version_rank, recipe.cut), state.terms)
     return base
@@ -142,7 +143,7 @@ async def export(
     adapter = await read(deployment, store, base, kept.version)
     end_ids = sorted(Encoder(base.folder).end_ids())
     try:
-        export_peft(adapter, base.config, folder, base_name or str(base.folder.resolve()))
+        export_peft(adapter, base.config, folder, base_name or hub.name_of(base.folder) or str(base.folder.resolve()))
         if with_gguf:
             export_gguf(adapter, base, folder / "adapter.gguf")
         (folder / "generation_config.json").write_text(json.dumps({"eos_token_id": end_ids}) + "\n")
@@ -176,6 +177,7 @@ def _trained_in(state: State, kept: KeptVersion) -> int | str:
 def _model_card(deployment: Deployment, state: State, base: BaseModel, kept: KeptVersion) -> str:
     config, version, review = base.config, kept.version, kept.review
     members = sum(device.cluster == kept.cluster and not device.revoked for device in state.devices.values())
+    name = hub.name_of(base.folder) or base.folder.name
     return f"""\
 ---
 library_name: peft
@@ -189,7 +191,7 @@ A LoRA adapter that a fleet of devices trained with Fleettune, on examples that 
 
 | | |
 | --- | --- |
-| Base model | `{base.folder.name}`: {config.layers} layers of width {config.width}, identity `{identity_of(base)}` |
+| Base model | `{name}`: {config.layers} layers of width {config.width}, identity `{identity_of(base)}` |
 | Rank | {version.rank or deployment.recipe.version_rank}, on all seven projections |
 | Last trained in round | {_trained_in(state, kept)} |
 | Check | {f"{review.outcome}: {review.why}" if review else "none"} |
@@ -230,7 +232,7 @@ from peft import AutoPeftModelForCausalLM
 from transformers import AutoTokenizer
 
 model = AutoPeftModelForCausalLM.from_pretrained(adapter_folder)
-tokenizer = AutoTokenizer.from_pretrained(model.name_or_path)
+tokenizer = AutoTokenizer.from_pretrained(model.name_or_path, revision=model.active_peft_config.revision)
 {as_chat if encoder.chat else as_pair}
 end_ids = {sorted(encoder.end_ids())}
 written = model.generate(input_ids=torch.tensor([ids]), max_new_tokens=100, do_sample=False, eos_token_id=end_ids)

@@ -43,12 +43,12 @@ _SCANNER_HEADROOM = 1.25
 def fork_devices(share: Share, status_table: StatusTable, tap: int | None) -> None:
     deployment, authority = share.deployment, Authority.load(share.deployment.authority)
     credentials = [authority.issue("device", spec.id) for spec in share.devices]
-    _shared = encoder(deployment.model, deployment.token_limit)  # while this holds it, no device loads its own
-    _warm(BaseModel(deployment.model), deployment.token_limit)
+    _shared = encoder(deployment.model_folder, deployment.token_limit)  # while this holds it, no device loads its own
+    _warm(BaseModel(deployment.model_folder), deployment.token_limit)
     gc.collect()
     fixed_bytes = status_bytes(os.getpid(), "VmData") + _HEAP_BYTES
     # The weights that every device needs are shared too, but come out of its own allowance.
-    _warm(base := BaseModel(deployment.model), deployment.token_limit)
+    _warm(base := BaseModel(deployment.model_folder), deployment.token_limit)
     scale = _bytes_per_mb(base.config, deployment.recipe, deployment.token_limit)
     coordinators = [server.address for server in deployment.of_role("coordinator")]
     life = DeviceProcess(share, status_table, base, coordinators, fixed_bytes, scale, tap)

@@ -36,7 +36,9 @@ def sender(listener: int, device: str) -> Callable[[str, bytes], None]:
 async def _search(share: Share, listener: socket.socket) -> None:
     from fleettune.lab.audit.capture import Tap  # not for the devices, which import this module too
 
-    tap = Tap(share.workload.folder, share.deployment.model, share.captures / f"{share.host}-{time.time():.0f}.json")
+    tap = Tap(
+        share.workload.folder, share.deployment.model_folder, share.captures / f"{share.host}-{time.time():.0f}.json"
+    )
 
     async def watch(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(asyncio.IncompleteReadError, ConnectionError):

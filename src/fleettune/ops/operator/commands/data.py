@@ -26,8 +26,8 @@ from fleettune.model.fields import Fields
 )
 @click.option(
     "--model",
-    type=click.Path(exists=True, path_type=Path),
-    help="A Hugging Face folder or a .gguf file.  "
+    type=click.Path(path_type=Path),
+    help="A Hugging Face name or folder, or a .gguf file.  "
     "[default: the deployment's; or a device's, in PATH/.fleettune; or the small model]",
 )
 @click.option(
@@ -96,8 +96,12 @@ def check(
 
 
 def _as_folder(model: Path, scratch: Path) -> Path:
-    if model.is_dir():
+    from fleettune.model.hub import folder_of
+
+    if (model := folder_of(model, weights=False)).is_dir():
         return model
+    if not model.exists():
+        raise UserError(f"There is no {model}: give a folder, a .gguf file or OWNER/NAME.")
     try:
         from fleettune.model.gguf import as_folder
     except ModuleNotFoundError:

@@ -50,7 +50,7 @@ def evaluation_set(task: str, file: Path | None, remove: bool, fields: Fields, d
         if file is None:
             return _latest_figures(cluster, task)
         own_metrics(deployment.coordinator.metrics, name, cluster.label)
-        encoder = Encoder(deployment.model, deployment.token_limit, ledger.state.bare_pairs)
+        encoder = Encoder(deployment.model_folder, deployment.token_limit, ledger.state.bare_pairs)
         if len(usable := heldout.usable_examples(file, fields, encoder)) > MOST_EXAMPLES:
             raise UserError(f"{file} has {len(usable):,} usable examples: give at most {MOST_EXAMPLES:,}.")
         data, present = json.dumps(usable).encode(), cluster.evaluation_set

@@ -24,7 +24,7 @@ _ROLES = ("store", "coordinator", "aggregator", "split")
 )
 @click.option("--cores", type=click.IntRange(min=1), help="Of each server machine.  [default: known only for this one]")
 @click.option("--port", default=7400, show_default=True, help="The first of the 600 that a machine may use.")
-@click.option("--model", type=PATH, help="A Hugging Face folder or a GGUF file.  [default: the small model]")
+@click.option("--model", type=PATH, help="A Hugging Face name or folder, or a GGUF file.  [default: the small model]")
 @click.option("--proxy", metavar="NAME:PORT", help="The one address that devices dial, as in fleet.example.com:443.")
 @click.option("--set", "assignments", multiple=True, metavar="SECTION.KEY=VALUE", help="Any deployment file setting.")
 def init(
@@ -51,7 +51,8 @@ def init(
             "Other machines compute on one core each: raise `split` to their spare cores and run `fleettune keys`."
         )
     if len(deployment.hosts) > 1:
-        click.echo(f"Give each machine {DEPLOYMENT_FILE}, the model, and of keys/ only its own folder.")
+        and_model = ", the model," * deployment.model.is_absolute()
+        click.echo(f"Give each machine {DEPLOYMENT_FILE}{and_model} and of keys/ only its own folder.")
     if deployment.proxy:
         click.echo(f"Run HAProxy with {folder / PROXY_FILE} on each machine that {deployment.proxy} leads to.")
     click.echo(f"Next, in that folder{' on each machine' if len(deployment.hosts) > 1 else ''}: fleettune up")

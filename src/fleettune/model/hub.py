@@ -1,0 +1,63 @@
+"""Models by their names on the Hugging Face Hub: OWNER/NAME, or OWNER/NAME@REVISION. They are kept in its own cache."""
+
+import re
+from pathlib import Path
+from typing import Any
+
+from fleettune.errors import UserError
+from fleettune.model.config import ModelConfig
+
+_NAME = re.compile(r"\w[\w.-]*/\w[\w.-]*(?<!\.gguf)(@.+)?", re.ASCII)
+_SNAPSHOT = re.compile(r".*/models--([^/]+)--([^/]+)/snapshots/([0-9a-f]{40})")
+_SETTINGS = [
+    "config.json", "generation_config.json", "adapter_config.json", "tokenizer.json", "tokenizer_config.json",
+    "special_tokens_map.json", "added_tokens.json", "chat_template.jinja", "additional_chat_templates/*",
+]  # fmt: skip
+_WEIGHTS = ["model.safetensors", "model.safetensors.index.json", "model*-of-*.safetensors"]
+_LONGEST_TIMEOUT_S = 600
+
+
+def is_name(model: Path, folder: Path = Path()) -> bool:
+    """Whether this names a model on the Hub. As in transformers, a path that exists, from `folder`, comes first."""
+    return bool(_NAME.fullmatch(str(model))) and not (folder / model).exists()
+
+
+def folder_of(model: Path, weights: bool = True) -> Path:
+    """A path as it is, or the `download` of a name."""
+    return download(str(model), weights) if is_name(model) else model
+
+
+def download(name: str, weights: bool = True) -> Path:
+    """The model's folder in the cache. One that is not computed here is refused before its weights are fetched."""
+    repository, _, revision = name.partition("@")
+    folder = _snapshot(repository, revision or None, _SETTINGS)
+    if not (folder / "config.json").exists():
+        raise UserError(f"{name} has no config.json: name a transformers model, or download its .gguf file yourself.")
+    ModelConfig.load(folder)
+    return _snapshot(repository, folder.name, _WEIGHTS) if weights else folder
+
+
+def name_of(folder: Path) -> str | None:
+    """OWNER/NAME@COMMIT, for a folder in the Hub's cache."""
+    return "{}/{}@{}".format(*match.groups()) if (match := _SNAPSHOT.fullmatch(str(folder))) else None
+
+
+def _snapshot(repository: str, revision: str | None, files: list[str]) -> Path:
+    from huggingface_hub import constants, snapshot_download
+    from huggingface_hub.utils.tqdm import tqdm
+
+    class Bar(tqdm):
+        def __init__(self, *arguments: Any, **options: Any) -> None:
+            """Shows only on a terminal, and only once there is something to wait for."""
+            super().__init__(*arguments, **options | {"delay": 1, "disable": None})
+
+    # The client prefers this variable to its `etag_timeout` argument, and from release 1 overflows on a huge one.
+    constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, _LONGEST_TIMEOUT_S)
+    try:
+        return Path(snapshot_download(repository, revision=revision, allow_patterns=files, tqdm_class=Bar))
+    except Exception as error:  # each release of the client passes on the errors of another HTTP library
+        why = " ".join(str(error).split("\n\n")[0].split())
+        raise UserError(
+            f"There is no folder {repository}, and the Hugging Face Hub gave no model of that name ({why}): check the "
+            "name and the network, and set HF_TOKEN for a gated or private model."
+        ) from None
