@@ -79,9 +79,8 @@ class Holders:
 
     async def supply(self, lane: int, weights: int, workers: Collection[int]) -> None:
         """Gives the lane's weights to those of these workers that lack them. The first call chooses the holders."""
-        async with self._founding:
-            if workers and not self._layers:
-                await self._found()
+        if workers:
+            await self._found_once()
         if self._layers and (lacking := set(workers) - self._supplied[lane] - {0}):
             heading = self.heading(lane, weights)
             others: Passes = {worker: [] for worker in lacking}
@@ -95,6 +94,7 @@ class Holders:
         self._supplied[lane].difference_update(workers)
 
     async def fork(self, lane: int) -> None:
+        await self._found_once()
         await self._tell_all(lambda *_: Fork(**self.heading(lane)))
         self._note_changed(lane)
 
@@ -126,6 +126,11 @@ class Holders:
             for layer, data in enumerate(data for each in outcomes for data in each.layers):
                 parameters_LN[layer], lead_LN[layer] = np.frombuffer(data, np.float32).reshape(2, -1)
             self._read_weights = self.weights
+
+    async def _found_once(self) -> None:
+        async with self._founding:
+            if not self._layers:
+                await self._found()
 
     async def _found(self) -> None:
         """The largest workers are preferred, and each cluster prefers others among equals."""

@@ -129,7 +129,7 @@ class Owner:
                 has_stacked_all = await self._stack_pending(draft)
                 is_moving = draft.stepper.holders.are_leaving
                 if self._is_due(draft, is_training and not is_moving, has_stacked_all or is_moving) and is_current():
-                    if not ((snapshot := await draft.stepper.snapshot()) and await self._publish(draft, snapshot)):
+                    if not await self._publish(draft, await draft.stepper.snapshot()):
                         break
                     if not self._waiting:  # faulting the pages in again would double the next version's time
                         return_freed_memory()
@@ -209,8 +209,10 @@ class Owner:
 
         await in_turn(add_all)
 
-    async def _publish(self, draft: Draft, snapshot: Snapshot) -> bool:
+    async def _publish(self, draft: Draft, snapshot: Snapshot | None) -> bool:
         """Insists until the ledger has judged this very version, so that no step is stored and then taken again."""
+        if snapshot is None:
+            return False
         began_at = time.monotonic()
         halves, arithmetic, replica = await asyncio.to_thread(self._assemble, draft, snapshot)
         packed_lead = await asyncio.to_thread(saved_replica.pack, draft.night, snapshot.checkpoint)
