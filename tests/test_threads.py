@@ -1,6 +1,5 @@
 """A job is stuck when it has stopped using the processor, or getting anywhere by it, however long another takes."""
 
-import asyncio
 import os
 import signal
 import subprocess
@@ -12,7 +11,6 @@ import pytest
 
 from fleettune import threads as watching
 from fleettune.progress import note_progress
-from fleettune.split import compute_thread
 from fleettune.threads import STUCK_S, WatchedThreads
 
 
@@ -60,23 +58,6 @@ def test_a_job_that_spins_is_stuck(monkeypatch, gets_anywhere):
             stuck_s = threads.stuck_s(since_s=0)
         done.set()
     assert (stuck_s == 0) == gets_anywhere
-
-
-async def test_a_job_of_a_late_rank_is_not_put_off_for_ever(monkeypatch):
-    monkeypatch.setattr(compute_thread, "RANK_S", 0.05)
-    thread = compute_thread.ComputeThread()
-
-    async def urgent() -> None:
-        while True:
-            await thread.compute(time.sleep, 0.01, rank=0)
-
-    others = [asyncio.create_task(urgent()) for _ in range(50)]
-    await asyncio.sleep(0)
-    try:
-        await asyncio.wait_for(thread.compute(int, rank=4), 30)
-    finally:
-        for each in others:
-            each.cancel()
 
 
 SERVER = """

@@ -6,8 +6,8 @@ import threading
 from collections import defaultdict
 from contextlib import aclosing
 
+from fleettune.aggregator.holders import Holders
 from fleettune.aggregator.owner import Owner
-from fleettune.aggregator.stepper import Stepper
 from fleettune.ledger import records
 from fleettune.model.recipe import Recipe
 from fleettune.split import slot
@@ -55,12 +55,12 @@ async def test_devices_go_back_to_the_last_stored_pass_and_none_is_counted_twice
     async def publish_until_dying(owner, *arguments):
         return await (asyncio.Future() if is_dying and owner._term == 1 else publish(owner, *arguments))
 
-    async def counted(stepper, step, gathered, move=Stepper._move):
-        stepped[stepper._replica] += len(gathered.passes)
-        await move(stepper, step, gathered)
+    async def counted(holders, lane, collected, move, apply=Holders.apply):
+        stepped[holders] += len(collected.legs)
+        await apply(holders, lane, collected, move)
 
     monkeypatch.setattr(Owner, "_publish", publish_until_dying)
-    monkeypatch.setattr(Stepper, "_move", counted)
+    monkeypatch.setattr(Holders, "apply", counted)
     monkeypatch.setattr(slot, "UNLISTED_S", 600)
     async with running_servers(tmp_path) as servers:
         servers.recipe = Recipe(cut=2)

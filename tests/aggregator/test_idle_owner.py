@@ -2,11 +2,9 @@
 
 import asyncio
 import weakref
-from unittest.mock import Mock
 
-from fleettune.aggregator import owner, stepper
-from fleettune.aggregator.stepper import Stepper, Workers
-from fleettune.model.replica import Replica
+from fleettune.aggregator import owner
+from fleettune.aggregator.stepper import Stepper
 from fleettune.store.context import running
 from tests.aggregator.test_owner import Bench
 
@@ -30,28 +28,6 @@ async def test_an_idle_owner_has_let_go_of_its_last_snapshot(monkeypatch):
     async with asyncio.timeout(60), running(bench.new_owner().run()):
         await turns.get()
         assert not bench.cluster.pending and [lead() for lead in leads] == [None]
-
-
-async def test_a_slow_lane_whose_legs_have_ended_gives_back_its_replica(monkeypatch):
-    bench, forks, returned, fork = Bench(), asyncio.Queue(), asyncio.Event(), Replica.fork
-    draft = await bench.new_owner()._load()
-    draft.stepper._workers = Workers(Mock(alive=list), Mock(gather=lambda *_: asyncio.sleep(0, [])))
-    draft.stepper._turnarounds_s = {"ann": 1.0, "bob": 0.01}
-    bench.script.assign("ann")
-    loop = asyncio.get_running_loop()
-
-    def watched(replica):
-        loop.call_soon_threadsafe(forks.put_nowait, weakref.ref(slow := fork(replica)))
-        return slow
-
-    monkeypatch.setattr(Replica, "fork", watched)
-    monkeypatch.setattr(stepper, "return_freed_memory", returned.set)
-    async with asyncio.timeout(60), running(draft.stepper.run()):
-        slow = await forks.get()
-        bench.state.void_leg(bench.state.devices["ann"])
-        await returned.wait()
-        while slow():
-            await asyncio.sleep(0.01)
 
 
 async def test_an_owner_with_nothing_to_publish_returns_what_loading_has_freed(monkeypatch):

@@ -11,7 +11,7 @@ import pytest
 from fleettune.aggregator import owner, saved_replica
 from fleettune.aggregator.cadence import Cadence
 from fleettune.aggregator.intake import MAX_WAITING, Intake
-from fleettune.aggregator.stepper import Gathered, Workers
+from fleettune.aggregator.stepper import Gathered
 from fleettune.aggregator.sweep import garbage
 from fleettune.errors import UserError
 from fleettune.ledger import lineage
@@ -25,19 +25,37 @@ from fleettune.store.blobs import key_of
 from fleettune.store.context import running
 from fleettune.store.receipts import Wait
 from fleettune.wire.calls import HAND_IN
-from fleettune.wire.steps import CountedPass
+from fleettune.wire.steps import CountedPass, Outcome
 from tests.support.models import random_adapter
 from tests.support.states import Script
+from tests.support.workers import PlainWorkers
 
 CONFIG = ModelConfig(layers=3, width=32, mlp_width=48, heads=2, kv_heads=1, head_dim=16, vocab=50, eos_id=0)
 CHANGE = of_layers(random_adapter(CONFIG, 4), range(1))
+
+
+class Workers(PlainWorkers):
+    """They have passes for so many steps, whose gradients are ten times as large in every other value."""
+
+    def __init__(self) -> None:
+        super().__init__(CONFIG)
+        self.random, self.leg, self.passes_left = np.random.default_rng(0), 0, 0
+
+    def take_passes(self, step, callee):
+        passes = [CountedPass(each.leg, 16) for each in callee.legs if each.leg == self.leg and self.passes_left]
+        self.passes_left -= len(passes)
+        return Outcome(passes=passes)
+
+    def gradient(self):
+        size = len(self.parameters)
+        return (self.random.standard_normal(size) * (1 + 9 * (np.arange(size) % 2))).astype(np.float32)
 
 
 class Bench:
     """Real rules and real owners of c1, with the store's blobs in memory and swept after each version."""
 
     def __init__(self, *devices: str) -> None:
-        self.script, self.blobs, self.random = Script("ann", *devices), {}, np.random.default_rng(0)
+        self.script, self.blobs, self.workers = Script("ann", *devices), {}, Workers()
         self.state, self.cluster = self.script.state, self.script.state.clusters["c1"]
         self.cache, self.change = Mock(capacity=2, has=lambda _: False, take=self.take), CHANGE
         self.intake = Intake(Mock(), Mock(state=self.state), Mock(), slots=4)
@@ -45,7 +63,7 @@ class Bench:
     def new_owner(self) -> owner.Owner:
         context = Mock(recipe=Recipe(version_rank=4), base=Mock(config=CONFIG), store=SimpleNamespace(blobs=self))
         ledger = Mock(state=self.state, propose=self.propose, now=lambda: 1.0)
-        return owner.Owner(context, ledger, self.cache, self.intake, Mock(), "c1", 0, Cadence(2e6), {})
+        return owner.Owner(context, ledger, self.cache, self.intake, self.workers.reached, "c1", 0, Cadence(2e6), {})
 
     async def put(self, label, data):
         self.blobs[key := await key_of(label, data)] = data
@@ -62,17 +80,12 @@ class Bench:
         for key in garbage(self.state, list(self.blobs)):
             del self.blobs[key]
 
-    def gradient(self, draft):
-        size = len(draft.replica.parameters)
-        return (self.random.standard_normal(size) * (1 + 9 * (np.arange(size) % 2))).astype(np.float32)
-
     async def train(self, draft, steps):
-        number = self.script.assign("ann", answer_tokens=4).number
-        draft.stepper._admit_new_legs()
-        leg = draft.stepper._lanes[0].legs[number]
-        for step in range(steps):
-            passes = [(leg, CountedPass(leg.leg.number, 1), step)] * 16
-            await draft.stepper._move(draft.replica.step, Gathered(self.gradient(draft), passes))
+        workers, until = self.workers, draft.stepper.holders.weights + steps
+        workers.leg, workers.passes_left = self.script.assign("ann", answer_tokens=4).number, steps
+        async with asyncio.timeout(60), running(draft.stepper.run()):
+            while draft.stepper.holders.weights < until:
+                await asyncio.sleep(0.001)
 
     async def trained_draft(self):
         draft = await (first := self.new_owner())._load()
@@ -125,31 +138,31 @@ async def test_an_owner_keeps_nothing_of_the_versions_that_its_cluster_went_back
     await bench.train(spoilt, 30)
     assert await keeper._publish(spoilt, await spoilt.stepper.snapshot())
     lineage.begin(bench.state, "c1", kept, "held") if is_held else bench.script.write(r.Rollback("c1", kept.number))
-    later = (await keeper._load()).replica
+    later = (draft := await keeper._load()).replica
     assert np.std(later.parameters - good.parameters) < np.std(spoilt.replica.parameters - good.parameters) / 100
     assert later.tokens == bench.cluster.head.tokens == kept.tokens
-    assert later.optimizer.steps <= good.optimizer.steps
+    await bench.train(draft, 1)
+    assert bench.workers.optimizer.steps == 1
 
 
-async def test_a_new_owner_learns_the_optimizer_again_within_a_few_dozen_steps():
-    bench, moves = Bench(), []
-    earlier = await bench.trained_draft()
-    gradients = [bench.gradient(earlier) for _ in range(70)]
-    for replica in earlier.replica, (await bench.new_owner()._load()).replica:
-        for gradient in gradients:
-            before = replica.parameters.copy()
-            replica.step(gradient, 64)
-        moves.append(replica.parameters - before)
+async def test_a_new_holder_learns_the_optimizer_again_within_a_few_dozen_steps():
+    moves = []
+    for is_new in False, True:
+        await (bench := Bench()).trained_draft()
+        bench.workers = Workers() if is_new else bench.workers
+        bench.workers.random = np.random.default_rng(1)
+        await bench.train(await bench.new_owner()._load(), 70)
+        moves.append(bench.workers.change)
     assert np.std(moves[1] - moves[0]) < 0.25 * np.std(moves[0])
 
 
-async def test_an_owner_keeps_its_optimizers_from_round_to_round():
+async def test_a_cluster_keeps_its_optimizers_from_round_to_round():
     bench = Bench()
     await bench.train(first := await (keeper := bench.new_owner())._load(), 3)
     assert await keeper._publish(first, await first.stepper.snapshot())
     next_night(bench)
-    second = await keeper._load()
-    assert second.replica.optimizer.steps == 3 and second.merge.optimizer is first.merge.optimizer
+    await bench.train(second := await keeper._load(), 1)
+    assert bench.workers.optimizer.steps == 4 and second.merge.optimizer is first.merge.optimizer
 
 
 def test_a_lead_of_release_0_1_0_is_read_and_a_later_format_is_refused():
@@ -168,7 +181,7 @@ async def test_a_leg_that_closes_hastens_a_version_only_once_its_last_pass_has_c
     ((number, leg),) = lane.legs.items()
     leg.counted, leg.called_at, asking = 1, 5.0, {number: Wait(steps=2, since=6.0)}
     assert (stepper.unstored_legs, stepper.count_waiting({}), stepper.count_waiting(asking)) == (1, 0, 0)
-    leg.counted, lane.gathered = 2, Gathered(None, [(leg, CountedPass(number, 1), 2)])
+    leg.counted, lane.gathered = 2, Gathered(0, [(leg, CountedPass(number, 1), 2)])
     assert stepper.count_waiting(asking) == 0
     lane.gathered = Gathered()
     assert stepper.count_waiting(asking) == 1
@@ -179,14 +192,12 @@ async def test_a_leg_that_closes_hastens_a_version_only_once_its_last_pass_has_c
 async def test_a_leg_that_waits_hears_of_its_version_without_another_step():
     bench, calls = Bench(), asyncio.Queue()
     await bench.train(draft := await (keeper := bench.new_owner())._load(), 1)
-    ((number, leg),) = draft.stepper._lanes[0].legs.items()
-    server = SimpleNamespace(name=leg.leg.assignment.server, boot=leg.leg.assignment.server_boot, peer_address="")
-    draft.stepper._workers = Workers(Mock(alive=lambda: [server]), Mock(gather=lambda *call: calls.put(call)))
-    keeper._waiting[number] = Wait(steps=16, since=0.0)
+    (number,) = bench.state.legs
+    bench.workers.gather, keeper._waiting[number] = lambda *call: calls.put(call), Wait(steps=1, since=0.0)
     async with asyncio.timeout(60), running(draft.stepper._tell_of_versions()):
         assert await keeper._publish(draft, await draft.stepper.snapshot())
         step, (worker,) = await calls.get()
-    assert step.is_roll_call and [(each.leg, each.stored) for each in worker.legs] == [(number, 16)]
+    assert step.is_roll_call and [(each.leg, each.stored) for each in worker.legs] == [(number, 1)]
 
 
 async def test_steps_that_were_never_published_are_not_in_the_next_replica():

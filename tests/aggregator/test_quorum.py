@@ -1,50 +1,48 @@
 """A replica takes no step without its quorum, and none that is only rehearsal."""
 
 import asyncio
-from unittest.mock import Mock
 
-import numpy as np
 import pytest
 
 from fleettune.aggregator import lanes, quorum
-from fleettune.aggregator.stepper import Stepper, Workers
+from fleettune.aggregator.stepper import Stepper
 from fleettune.model.adapter import initial_adapter
-from fleettune.model.codec import encode_flat
 from fleettune.model.replica import Replica
 from fleettune.store.context import running
-from fleettune.store.presence import Member
-from fleettune.wire.steps import CountedPass, Sum
+from fleettune.wire.steps import CountedPass, Outcome
 from tests.support.light import CONFIG
 from tests.support.states import Script
+from tests.support.workers import PlainWorkers
 
 
-class Cluster(Script):
+class Cluster(Script, PlainWorkers):
     """A real stepper, whose one worker has a pass ready for each leg of a device that is not `silent`."""
 
     def __init__(self, *devices: str, silent: tuple[str, ...] = (), slow: tuple[str, ...] = ()) -> None:
-        super().__init__(*devices)
-        self.silent, self.calls, self.ended, self.steps = set(silent), 0, set(), []
+        Script.__init__(self, *devices)
+        PlainWorkers.__init__(self, CONFIG)
+        self.silent, self.calls, self.ended = set(silent), 0, set()
         self.replica = Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
-        workers = Workers(Mock(alive=lambda: [Member("split", "s0", "", 1)]), Mock(gather=self._gather))
-        self.stepper = Stepper(self.state, "c1", 1, self.replica, workers)
+        self.stepper = Stepper(self.state, "c1", 1, self.replica, self.reached)
         self.stepper._turnarounds_s = {name: 1.0 if name in slow else 0.01 for name in devices}
-        move = self.stepper._move
 
-        async def noting(step, gathered):
-            self.steps.append(sorted(each.device for each in gathered.assignments))
-            await move(step, gathered)
+    @property
+    def steps(self) -> list[list[str]]:
+        """The devices in each sum that has moved the weights."""
+        return [sorted(self.state.legs[leg].assignment.device for leg in each.legs) for each in self.applied]
 
-        self.stepper._move = noting
-
-    async def _gather(self, step, workers):
-        await asyncio.sleep(0.001)
-        named = {each.leg: self.state.legs[each.leg].assignment.device for worker in workers for each in worker.legs}
+    async def gather(self, step, callees):
         self.calls += 1
         if step.is_last:
-            self.ended |= {*named.values()}
-        passes = [CountedPass(leg, 8) for leg, device in named.items() if device not in self.silent]
-        gradient = encode_flat(np.ones_like(self.replica.parameters), step.exact)
-        return [Sum(gradient, passes, {}, 1) if passes and not step.is_roll_call else Sum(workers=1)]
+            self.ended |= {self.state.legs[each.leg].assignment.device for callee in callees for each in callee.legs}
+        return await super().gather(step, callees)
+
+    def take_passes(self, step, callee):
+        legs = (each.leg for each in callee.legs if self.state.legs[each.leg].assignment.device not in self.silent)
+        return Outcome(passes=[CountedPass(leg, 8) for leg in legs])
+
+    def has_weight(self, leg):
+        return not self.state.legs[leg].assignment.is_replay
 
     async def until(self, condition) -> None:
         async with asyncio.timeout(60):
@@ -88,7 +86,7 @@ async def test_a_slow_device_takes_turns_with_those_that_rehearse():
 
 async def test_a_slow_step_that_is_long_in_ending_lets_no_quick_device_step_alone_meanwhile():
     cluster = Cluster("eve", "ann", "bob", "cat", "dan", slow=("ann", "bob"))
-    gather, is_stuck = cluster._gather, asyncio.Event()
+    gather, is_stuck = cluster.gather, asyncio.Event()
 
     async def first_only(step, workers):
         if step.lane and cluster.stepper._lanes[step.lane].gathered.passes:
@@ -96,7 +94,7 @@ async def test_a_slow_step_that_is_long_in_ending_lets_no_quick_device_step_alon
             await asyncio.Future()
         return await gather(step, workers)
 
-    cluster.stepper._workers.tree.gather, cluster.silent = first_only, {"bob"}
+    cluster.gather, cluster.silent = first_only, {"bob"}
     cluster.assign("eve", quorum=2), cluster.assign("ann", quorum=3), cluster.assign("bob", quorum=3)
     async with running(cluster.stepper.run()):
         await is_stuck.wait()

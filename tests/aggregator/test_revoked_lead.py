@@ -14,10 +14,6 @@ async def draft_after_revoking_ann():
     return await bench.new_owner()._load()
 
 
-async def test_no_momentum_carries_a_revoked_devices_passes_on():
-    assert not (await draft_after_revoking_ann()).replica._momentum.any()
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lead is one sum, of its passes and honest ones")
 async def test_passes_from_before_a_revocation_move_no_later_version():
     later = (await draft_after_revoking_ann()).replica

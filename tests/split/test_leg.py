@@ -2,8 +2,11 @@
 
 import asyncio
 import itertools
+from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,17 +16,18 @@ from fleettune.aggregator.lanes import LAST_LANE
 from fleettune.device.training.leg import Leg
 from fleettune.model.adapter import VERSION_CODEC, Adapter, pack, unpack
 from fleettune.model.batch import Batch
-from fleettune.model.codec import Codec, encode, encode_flat
+from fleettune.model.codec import Codec, encode
 from fleettune.split import slot
-from fleettune.store.context import Context
+from fleettune.store.context import Context, Vitals
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.caller import _key_in
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.seal import Seal
-from fleettune.wire.steps import LegProgress, Step, Worker
+from fleettune.wire.steps import Callee, LegProgress
 from tests.support.models import random_adapter, random_examples
+from tests.support.orders import a_step
 from tests.support.owner import ScriptedOwner
 from tests.support.reference import Reference, distance, products
 from tests.support.servers import Servers, running_servers
@@ -53,8 +57,9 @@ class Bench:
     def leg(self, device: str, **changes) -> Leg:
         return Leg(self.servers.link(device), self.servers.base, self.servers.seal.sign(self.ticket(device, **changes)))
 
-    async def call(self, device: str, call, request, role: str = "device"):
-        return await asyncio.to_thread(self.servers.link(device, role).call, self.split.address, call, request, 30)
+    async def call(self, device: str, call, request, role: str = "device", at: Context | None = None):
+        address = (at or self.split).address
+        return await asyncio.to_thread(self.servers.link(device, role).call, address, call, request, 30)
 
     async def step(self, device: str, request: pb.ForwardRequest) -> pb.BackwardReply:
         return await self.call(device, calls.BACKWARD, backward(await self.call(device, calls.FORWARD, request)))
@@ -80,14 +85,20 @@ class Bench:
         return refusal.value.reason
 
 
-@pytest_asyncio.fixture(scope="module", loop_scope="module")
-async def bench(tmp_path_factory):
-    async with running_servers(tmp_path_factory.mktemp("leg")) as servers:
+@asynccontextmanager
+async def running_bench(folder: Path) -> AsyncIterator[Bench]:
+    async with running_servers(folder) as servers:
         _, split = await asyncio.gather(servers.start("coordinator", "coordinator"), servers.start("split", "split"))
         config, rank = servers.base.config, servers.recipe.version_rank
         packed = pack(random_adapter(config, rank), VERSION_CODEC)
         version = unpack(packed, config, range(config.layers), rank, VERSION_CODEC)
         yield Bench(servers, split, version, await servers.store.blobs.put("test.0", packed))
+
+
+@pytest_asyncio.fixture(scope="module", loop_scope="module")
+async def bench(tmp_path_factory):
+    async with running_bench(tmp_path_factory.mktemp("leg")) as bench:
+        yield bench
 
 
 def forward(leg: Leg, /, step: int = 0, fill: float = 0.5, lengths=(5,), answers=(2,), **stamp) -> pb.ForwardRequest:
@@ -164,8 +175,9 @@ async def test_a_recount_adds_passes_to_an_update_and_takes_none_out(bench: Benc
 
 
 async def test_a_step_down_a_deep_tree_equals_peft_without_a_dead_worker_or_a_bad_tensor(bench: Bench):
-    others = await asyncio.gather(*(bench.servers.start("split", f"deep-{index}") for index in range(2)))
+    others = await asyncio.gather(*(bench.servers.start("split", f"deep-{at}", machine=f"m{at}") for at in range(2)))
     dead = replace(bench.split, credentials=replace(bench.split.credentials, name="dead"), peer_address="127.0.0.1:1")
+    dead = replace(dead, vitals=Vitals())
     owner, plans = bench.owner(dead, bench.split, dead, *others), [bench.split, bench.split, *others]
     legs = [bench.leg(f"shared-{at}", split=split, rank=4 << at) for at, split in enumerate(plans)]
     halves = [await asyncio.to_thread(leg.open) for leg in legs]
@@ -180,7 +192,7 @@ async def test_a_step_down_a_deep_tree_equals_peft_without_a_dead_worker_or_a_ba
             bench.refusal("faulty", calls.FORWARD, forward(faulty, fill=np.nan)),
             *map(asyncio.wrap_future, steps),
         )
-    assert (reason, total.workers, len(total.passes)) == (Reason.NOT_FINITE, 3, 4)
+    assert (reason, len(set(total.done)), len(total.passes)) == (Reason.NOT_FINITE, 3, 4)
     assert len({(stamp.replica, stamp.replica_step) for leg in legs for stamp in leg.applied}) == 1
     assert_close(owner.gradient, bench.expected(passes)[1])
 
@@ -232,20 +244,21 @@ async def test_a_pass_whose_sum_was_lost_is_taken_again_and_counted_once(bench: 
 
 
 async def test_a_worker_takes_no_part_in_a_step_at_weights_that_it_lacks(bench: Bench):
-    owner, worker = bench.owner(), Worker(bench.split.name, bench.split.peer_address, [])
-    await owner.step([])
+    await (owner := bench.owner()).step([])
     for replica, weights, takes_part in (owner.replica, 0, 1), (owner.replica, 1, 0), (owner.replica + 1, 0, 0):
-        (total,) = await owner.tree.gather(Step(owner.cluster, replica, 0, 0, weights, b"", True, 1, 1), [worker])
-        assert total.workers == takes_part
+        step = a_step(**owner.heading() | {"replica": replica}, weights=weights, sum=1 << 40)
+        assert len((await owner.order(step, [bench.split])).done) == takes_part
 
 
 async def test_an_old_step_that_a_paused_worker_passes_on_sends_no_device_back(bench: Bench):
     owner, leg = bench.owner(), await bench.opened("haunted")
-    old = Step(owner.cluster, owner.replica, 1, 0, 0, encode_flat(owner.parameters, True), True, 1, 1)
+    await owner.supply(lane=1)
+    old = a_step(**owner.heading(lane=1))
     await asyncio.gather(owner.step([leg]), bench.step("haunted", forward(leg)))
     second = asyncio.create_task(bench.step("haunted", forward(leg, 1)))
-    worker = Worker(bench.split.name, bench.split.peer_address, [LegProgress(leg.ticket.leg, 0, 0)])
-    assert not (await owner.tree.gather(old, [worker]))[0].passes
+    callee = Callee(bench.split.name, bench.split.peer_address, [LegProgress(leg.ticket.leg, 0, 0)])
+    (outcome,) = await owner.tree.gather(old, [callee])
+    assert outcome.done and not outcome.passes
     async with owner.stepping(leg):
         assert (await second).stamp.step == 1
 
@@ -265,7 +278,7 @@ async def test_an_earlier_owner_gets_nothing_and_a_later_one_ends_its_open_step(
     async with later.stepping(leg):
         assert not (await open_step).passes
         assert await bench.refusal("torn", calls.BACKWARD, backward(stale)) == Reason.LATE_GRADIENT
-        assert (await earlier.step([leg])).workers == 0
+        assert not (await earlier.step([leg])).done
         assert (await bench.step("torn", forward(leg))).stamp.replica == later.replica
 
 
@@ -289,8 +302,9 @@ async def test_a_skipped_pass_gets_neither_the_loss_nor_the_gradient_at_the_cut(
 
 @pytest.mark.parametrize("role", ["device", "coordinator", "operator"])
 async def test_only_aggregators_and_split_servers_may_call_a_step(bench: Bench, role: str):
-    assert (await bench.owner(role=role).step([])).workers == 0
-    assert (await bench.owner().step([])).workers == 1
+    await (owner := bench.owner()).supply()
+    assert not (await bench.owner(role=role).order(step := a_step(**owner.heading()), [bench.split])).done
+    assert (await owner.order(step, [bench.split])).done
 
 
 @pytest_asyncio.fixture(loop_scope="module")

@@ -1,23 +1,19 @@
 """A step that is only long ends no leg. One that is stuck, or can never be stored, holds no device."""
 
 import asyncio
-import hashlib
 import json
-import threading
-import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 import pytest
 
-from fleettune import threads
 from fleettune.aggregator import owner, stepper
 from fleettune.device.limits import Limits
-from fleettune.model.replica import Replica
-from fleettune.model.server_half import ServerHalf
 from fleettune.split import slot
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
+from tests.support.light import CONFIG
+from tests.support.mishaps import Mishaps
 from tests.support.servers import Servers, running_servers, sums
 
 UNLISTED_S = 3.0
@@ -43,71 +39,46 @@ async def training(servers: Servers, names: list[str], examples: int) -> AsyncIt
         await nights
 
 
-@pytest.mark.parametrize(("kind", "method"), [(ServerHalf, "forward"), (Replica, "step")])
+@pytest.mark.parametrize("point", ["forward", "applying"])
 async def test_a_leg_outlives_steps_that_are_longer_than_a_slot_is_remembered(
-    tmp_path, monkeypatch, short_memory, kind, method
+    tmp_path, monkeypatch, short_memory, point
 ):
-    def slowly(*arguments, work=getattr(kind, method)):  # noqa: B008
-        time.sleep(1.5 * UNLISTED_S)
-        return work(*arguments)
-
+    calls_a_step = 1 if point == "forward" else CONFIG.layers - 1
+    mishaps = Mishaps(tmp_path, monkeypatch)
     async with running_servers(tmp_path) as servers:
         await servers.start_all()
-        monkeypatch.setattr(kind, method, slowly)
+        mishaps.plan(point, "waits", 1.5 * UNLISTED_S / calls_a_step, times=100)
         async with training(servers, ["anna"], 2):
             await servers.until(lambda: servers.ledger.state.devices["anna"].position == 2)
     history = [*map(json.loads, (tmp_path / "anna" / "history.jsonl").read_text().splitlines())]
     trained, sent = (sum(line["steps"] for line in history if line["event"] == each) for each in ("trained", "sent"))
-    assert trained == sent
+    assert trained == sent and mishaps.to_come < 100
 
 
-@pytest.mark.parametrize("spins", [False, True], ids=["waits", "spins"])
-async def test_a_cluster_goes_on_without_a_worker_whose_thread_is_stuck(tmp_path, monkeypatch, spins):
-    forward, mended, stuck = ServerHalf.forward, threading.Event(), []
-
-    def stick_once(*arguments):
-        if not stuck:
-            stuck.append(True)
-            while not mended.wait(0 if spins else None):
-                hashlib.sha256(bytes(1 << 20))  # without the interpreter's lock, as a kernel would
-        return forward(*arguments)
-
-    monkeypatch.setattr(threads, "STUCK_S", 2.0)
+@pytest.mark.parametrize("mishap", ["waits", "spins"])
+async def test_a_cluster_goes_on_after_its_only_engine_has_stuck(tmp_path, monkeypatch, capfd, mishap):
+    mishaps = Mishaps(tmp_path, monkeypatch, stuck_s=2.0)
     async with running_servers(tmp_path) as servers:
-        await asyncio.gather(servers.start_all(discover_tasks=False), servers.start("split", "other"))
-        monkeypatch.setattr(ServerHalf, "forward", stick_once)
-        state, splits = servers.ledger.state, [servers.contexts[name].vitals for name in ("split", "other")]
+        await servers.start_all(discover_tasks=False)
+        mishaps.plan("forward", mishap)
+        state, split = servers.ledger.state, servers.contexts["split"].vitals
         async with training(servers, names := ["a", "b", "c"], 24):
-            try:
-                await servers.until(lambda: all(state.devices[name].position == 24 for name in names))
-                await servers.until(
-                    lambda: any(each.member.is_stuck and not each.member.slots_taken for each in splits)
-                )
-                assert [each.member.wants for each in splits if each.member.is_stuck] == [0]
-            finally:
-                mended.set()
-        await servers.until(lambda: not any(each.member.is_stuck for each in splits))
+            await servers.until(lambda: all(state.devices[name].position == 24 for name in names))
+        await servers.until(lambda: not (split.member.is_stuck or mishaps.to_come))
+    assert "an engine has ended" in capfd.readouterr().err
 
 
-async def test_a_worker_is_not_stuck_in_the_attention_of_a_very_long_example(tmp_path, monkeypatch):
+async def test_an_engine_is_not_stuck_in_the_attention_of_a_very_long_example(tmp_path, monkeypatch, capfd):
     """That is one piece of arithmetic, which grows with the square of the length: 23 s for 16,384 tokens at 1B."""
-    forward, attended = ServerHalf.forward, []
-
-    def attend_at_length(*arguments):
-        until = time.thread_time() + 2 * threads.STUCK_S
-        while time.thread_time() < until and not attended:
-            hashlib.sha256(bytes(1 << 20))
-        attended.append(servers.contexts["split"].vitals.member.is_stuck)
-        return forward(*arguments)
-
-    monkeypatch.setattr(threads, "STUCK_S", 2.0)
+    mishaps = Mishaps(tmp_path, monkeypatch, stuck_s=2.0)
     async with running_servers(tmp_path) as servers:
         servers.token_limit = 16_384
         await servers.start_all()
-        monkeypatch.setattr(ServerHalf, "forward", attend_at_length)
+        mishaps.plan("forward", "spins", 4.0)
         async with training(servers, ["anna"], 2):
             await servers.until(lambda: servers.ledger.state.devices["anna"].position == 2)
-    assert "abandoned" not in (tmp_path / "anna" / "history.jsonl").read_text() and not any(attended)
+    assert "abandoned" not in (tmp_path / "anna" / "history.jsonl").read_text()
+    assert not mishaps.to_come and "an engine has ended" not in capfd.readouterr().err
 
 
 @pytest.mark.parametrize("fault", ["out of reach", "full"])

@@ -16,7 +16,7 @@ async def test_the_lower_layers_are_read_alone_are_kept_with_their_version_and_c
         old = await write_version(store, Label("version-c1", 1), b"old", b" upper")
         head = await write_version(store, Label("version-c1", 2), b"lower", b" upper")
         imported = await store.blobs.put("version-c2.0", b"in one piece")
-        versions = VersionCache(Mock(store=store))
+        versions = VersionCache(Mock(store=store), Mock())
         assert [await versions.from_below(each) for each in (head, imported)] == [b"lower", b"in one piece"]
         assert await versions.get(head) == b"lower upper"
 

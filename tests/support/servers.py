@@ -2,10 +2,12 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field, replace
 from importlib import import_module
 from pathlib import Path
+
+import psutil
 
 from fleettune.device.examples.sources import Source
 from fleettune.device.limits import Limits
@@ -37,19 +39,25 @@ class Servers:
     def seal(self) -> Seal:
         return Seal(self.trio.authority.seal_key)
 
-    async def start(self, role: str, name: str, **settings) -> Context:
+    async def start(self, role: str, name: str, machine: str = "", cores: int = 1, **settings) -> Context:
+        """Split servers of one `machine` share a worker."""
         port = reserve_ports(self.trio.claims)
         address, peer = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}" if role == "split" else ""
         credentials = self.trio.authority.issue(role, name)
         model = self.base, self.recipe, self.token_limit
         context = Context(credentials, self.seal, address, address, self.store, *model, asyncio.Event())
-        context = replace(context, peer_address=peer, peer_listen=peer)
+        context = replace(context, peer_address=peer, peer_listen=peer, machine=machine, cores=cores)
         run = import_module(f"fleettune.{role}.server").run
         self.contexts[name] = context
         self.tasks[name] = asyncio.create_task(
             run(context, import_module(f"fleettune.{role}.settings").Settings(**settings))
         )
         await asyncio.sleep(1.5)  # until it has heard the others, and they it
+        if role == "split":  # it waits for its worker, and for a coordinator if there is one
+            coordinators = [self.tasks[x.name] for x in self.contexts.values() if x.credentials.role == "coordinator"]
+            async with asyncio.timeout(120):
+                while not (context.vitals.member or self.tasks[name].done() or all(x.done() for x in coordinators)):
+                    await asyncio.sleep(0.05)
         return context
 
     async def start_all(self, **coordinator_settings) -> None:
@@ -120,6 +128,27 @@ async def running_servers(folder: Path, model: Path = SMALL_MODEL) -> AsyncItera
                 for outcome in outcomes:
                     if isinstance(outcome, Exception):
                         raise outcome
+
+
+def is_alive(process: psutil.Process) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def worker_processes(machine: str = "") -> list[psutil.Process]:
+    """The head and then the engines of the latest worker that this process's split servers have started there."""
+    heads = [
+        each for each in filter(is_alive, psutil.Process().children()) if "fleettune.split.worker" in each.cmdline()
+    ]
+    head = max((x for x in heads if x.environ()["FLEETTUNE_MACHINE"] == machine), key=psutil.Process.create_time)
+    return [head, *filter(is_alive, head.children())]
+
+
+def memory_of(processes: Sequence[psutil.Process]) -> int:
+    """Without the pages of files, whose share depends on who else has them mapped."""
+    rollups = [Path(f"/proc/{each.pid}/smaps_rollup").read_text().split() for each in processes]
+    return 1024 * sum(int(words[words.index(kind) + 1]) for words in rollups for kind in ("Pss_Anon:", "Pss_Shmem:"))
 
 
 def sums(count: int, seed: int = 0) -> list[tuple[str, str]]:

@@ -8,15 +8,15 @@ import pytest
 
 from fleettune.wire import tree
 from fleettune.wire.identity import Authority
-from fleettune.wire.steps import Step, Sum, Worker
+from fleettune.wire.steps import Callee, Outcome, Share
 from tests.support.relay import Relay
 from tests.support.slow_link import slow_link
 from tests.support.store import reserve_ports
 
 
-async def echo(step: Step) -> Sum:
-    await asyncio.sleep(step.window_s)
-    return Sum(gradient=step.parameters, workers=1)
+async def echo(order: Share) -> Outcome:
+    await asyncio.sleep(order.number)
+    return Outcome(layers=order.layers, done=[1])
 
 
 @pytest.fixture
@@ -30,43 +30,45 @@ async def ends(tmp_path, monkeypatch):
         yield tree.Tree(authority.issue("aggregator", "owner")), port + 1, port
 
 
-def step(parameters: bytes, seconds: float = 0) -> Step:
-    return Step("c1", 1, 0, 1, 1, parameters, False, seconds, 1)
+def order(weights: bytes, seconds: int = 0) -> Share:
+    return Share(cluster="c1", replica=1, number=seconds, layers=[weights] if weights else [])
 
 
 async def test_a_long_transfer_a_long_step_and_a_call_that_waits_behind_them_all_end(ends):
     (caller, near, far), weights = ends, os.urandom(3_000_000)
-    workers = [Worker("s", f"127.0.0.1:{near}", [])]
+    workers = [Callee("s", f"127.0.0.1:{near}", [])]
     async with slow_link({near: far}, 1_000_000):
-        long = asyncio.create_task(caller.gather(step(weights, 3), workers))
+        long = asyncio.create_task(caller.gather(order(weights, 3), workers))
         while not long.done():
-            assert await caller.gather(step(b""), workers) == [Sum(workers=1)]
+            assert await caller.gather(order(b""), workers) == [Outcome(done=[1])]
             await asyncio.wait([long], timeout=0.3)
-    assert long.result() == [Sum(gradient=weights, workers=1)]
+    assert long.result() == [Outcome(layers=[weights], done=[1])]
 
 
 async def test_a_worker_that_is_cut_off_is_left_out_and_then_dialled_anew(ends):
     caller, near, far = ends
-    workers, relay = [Worker("s", f"127.0.0.1:{near}", [])], Relay(near, far)
+    workers, relay = [Callee("s", f"127.0.0.1:{near}", [])], Relay(near, far)
     await relay.start()
-    assert await caller.gather(step(b""), workers) == [Sum(workers=1)]
+    assert await caller.gather(order(b""), workers) == [Outcome(done=[1])]
     relay.cut()
-    assert await caller.gather(step(bytes(1 << 20)), workers) == [Sum(unreached=["s"])]
+    assert await caller.gather(order(bytes(1 << 20)), workers) == [Outcome(unreached=["s"])]
     relay.heal(dropping=True)
-    assert await caller.gather(step(b""), workers) == [Sum(workers=1)]
+    assert await caller.gather(order(b""), workers) == [Outcome(done=[1])]
     await relay.close()
 
 
 @pytest.mark.parametrize("is_arriving", [True, False], ids=["as it arrives", "as its sum goes back"])
 async def test_a_step_whose_caller_is_lost_ends_without_an_error(ends, caplog, is_arriving):
     caller, near, far = ends
-    workers = [Worker("s", f"127.0.0.1:{near}", [])]
+    workers = [Callee("s", f"127.0.0.1:{near}", [])]
     for _ in range(3):
         async with slow_link({near: far}, 2_000_000):
-            while await caller.gather(step(b""), workers) != [Sum(workers=1)]:
+            while await caller.gather(order(b""), workers) != [Outcome(done=[1])]:
                 await asyncio.sleep(0.1)
-            calling = asyncio.create_task(caller.gather(step(bytes(20_000_000 if is_arriving else 1_000_000)), workers))
+            calling = asyncio.create_task(
+                caller.gather(order(bytes(20_000_000 if is_arriving else 1_000_000)), workers)
+            )
             await asyncio.sleep(0.7)
         await calling
-    await caller.gather(step(b""), [Worker("s", f"127.0.0.1:{far}", [])])
+    await caller.gather(order(b""), [Callee("s", f"127.0.0.1:{far}", [])])
     assert [each.getMessage() for each in caplog.records if each.levelname == "ERROR"] == []

@@ -79,19 +79,22 @@ def leave_a_replicas_update_out_of_the_sum():
     from fleettune.aggregator.stepper import Stepper
     from fleettune.model.replica import Replica
 
-    move, Replica._move = Replica._move, lambda *_: None
+    plan = Replica._plan
+    freeze_the_replica()
 
     @wraps(Stepper, "_take_snapshot")
     def _(sound, stepper):
         if (snapshot := sound(stepper)).legs:
-            Replica._move = move
+            Replica._plan = plan
         return snapshot
 
 
 def freeze_the_replica():
     from fleettune.model.replica import Replica
 
-    Replica._move = lambda *_: None
+    @wraps(Replica, "_plan")
+    def _(sound, *arguments, **named):
+        return sound(*arguments, **named)._replace(length=0.0)
 
 
 def publish_only_the_lagging_mean():
@@ -145,13 +148,13 @@ def take_a_counted_pass_again():
 
     fooled = set()
 
-    @wraps(Stepper, "_workers_of")
-    def _(sound, stepper, lane, legs):
+    @wraps(Stepper, "_callees_of")
+    def _(sound, stepper, legs):
         for number, each in legs.items():
             if each.counted == 2 and number not in fooled:
                 fooled.add(number)
                 each.counted -= 1
-        return sound(stepper, lane, legs)
+        return sound(stepper, legs)
 
 
 def acknowledge_before_the_replicas_update():

@@ -1,0 +1,109 @@
+"""A stand-in for a cluster's workers, which carries out a real owner's orders in plain numpy, and checks them."""
+
+import asyncio
+from typing import NamedTuple
+
+import numpy as np
+
+from fleettune.aggregator.holders import Workers
+from fleettune.model.adapter import initial_adapter, of_layers
+from fleettune.model.config import ModelConfig
+from fleettune.model.muon import Muon
+from fleettune.model.probe import flat_probe
+from fleettune.store.presence import Member
+from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, CountedPass, Fork, Found, Outcome, Read, Share, Step
+
+
+class Applied(NamedTuple):
+    lane: int
+    legs: list[int]
+
+
+class PlainWorkers:
+    """Split servers s0, s1..., each with a worker of its own. They are also the roster and the tree that reach them.
+
+    Every leg has a pass ready. Subclasses say otherwise in `take_passes`, and pace the steps in `gather`.
+    """
+
+    def __init__(self, config: ModelConfig, count: int = 1, rank: int = 4) -> None:
+        self.members = [Member("split", f"s{index}", "", 1, worker=1 + index) for index in range(count)]
+        self.failed_at: dict[str, float] = {}
+        self.applied: list[Applied] = []
+        self.lineage, self._like = None, of_layers(initial_adapter(config, rank), range(1, config.layers))
+        self._layers = config.layers - 1
+
+    @property
+    def reached(self) -> Workers:
+        return Workers(self, self)
+
+    def alive(self) -> list[Member]:
+        return self.members
+
+    serving = alive
+
+    def take_passes(self, step: Step, callee: Callee) -> Outcome:
+        return Outcome(passes=[CountedPass(each.leg, 8) for each in callee.legs])
+
+    def has_weight(self, leg: int) -> bool:
+        return True
+
+    def gradient(self) -> np.ndarray:
+        return np.ones_like(self.parameters)
+
+    async def gather(self, step: Step, callees: list[Callee]) -> list[Outcome]:
+        await asyncio.sleep(0.001)
+        return [] if step.is_roll_call else [self._step(step, callee) for callee in callees]
+
+    async def call(self, order: AnyOrder, callees: list[Callee]) -> Outcome:
+        outcome = Outcome(done=[self._worker_of(each) for each in callees])
+        match order:
+            case Found():
+                self._found(order)
+            case Fork():
+                assert order.weights == self._held[0][0]
+                self._held[order.lane] = order.weights, self.optimizer.copy()
+                self._collected.pop(order.lane, None)
+            case Share():
+                assert order.weights == self._held[order.lane][0]
+                self._copies |= {(each.name, order.lane): order.weights for each in callees}
+            case Collect():
+                for each in callees:
+                    if (own := self._sums.pop((each.name, order.sum, self._held[order.lane][0]), set())).issubset(
+                        each.passes
+                    ):
+                        outcome.summed += [leg for leg, _ in own]
+                self._collected[order.lane], outcome.has_gradient = {order.number: outcome.summed}, True
+            case Apply():
+                outcome.probe = self._apply(order)
+            case Read():
+                assert order.weights == self._held[0][0]
+                both = np.stack([self.parameters, self.lead])
+                outcome.layers = [each.tobytes() for each in np.split(both, self._layers, axis=1)]
+        self._copies |= {(callees[0].name, lane): weights for lane, (weights, _) in self._held.items()}
+        return outcome
+
+    def _step(self, step: Step, callee: Callee) -> Outcome:
+        assert self._copies[callee.name, step.lane] == step.weights == self._held[step.lane][0]
+        outcome = self.take_passes(step, callee)
+        outcome.done = [self._worker_of(callee)]
+        taken = {(each.leg, step.number) for each in outcome.passes if self.has_weight(each.leg)}
+        self._sums.setdefault((callee.name, step.sum, step.weights), set()).update(taken)
+        return outcome
+
+    def _found(self, order: Found) -> None:
+        self.parameters, self.lead = np.hstack([np.frombuffer(x, np.float32).reshape(2, -1) for x in order.layers])
+        if order.lineage != self.lineage:
+            self.lineage, self.optimizer = order.lineage, Muon(self._like)
+        self._momentum, self._held = np.zeros_like(self.lead), {0: (order.weights, self.optimizer)}
+        self._copies, self._sums, self._collected = {}, {}, {}
+
+    def _apply(self, order: Apply) -> list[float]:
+        assert order.weights == self._held[0][0] and order.move.is_slow == bool(order.lane)
+        self.applied.append(Applied(order.lane, sorted(self._collected.pop(order.lane)[order.collected])))
+        self.change = order.move.change(self.gradient(), self._held[order.lane][1], self._momentum)
+        order.move.apply(self.change, self.parameters, self.lead)
+        self._held[0] = order.weights + 1, self.optimizer
+        return flat_probe(self.change).tolist()
+
+    def _worker_of(self, callee: Callee) -> int:
+        return next(each.worker for each in self.members if each.name == callee.name)
