@@ -1,10 +1,12 @@
 """A stand-in for a GPU's server half at Llama 3.2 1B's widths, which costs its host what the real one would.
 
 The host's own work is done at full size: joining and slicing the wire's bytes, packing, the weights and the sum, and a
-copy of all that would cross the bus. The issuing is the real `GpuHalf`'s, compiled, on a model of as many layers that
+copy of all that would cross the bus. The issuing is the real `GpuHalf`'s, on a model of as many layers that
 is as narrow as can be. Its arithmetic takes the place of the kernels' launches. The GPU's time is a sleep.
 """
 
+import os
+import tempfile
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -14,46 +16,50 @@ import torch
 
 from benchmarks.speed.llama_shape import CONFIG, write_weights
 from fleettune.model.adapter import initial_adapter
-from fleettune.model.arrays import Floats
+from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
-from fleettune.model.codec import Codec, decode, decode_flat, encoded_size
-from fleettune.model.config import ModelConfig
-from fleettune.model.footprint import graph_bytes, server_flops
+from fleettune.model.codec import Codec, decode, encoded_size
+from fleettune.model.footprint import server_flops
 from fleettune.model.gpu.codec import Blocks
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
-from fleettune.model.gpu.layer import layer
 from fleettune.model.gpu.packing import Packing
-from fleettune.model.prediction import EncodedPrediction
-from fleettune.model.server_half import Pass, warm_up, with_rows
+from fleettune.model.prediction import EncodedPrediction, Prediction
+from fleettune.model.server_half import Pass, with_rows
 
 NARROW = {"hidden_size": 64, "intermediate_size": 64, "num_attention_heads": 2, "num_key_value_heads": 1}
 
 
-def narrow_half(folder: Path) -> GpuHalf:
-    base = BaseModel(write_weights(folder, CONFIG | NARROW | {"vocab_size": 64, "eos_token_id": 0}))
-    gpu = Gpu(base, "cpu", torch.float32)
-    gpu.layer = torch.compile(layer)
-    warm_up(half := GpuHalf(gpu, initial_adapter(base.config, 4), cut=1))
-    return half
+class SleepingGpu(Gpu):
+    """Has none of the model's weights."""
+
+    def __init__(self, base: BaseModel, device: str) -> None:
+        self.base, self.config, self.device, self.dtype = base, base.config, torch.device(device), torch.bfloat16
+        settings = CONFIG | NARROW | {"num_hidden_layers": base.config.layers, "vocab_size": 64, "eos_token_id": 0}
+        with tempfile.TemporaryDirectory() as folder:
+            narrow = BaseModel(write_weights(Path(folder), settings))
+            self.narrow = GpuHalf(Gpu(narrow, device, torch.float32), initial_adapter(narrow.config, 4), cut=1)
+
+    def spare_bytes(self) -> int:
+        return int(float(os.environ.get("STAND_IN_GB", 115)) * 1e9)
 
 
-class StandIn:
-    def __init__(self, config: ModelConfig, rank: int, narrow: GpuHalf, gpu_flops_per_s: float) -> None:
-        self._config, self._rank, self._narrow, self._gpu_flops_per_s = config, rank, narrow, gpu_flops_per_s
-        self.width, self.group_positions = config.width, narrow.group_positions
-        self._sum: Floats | None = None
+class StandIn(GpuHalf):
+    """Every prediction is the same, and so is every sum."""
 
-    def load(self, parameters: bytes) -> None:
-        self._weights = decode_flat(parameters, exact=False).copy()
+    def __init__(self, gpu: SleepingGpu, version: Adapter, cut: int, exact: bool) -> None:
+        super().__init__(gpu, version, cut, exact)
+        self._narrow, self._gpu_flops_per_s = gpu.narrow, float(os.environ.get("STAND_IN_TFLOPS", "inf")) * 1e12
+        self._noise = np.random.default_rng(0).standard_normal(self._weights_LN.numel(), np.float32)
 
-    def take_sum(self) -> Floats | None:
-        taken, self._sum = self._sum, None
-        return None if taken is None else taken.copy()
+    def refresh(self) -> None:
+        self._prepared_LP.copy()
 
-    def graph_bytes(self, layouts: Sequence[Layout]) -> int:
-        return graph_bytes(self._config, 1, sum(each.positions for each in layouts))
+    def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
+        time.sleep(self._gpu_s(layout) / 2)
+        zeros_AD = np.zeros((layout.answer_positions, self.width), np.float32)
+        return Prediction(zeros_AD, zeros_AD, np.ones(len(zeros_AD), np.float32))
 
     def forward(self, passes: Sequence[Pass], keep_graph: bool) -> tuple[list[EncodedPrediction], object]:
         codec, whole = passes[0].codec, Layout.joined([each.layout for each in passes])
@@ -85,7 +91,7 @@ class StandIn:
         ready_at = time.monotonic() + self._gpu_s(whole) / (2 if has_graph else 1)
         self._narrow.backward(issued, [np.ones((2, self._narrow.width), np.float32)], [1.0])
         time.sleep(max(0.0, ready_at - time.monotonic()))
-        self._sum, wanted = self._weights, any(each.with_loss for each in passes)
+        self._sum[:], wanted = self._noise, any(each.with_loss for each in passes)
         blocks = self._download(whole.positions * wanted, passes[0].codec)
         return [
             None if gradient is None else blocks.bytes_of(rows) if each.with_loss else b""
@@ -93,7 +99,7 @@ class StandIn:
         ]
 
     def _gpu_s(self, layout: Layout) -> float:
-        flops = server_flops(self._config, 1, self._rank, layout.answer_positions / layout.positions)
+        flops = server_flops(self._gpu.config, self._cut, self._rank, layout.answer_positions / layout.positions)
         return layout.positions * flops / self._gpu_flops_per_s
 
     def _download(self, rows: int, codec: Codec) -> Blocks:

@@ -1,12 +1,10 @@
 """A GPU's half says what its graphs take, goes on when memory runs out, and keeps to its own GPU."""
 
-from threading import get_ident
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 import torch
-from fleettune.split.compute_thread import ComputeThread
 
 from fleettune.model.batch import Batch
 from fleettune.model.codec import BadTensor, Codec
@@ -70,9 +68,18 @@ def test_a_pass_that_does_not_fit_alone_stops_no_other(half, monkeypatch):
     assert isinstance(replies[1], BadTensor) and list(map(type, gradients)) == [bytes, type(None), bytes]
 
 
-async def test_the_thread_that_computes_has_the_servers_gpu_as_its_own(half, monkeypatch):
-    current, gpu, thread = {}, half._gpu, ComputeThread()
-    monkeypatch.setattr(torch.cuda, "set_device", lambda device: current.update({get_ident(): device.index}))
-    gpu.device, gpu.tensor = torch.device("cuda:3"), Mock(side_effect=torch.from_numpy)
-    await thread.compute(GpuHalf, gpu, random_adapter(gpu.config, 8), 1)
-    assert await thread.compute(lambda: current.get(get_ident())) == 3
+def test_no_memory_for_new_weights_refuses_only_the_passes_that_meet_it(half, monkeypatch):
+    batches, twin = batches_of(half._base, 2, 1), half.at(half._weights_LN.numpy())
+    expected = half.forward(passes := passes_of(half, batches), False)[0]
+    with monkeypatch.context() as patch:
+        patch.setattr(half._gpu, "tensor", Mock(side_effect=torch.OutOfMemoryError))
+        twin.refresh()
+        assert [type(reply) for reply in twin.forward(passes, False)[0]] == [BadTensor] * 2
+    assert [*twin.forward(passes, False)[0]] == [*expected]
+
+
+def test_the_thread_that_makes_a_half_takes_its_gpu(half, monkeypatch):
+    monkeypatch.setattr(torch.cuda, "set_device", set_device := Mock())
+    half._gpu.device, half._gpu.tensor = torch.device("cuda:3"), Mock(side_effect=torch.from_numpy)
+    GpuHalf(half._gpu, random_adapter(half._gpu.config, 8), 1)
+    set_device.assert_called_once_with(torch.device("cuda:3"))

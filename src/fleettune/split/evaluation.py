@@ -111,7 +111,7 @@ class Evaluator:
         session.examples_left -= len(layout.lengths)
         if not session.examples_left:
             del self._sessions[device]
-        with session.being_answered():
+        with session.being_answered(), refusing_bad_tensors():
             under = version.weights, version.rank
             prediction = await self._versions.compute_under(*under, Head.predict, hidden_TD, layout)
         return pb.PredictReply(version=version.number, **encode_prediction(prediction, Codec.EXACT)._asdict())

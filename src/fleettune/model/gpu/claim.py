@@ -1,4 +1,4 @@
-"""Finds a GPU that no other split server has, by asking the driver: importing PyTorch costs seconds and 200 MB."""
+"""Finds a GPU that no other engine has, by asking the driver: importing PyTorch costs seconds and 200 MB."""
 
 import ctypes
 import socket
@@ -9,8 +9,8 @@ from fleettune.errors import UserError
 _CAPABILITY_MAJOR, _FIRST_WITH_BFLOAT16 = 75, 8
 
 
-def claim_gpu() -> int:
-    """The number of a GPU that is this process's until it ends."""
+def claim_gpu() -> str:
+    """PyTorch's name for a GPU that is this process's until it ends."""
     if not any(addresses := _bus_addresses()):
         raise UserError("split.gpu is set, but the NVIDIA driver shows no GPU with bfloat16: add one, or unset it.")
     if not find_spec("torch"):
@@ -23,7 +23,7 @@ def claim_gpu() -> int:
                 except OSError:
                     continue
                 lock.detach()
-                return number
+                return f"cuda:{number}"
     raise UserError("split.gpu is set, but every GPU is taken: run only one split server for each GPU.")
 
 

@@ -30,6 +30,7 @@ from fleettune.model.server_half import Pass, ServerHalf, with_rows
 
 MOST_PASSES = 64
 """The most passes in one product. For a moment, each takes as much memory as the weights."""
+_NO_MEMORY = "the GPU has no memory for this batch"
 
 T = TypeVar("T")
 Checked = tuple[int, Pass, Floats | None]
@@ -64,7 +65,7 @@ def _in_parts_that_fit(work: Callable[[range], list[T | BadTensor]], passes: ran
     with suppress(torch.OutOfMemoryError):
         return work(passes)
     if (middle := len(passes) // 2) == 0:
-        return [BadTensor("the GPU has no memory for this batch")]
+        return [BadTensor(_NO_MEMORY)]
     return _in_parts_that_fit(work, passes[:middle]) + _in_parts_that_fit(work, passes[middle:])
 
 
@@ -88,7 +89,8 @@ class GpuHalf(ServerHalf):
         return twin
 
     def refresh(self) -> None:
-        self._write(self._prepared_LP.ravel())
+        """The next pass uploads them, so that running out of memory there refuses only it."""
+        self._factors: list[Tensor] = []
 
     def begin_sum(self, total: Floats) -> None:
         super().begin_sum(total)
@@ -112,10 +114,12 @@ class GpuHalf(ServerHalf):
 
     @torch.no_grad()
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
-        with torch.enable_grad():  # as in training, or the layer would be compiled again
-            hidden_AD = self._through_layers(self._gpu.tensor(hidden_TD), [layout]).hidden_AD
-        mean_row_AD, log_sum_exp_A = self._gpu.predict(hidden_AD)
-        return Prediction(*(x.numpy(force=True) for x in (mean_row_AD, hidden_AD, log_sum_exp_A)))
+        with suppress(torch.OutOfMemoryError):
+            with torch.enable_grad():  # as in training, or the layer would be compiled again
+                hidden_AD = self._through_layers(self._gpu.tensor(hidden_TD), [layout]).hidden_AD
+            mean_row_AD, log_sum_exp_A = self._gpu.predict(hidden_AD)
+            return Prediction(*(x.numpy(force=True) for x in (mean_row_AD, hidden_AD, log_sum_exp_A)))
+        raise BadTensor(_NO_MEMORY)
 
     def forward(self, passes: Sequence[Pass], keep_graph: bool) -> tuple[list[EncodedPrediction | BadTensor], Any]:
         replies: dict[int, EncodedPrediction | BadTensor] = {}
@@ -189,6 +193,8 @@ class GpuHalf(ServerHalf):
         self._factors = [factors_N.clone() for factors_N in self._weights_LN]  # views would each compile anew
 
     def _through_layers(self, input_TD: Tensor, layouts: Sequence[Layout]) -> Graph:
+        if not self._factors:
+            self._write(self._prepared_LP.ravel())
         gpu, config, leaves = self._gpu, self._gpu.config, [input_TD.detach().requires_grad_()]
         real_rows, answer_rows_A, *indices = map(gpu.tensor, Packing.of(layouts))
         at = {kind: positions(indices, kind, config.head_dim) for kind in set(config.attention)}

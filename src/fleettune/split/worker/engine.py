@@ -114,14 +114,14 @@ class Engine:
     def begin(self) -> int:
         """Takes a GPU if it is to have one. Returns the most positions that one product should have."""
         if self.setup.gpu:
-            number = claim_gpu()
+            device = claim_gpu()
             try:
                 from fleettune.model.gpu.engine import Gpu
                 from fleettune.model.gpu.half import GpuHalf
 
-                gpu = Gpu(self.base, f"cuda:{number}")
+                gpu = Gpu(self.base, device)
             except (AssertionError, RuntimeError) as error:  # the first is what a build without CUDA raises
-                raise UserError(f"PyTorch cannot use GPU {number} ({error}): mend that, or unset split.gpu.") from None
+                raise UserError(f"PyTorch cannot use {device} ({error}): mend that, or unset split.gpu.") from None
             gc.freeze()  # or each full collection would walk all of PyTorch
             self._new_half, self._room_bytes = partial(GpuHalf, gpu), self._room_bytes or gpu.spare_bytes()
             warm_up(self._like(self.usual))

@@ -151,7 +151,7 @@ class Head:
         async def answer(number: int, method: Callable[..., Awaitable[Any]], given: tuple[Any, ...]) -> None:
             try:
                 reply: object = number, None, await method(self, *given)
-            except (Lacking, EngineLost) as error:
+            except (Lacking, EngineLost, BadTensor) as error:
                 reply = number, error, None
             if not writer.is_closing():
                 writer.writelines(framed(reply))
