@@ -1,6 +1,6 @@
 """The processor time of each walk over all split servers or all legs, as the servers grow to a thousand.
 
-    python -m benchmarks.control_plane.thousand_servers
+    python -m benchmarks.control_plane.thousand_servers [COUNTS]
 
 Heartbeats and workers' answers are made up. The code that is timed is the coordinator's and the owner's own.
 """
@@ -17,8 +17,9 @@ import msgspec
 
 from benchmarks.control_plane import made_up_nights
 from benchmarks.control_plane.year import pass_by
+from fleettune.aggregator.holders import Workers
 from fleettune.aggregator.merge import Merge
-from fleettune.aggregator.stepper import Gathered, Stepper, Workers
+from fleettune.aggregator.stepper import Stepper
 from fleettune.coordinator.admission.scheduler import place
 from fleettune.coordinator.admission.vacancies import Vacancies
 from fleettune.coordinator.admission.wait_queue import CAPACITY, WaitingDevice
@@ -33,22 +34,20 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire import steps
 from fleettune.wire.tree import branches
 from tests.support.light import CONFIG
+from tests.support.workers import PlainWorkers
 
 LEGS_A_SERVER = 20
 CLUSTER = made_up_nights.CLUSTERS[0]
 
 
-class AnsweringTree:
+class AnsweringTree(PlainWorkers):
     """Encodes each branch's request as the real one does, and says that every leg made a pass."""
 
-    async def gather(self, step: steps.Step, workers: list[steps.Worker]) -> list[steps.Sum]:
-        sums = []
-        for branch in branches(workers):
-            msgspec.msgpack.encode(msgspec.structs.replace(step, workers=branch))
-            legs = [each.leg for worker in branch for each in worker.legs]
-            passes = [steps.CountedPass(leg, 8) for leg in legs]
-            sums.append(steps.Sum(b"", passes, dict.fromkeys(legs, 0.05), len(branch)))
-        return sums
+    async def gather(self, step: steps.Step, callees: list[steps.Callee]) -> list[steps.Outcome]:
+        for branch in branches(callees):
+            msgspec.msgpack.encode(msgspec.structs.replace(step, callees=branch))
+        turnarounds_s = {each.leg: 0.05 for callee in callees for each in callee.legs}
+        return [*await super().gather(step, callees), steps.Outcome(turnarounds_s=turnarounds_s)]
 
 
 async def measure(servers: int) -> dict[str, float]:
@@ -67,12 +66,16 @@ async def measure(servers: int) -> dict[str, float]:
         assignment = made_up_nights.assignment(state, name, index % servers)
         pass_by(state, iter([[msgspec.structs.replace(assignment, cluster=CLUSTER)]]))
     boots = {leg.assignment.server: leg.assignment.server_boot for leg in state.legs.values()}
-    members = [Member("split", name, "nowhere:1", boot, wants=8, opened=[1, 2]) for name, boot in boots.items()]
+    members = [
+        Member("split", name, "nowhere:1", boot, worker=worker, wants=8, opened=[1, 2])
+        for worker, (name, boot) in enumerate(boots.items(), 1)
+    ]
     beats, roster, vacancies = [with_version(msgspec.msgpack.encode(each)) for each in members], Roster(), Vacancies()
     recipe, plan = Recipe(), assignment.plan
     version = initial_adapter(CONFIG, recipe.version_rank)
     replica = Replica(CONFIG, version, recipe.cut, 0, recipe.rate)
-    stepper = Stepper(state, CLUSTER, state.number, replica, Workers(roster, AnsweringTree()))
+    (tree := AnsweringTree(CONFIG, rank=recipe.version_rank)).members = {each.name: each for each in members}
+    stepper = Stepper(state, CLUSTER, state.number, replica, Workers(roster, tree))
     vacancies.count(state, members, state.time + 60)
     waiting = [WaitingDevice(str(each), CLUSTER, plan, 1.0, pb.CheckInRequest()) for each in range(CAPACITY)]
 
@@ -88,9 +91,8 @@ async def measure(servers: int) -> dict[str, float]:
     stepper._admit_new_legs()
     for _ in range(3):
         with timed("a_step"):
-            stepper._sort_again(lane := stepper._lanes[0])
-            await stepper._gather(lane, gathered := Gathered())
-            await stepper._apply(lane, gathered)
+            await stepper._fill_step(lane := stepper._lanes[0])
+            await stepper._take_step(lane, await stepper._collect(lane), replica.plan_step)
     with timed("naming_a_versions_legs"):
         snapshot = await stepper.snapshot()
         (publish,) = made_up_nights.versions(
@@ -107,8 +109,9 @@ async def measure(servers: int) -> dict[str, float]:
 
 
 @click.command(help=__doc__)
-def main() -> None:
-    for servers in (8, 128, 1000):
+@click.argument("counts", type=int, nargs=-1)
+def main(counts: tuple[int, ...]) -> None:
+    for servers in counts or (8, 128, 1000):
         print(json.dumps(asyncio.run(measure(servers))), flush=True)
 
 

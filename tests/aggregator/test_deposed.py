@@ -58,7 +58,8 @@ async def test_an_owner_ends_with_its_term_even_if_nothing_cancels_it(monkeypatc
     async def load(_):
         await loaded.wait()
         parent = script.state.clusters["c1"].head.generation
-        return SimpleNamespace(parent=parent, weights={}, stepper=Mock(run=step, unstored_legs=0))
+        stepper = Mock(run=step, unstored_legs=0, is_lost=False, holders=Mock(are_leaving=False))
+        return SimpleNamespace(parent=parent, weights={}, stepper=stepper)
 
     monkeypatch.setattr(Owner, "_load", load)
     monkeypatch.setattr(Owner, "_stack_pending", AsyncMock())

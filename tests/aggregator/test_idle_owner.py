@@ -30,6 +30,18 @@ async def test_an_idle_owner_has_let_go_of_its_last_snapshot(monkeypatch):
         assert not bench.cluster.pending and [lead() for lead in leads] == [None]
 
 
+async def test_a_slow_lane_whose_legs_have_ended_gives_back_its_replica():
+    draft = await (bench := Bench()).new_owner()._load()
+    draft.stepper._turnarounds_s = {"ann": 1.0, "bob": 0.01}
+    bench.script.assign("ann")
+    async with asyncio.timeout(60), running(draft.stepper.run()):
+        while len(bench.workers.lanes) < 2:
+            await asyncio.sleep(0.01)
+        bench.state.void_leg(bench.state.devices["ann"])
+        while bench.workers.lanes != {0}:
+            await asyncio.sleep(0.01)
+
+
 async def test_an_owner_with_nothing_to_publish_returns_what_loading_has_freed(monkeypatch):
     returned = asyncio.Event()
     monkeypatch.setattr(owner, "return_freed_memory", returned.set)

@@ -11,6 +11,7 @@ from fleettune.split import orders, server
 from fleettune.split.step import ServerStep
 from fleettune.wire import calls
 from fleettune.wire.refusals import Refused
+from fleettune.wire.steps import Drop
 from tests.split.test_leg import Bench, backward, bench, forward  # noqa: F401
 from tests.support.servers import memory_of, worker_processes
 
@@ -64,3 +65,24 @@ async def test_a_worker_keeps_no_graph_of_a_step_that_was_given_up(bench: Bench)
         await step
         sizes.append(memory_of(worker_processes()))
     assert min(sizes[-3:]) - sizes[9] < 5 * footprint.graph_bytes(bench.servers.base.config, 1, 180)
+
+
+async def test_a_slow_lane_that_is_dropped_frees_its_weights(bench: Bench):  # noqa: F811
+    await (owner := bench.owner()).supply(lane=1)
+    before = memory_of(worker_processes())
+    assert (await owner.order(Drop(**owner.heading(lane=1)), [bench.split])).done
+    assert before - memory_of(worker_processes()) > 2 * owner.parameters.nbytes
+
+
+async def test_shards_count_against_the_budget_and_graphs_give_way_to_them(bench: Bench):  # noqa: F811
+    split = await bench.servers.start("split", "frugal", "frugal", budget_mb=200)
+    names, at_rest = [f"long-{at}" for at in range(30)], memory_of(worker_processes("frugal"))
+    while memory_of(worker_processes("frugal")) < at_rest + (120 << 20):
+        await (owner := bench.owner(split)).supply()
+    await bench.servers.until(lambda: split.vitals.member.used_bytes > 120 << 20)
+    step = asyncio.create_task(owner.step(legs := [await bench.opened(name, split=split) for name in names]))
+    for name, leg in zip(names, legs, strict=True):
+        await bench.call(name, calls.FORWARD, forward(leg, lengths=(180,)), at=split)
+    assert memory_of(worker_processes("frugal")) < at_rest + (160 << 20)  # the rest is for slots
+    await owner.step([], window_s=0)
+    await step

@@ -15,6 +15,7 @@ from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec
 from fleettune.model.muon import unflatten
 from fleettune.model.replica import Move, Replica
+from fleettune.split import slot
 from fleettune.store.context import Context, running
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
@@ -27,6 +28,7 @@ from tests.support.orders import a_step
 from tests.support.owner import worker_of
 from tests.support.passes import error
 from tests.support.reference import Reference
+from tests.support.servers import is_alive, worker_processes
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 DEVICES, ROUNDING = 6, 1e-3
@@ -150,6 +152,18 @@ async def test_a_holder_keeps_its_optimizer_only_within_a_lineage_and_never_its_
         later.twin.optimizer = earlier.twin.optimizer
     await later.step()
     assert await later.error() < ROUNDING
+
+
+async def test_a_worker_whose_last_split_server_drains_stays_until_its_layers_are_read(bench, monkeypatch):
+    leaving = await bench.servers.start("split", "leaving", "leaving")
+    cluster, serving, processes = Cluster(bench, "leaving"), bench.servers.tasks["leaving"], worker_processes("leaving")
+    await cluster.step()
+    monkeypatch.setattr(slot, "UNLISTED_S", 0)
+    leaving.stopping.set()
+    await bench.servers.until(lambda: leaving.vitals.member.draining and not leaving.vitals.member.slots_taken)
+    await asyncio.wait([serving], timeout=3)
+    assert await cluster.error() < ROUNDING
+    await bench.servers.until(lambda: serving.done() and not any(map(is_alive, processes)))
 
 
 async def collected(bench: Bench, owner, lane: int = 0, is_heard: bool = True) -> tuple[Collect, list[int]]:

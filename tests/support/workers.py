@@ -11,7 +11,20 @@ from fleettune.model.config import ModelConfig
 from fleettune.model.muon import Muon
 from fleettune.model.probe import flat_probe
 from fleettune.store.presence import Member
-from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, CountedPass, Fork, Found, Outcome, Read, Share, Step
+from fleettune.wire.steps import (
+    AnyOrder,
+    Apply,
+    Callee,
+    Collect,
+    CountedPass,
+    Drop,
+    Fork,
+    Found,
+    Outcome,
+    Read,
+    Share,
+    Step,
+)
 
 
 class Applied(NamedTuple):
@@ -26,18 +39,23 @@ class PlainWorkers:
     """
 
     def __init__(self, config: ModelConfig, count: int = 1, rank: int = 4) -> None:
-        self.members = [Member("split", f"s{index}", "", 1, worker=1 + index) for index in range(count)]
+        self.members = {f"s{at}": Member("split", f"s{at}", "", 1, worker=1 + at) for at in range(count)}
         self.failed_at: dict[str, float] = {}
         self.applied: list[Applied] = []
         self.lineage, self._like = None, of_layers(initial_adapter(config, rank), range(1, config.layers))
-        self._layers = config.layers - 1
+        self._layers, self._held = config.layers - 1, {}
 
     @property
     def reached(self) -> Workers:
         return Workers(self, self)
 
+    @property
+    def lanes(self) -> set[int]:
+        """Those whose weights they hold."""
+        return {*self._held}
+
     def alive(self) -> list[Member]:
-        return self.members
+        return [*self.members.values()]
 
     serving = alive
 
@@ -55,7 +73,7 @@ class PlainWorkers:
         return [] if step.is_roll_call else [self._step(step, callee) for callee in callees]
 
     async def call(self, order: AnyOrder, callees: list[Callee]) -> Outcome:
-        outcome = Outcome(done=[self._worker_of(each) for each in callees])
+        outcome = Outcome(done=[self.members[each.name].worker for each in callees])
         match order:
             case Found():
                 self._found(order)
@@ -63,6 +81,8 @@ class PlainWorkers:
                 assert order.weights == self._held[0][0]
                 self._held[order.lane] = order.weights, self.optimizer.copy()
                 self._collected.pop(order.lane, None)
+            case Drop():
+                del self._held[order.lane]
             case Share():
                 assert order.weights == self._held[order.lane][0]
                 self._copies |= {(each.name, order.lane): order.weights for each in callees}
@@ -85,7 +105,7 @@ class PlainWorkers:
     def _step(self, step: Step, callee: Callee) -> Outcome:
         assert self._copies[callee.name, step.lane] == step.weights == self._held[step.lane][0]
         outcome = self.take_passes(step, callee)
-        outcome.done = [self._worker_of(callee)]
+        outcome.done = [self.members[callee.name].worker]
         taken = {(each.leg, step.number) for each in outcome.passes if self.has_weight(each.leg)}
         self._sums.setdefault((callee.name, step.sum, step.weights), set()).update(taken)
         return outcome
@@ -104,6 +124,3 @@ class PlainWorkers:
         order.move.apply(self.change, self.parameters, self.lead)
         self._held[0] = order.weights + 1, self.optimizer
         return flat_probe(self.change).tolist()
-
-    def _worker_of(self, callee: Callee) -> int:
-        return next(each.worker for each in self.members if each.name == callee.name)

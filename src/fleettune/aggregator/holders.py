@@ -17,7 +17,7 @@ import numpy as np
 
 from fleettune.model.replica import Move, Replica
 from fleettune.store.presence import Member, Roster
-from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, Fork, Found, Outcome, Read, Share
+from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, Drop, Fork, Found, Outcome, Read, Share
 from fleettune.wire.tree import Tree
 
 LEAST_SHARD_BYTES = 4 << 20
@@ -97,6 +97,11 @@ class Holders:
         await self._found_once()
         await self._tell_all(lambda *_: Fork(**self.heading(lane)))
         self._note_changed(lane)
+
+    async def drop(self, lane: int) -> None:
+        await self._tell_all(
+            lambda *_: Drop(**self.heading(lane)), {x.worker: [] for x in self._workers.roster.alive()}
+        )
 
     async def collect(self, lane: int, sum_id: int, passes: Passes) -> Collected:
         """A worker that only some holders reached is left out, and they collect again."""

@@ -321,6 +321,7 @@ class Stepper:
                 continue
             if lane.fork:
                 lane.fork, lane.beside = None, {}
+                await self.holders.drop(lane.number)
             await asyncio.sleep(IDLE_S)
 
     async def _take_slow_step(self, lane: Lane) -> None:

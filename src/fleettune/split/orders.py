@@ -12,7 +12,7 @@ from fleettune.split.worker.engines import EngineLost
 from fleettune.split.worker.head import Head
 from fleettune.split.worker.link import WorkerLink
 from fleettune.store.context import Context
-from fleettune.wire.steps import AnyOrder, Collect, Outcome, Share, Step, combined
+from fleettune.wire.steps import AnyOrder, Collect, Drop, Outcome, Share, Step, combined
 from fleettune.wire.tree import Tree
 
 
@@ -36,7 +36,7 @@ class Orders:
             case Share() if not order.layers:
                 own = await self._tell_worker(order)
                 below = await self._tree.gather(replace(order, layers=own.layers), others if own.done else [])
-            case Step() | Share():
+            case Step() | Share() | Drop():
                 part = self._step(order) if isinstance(order, Step) else self._tell_worker(order)
                 own, below = await asyncio.gather(part, self._tree.gather(order, others))
             case _:

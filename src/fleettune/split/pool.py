@@ -55,8 +55,8 @@ class SlotPool:
         ample = self._fixed_bytes + 4 * graph_bytes + 6 * replica_bytes
         self.budget_bytes = settings.budget_mb << 20 if settings.budget_mb else max(USUAL_BUDGET_BYTES, ample)
         fitting = int(SLOTS_SHARE * (self.budget_bytes - self._fixed_bytes - replica_bytes)) // self._slot_bytes
-        self.graphs_bytes = int((1 - SLOTS_SHARE) * (self.budget_bytes - self._fixed_bytes - replica_bytes))
-        """What each of the worker's engines may keep."""
+        self.graphs_bytes = self.budget_bytes - self._fixed_bytes - fitting * self._slot_bytes
+        """What each engine may have in graphs and in its part of the worker's shared memory."""
         self.capacity, self.budget_bytes = cores * min(settings.slots or fitting, fitting), cores * self.budget_bytes
 
     def check_has_room(self) -> None:

@@ -220,7 +220,7 @@ class SplitServer:
             slots=pool.capacity,
             slots_taken=legs,
             budget_bytes=pool.budget_bytes,
-            used_bytes=pool.used_bytes,
+            used_bytes=pool.used_bytes + cores * status.shared_bytes,
             busy_s=status.busy_s,
         )
 
@@ -245,7 +245,7 @@ class SplitServer:
             self.evaluator.tidy(now)
 
     async def drain(self) -> None:
-        """Tells the coordinators to send nobody more, and lets the legs that it has close."""
+        """Tells the coordinators to send nobody more, and lets its legs close and owners read its worker's layers."""
         await beat(self._context.store, self.describe())
         give_up_at = time.monotonic() + DRAIN_S
         await asyncio.sleep(1)
@@ -253,6 +253,8 @@ class SplitServer:
             await asyncio.sleep(0.1)
         self.worker.cores = 0
         await self.worker.look()
+        while self.worker.status.must_stay and time.monotonic() < give_up_at:
+            await asyncio.sleep(LOOK_EVERY_S)
 
     async def _open(self, slot: Slot) -> pb.OpenReply:
         ticket = slot.ticket

@@ -64,6 +64,10 @@ class Fork(Order, kw_only=True):
     """Has a holder copy its weights and its optimizer, for a slow lane."""
 
 
+class Drop(Order, kw_only=True):
+    """Has workers free all that they keep for a slow lane, whose legs have ended."""
+
+
 class Share(Order, kw_only=True):
     """Has a holder pass its layers of a lane's weights on to the other callees. It fills in the fields."""
 
@@ -107,7 +111,7 @@ class Step(Order, kw_only=True):
     """Of a roll call: the round has closed or their step found no quorum, so no more passes will be stored."""
 
 
-AnyOrder = Step | Found | Fork | Share | Collect | Apply | Read
+AnyOrder = Step | Found | Fork | Drop | Share | Collect | Apply | Read
 
 
 class CountedPass(Struct, array_like=True, gc=False):

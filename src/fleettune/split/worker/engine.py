@@ -40,7 +40,7 @@ class Setup(msgspec.Struct, frozen=True):
     cut: int
     gpu: bool
     graphs_bytes: int | None
-    """What each engine may keep in graphs. None on a GPU means all that it has free."""
+    """What each engine may have in graphs and shared memory. None on a GPU means all that it has free."""
     longest_piece_s: float
 
 
@@ -136,11 +136,14 @@ class Engine:
         self._graphs.pop(number, None)
         self._markings.pop(number, None)
 
-    def forward(self, number: int, weights: Weights, passes: list[Pass]) -> list[EncodedPrediction | BadTensor]:
-        """A graph that does not fit is worked out a second time."""
+    def forward(
+        self, number: int, weights: Weights, passes: list[Pass], shared_bytes: int
+    ) -> list[EncodedPrediction | BadTensor]:
+        """A graph that does not fit beside a core's part of the shared memory is worked out a second time."""
         half = self._half(weights)
         size = half.graph_bytes([each.layout for each in passes])
-        keeps = size + sum(kept for _, _, kept in self._graphs.values()) <= self._room_bytes
+        room_bytes = self._room_bytes - (0 if self.setup.gpu else shared_bytes)
+        keeps = size + sum(kept for _, _, kept in self._graphs.values()) <= room_bytes
         predictions, activations = half.forward(passes, keeps)
         self._graphs[number] = half, activations, size * keeps
         return predictions

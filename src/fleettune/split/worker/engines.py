@@ -81,6 +81,11 @@ class Engines:
         running_s = sum(time.monotonic() - each.since for each in self.ready if each.running)
         return self._finished_s + running_s / max(len(self._keepers), 1)
 
+    @property
+    def shared_bytes(self) -> int:
+        """Each engine's part of the shared memory."""
+        return self.memory.used_bytes // max(len(self._keepers), 1)
+
     def resize(self, count: int) -> None:
         while len(self._keepers) > count:
             self._keepers.pop().cancel()

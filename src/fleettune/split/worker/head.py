@@ -27,7 +27,8 @@ from fleettune.split.worker.frames import BUFFER_BYTES, framed, peer_of, receive
 from fleettune.split.worker.memory import Block
 from fleettune.split.worker.replicas import Lacking, ReplicaHere
 from fleettune.split.worker.sums import OpenSum, Pace, PassKey, SumBlocks, new_number
-from fleettune.wire.steps import Collect, Order, Outcome, Step
+from fleettune.store.presence import LATE_AFTER_S
+from fleettune.wire.steps import LONGEST_UNSTORED_S, Collect, Order, Outcome, Step
 
 log = logging.getLogger(__name__)
 
@@ -48,6 +49,10 @@ class Status(NamedTuple):
     busy_s: float = 0.0
     group_positions: int = 1
     longest_head_row: float = 0.0
+    shared_bytes: int = 0
+    """Each core's part of the weights, sums, shards and versions in shared memory."""
+    must_stay: bool = False
+    """Whether steps that an owner is about to read would be lost, since every split server is leaving."""
 
 
 class SumKey(NamedTuple):
@@ -76,6 +81,7 @@ class Head:
         self._replicas: dict[str, ReplicaHere] = defaultdict(lambda: ReplicaHere(engine, self._engines, self._new_sum))
         self._versions: dict[str, FixedVersion] = {}
         self._cores: dict[str, int] = {}
+        self._staying_until: dict[str, float] = {}
         self._callers = 0
 
     async def serve(self, listener: socket.socket) -> None:
@@ -88,8 +94,10 @@ class Head:
 
     async def status(self, server: str, cores: int) -> Status:
         """A split server's cores stay at work if it dies. One that is leaving brings none."""
-        self._cores[server] = cores
+        now = time.monotonic()
+        self._cores[server], self._staying_until[server] = cores, now + LATE_AFTER_S if cores else 0.0
         self._engines.resize(max(1, sum(self._cores.values())))
+        is_unread = any(now < each.unread_at + LONGEST_UNSTORED_S for each in self._replicas.values())
         return Status(
             boot=self._boot,
             engines=len(self._engines.ready),
@@ -97,6 +105,8 @@ class Head:
             busy_s=self._engines.busy_s,
             group_positions=self._engines.group_positions,
             longest_head_row=self._longest_head_row,
+            shared_bytes=self._engines.shared_bytes,
+            must_stay=is_unread and now > max(self._staying_until.values()),
         )
 
     async def obey(self, order: Order, below: list[list[bytes]]) -> Outcome:

@@ -1,6 +1,7 @@
 """What a worker has of one cluster: each lane's weights and open sum, and the layers that it holds, if any."""
 
 import asyncio
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -12,7 +13,7 @@ from fleettune.split.worker.engine import Engine, Form, Gradient, Shard, Weights
 from fleettune.split.worker.engines import MOST_TRIES, EngineLost, Engines, all_of
 from fleettune.split.worker.memory import Block
 from fleettune.split.worker.sums import OpenSum, Pace
-from fleettune.wire.steps import Apply, Collect, Fork, Found, Order, Outcome, Read, Share, Step
+from fleettune.wire.steps import Apply, Collect, Drop, Fork, Found, Order, Outcome, Read, Share, Step
 
 NewSum = Callable[[Step, Weights, Pace], OpenSum]
 
@@ -45,6 +46,8 @@ class ReplicaHere:
         self.shard: Shard | None = None
         self.turn = asyncio.Lock()
         self.used_at = time.monotonic()
+        self.unread_at = -math.inf
+        """When it last took a step, unless the owner has read its layers since."""
         self.number = self._founded = self._lineage = self._held_weights = -1
         self._applied = -1, Outcome()
 
@@ -54,7 +57,7 @@ class ReplicaHere:
             if order.replica > self.number:
                 self.drop_lanes()
                 self.number, self._founded, self._held_weights = order.replica, -1, -1
-                self._applied = -1, Outcome()
+                self._applied, self.unread_at = (-1, Outcome()), -math.inf
             _require(order.replica == self.number and order.number >= self._founded)
             self.used_at, lane = time.monotonic(), self.lanes[order.lane]
             match order:
@@ -64,6 +67,8 @@ class ReplicaHere:
                     await self._found(order)
                 case Found():
                     self._holding(order.weights)
+                case Drop():
+                    self._drop(self.lanes.pop(order.lane))
                 case Fork():
                     await self._fork(order, lane)
                 case Share() if order.layers:
@@ -75,20 +80,22 @@ class ReplicaHere:
                 case Apply():
                     return self._applied[1] if order.number == self._applied[0] else await self._apply(order, lane)
                 case Read():
-                    values_L2N = self._memory[self._holding(order.weights).values]
+                    values_L2N, self.unread_at = self._memory[self._holding(order.weights).values], -math.inf
                     return Outcome(layers=[each.tobytes() for each in values_L2N])
             return Outcome()
 
     def drop_lanes(self) -> None:
         while self.lanes:
-            _, lane = self.lanes.popitem()
-            if lane.sum:
-                lane.sum.release()
-            self._engines.free(*(lane.fork or ()), *([lane.weights.block] if lane.weights else ()))
+            self._drop(self.lanes.popitem()[1])
 
     def drop_shard(self) -> None:
         self._engines.free(*(each for each in self.shard or () if isinstance(each, Block)))
         self.shard = None
+
+    def _drop(self, lane: Lane) -> None:
+        if lane.sum:
+            lane.sum.release()
+        self._engines.free(*(lane.fork or ()), *([lane.weights.block] if lane.weights else ()))
 
     def _open(self, step: Step, lane: Lane) -> None:
         """Promise 3 on a worker: a sum takes passes only while every layer has the step's weights."""
@@ -193,6 +200,7 @@ class ReplicaHere:
         self.shard = shard._replace(values=shard.spare, spare=shard.values, steps=shard.steps + (not order.lane))
         self._held_weights, self._applied = order.weights + 1, (order.number, Outcome(probe=np.sum(probes, 0).tolist()))
         usual.names |= dict.fromkeys(_layers_of(shard), self._held_weights)
+        self.unread_at = time.monotonic()
         return self._applied[1]
 
     @property

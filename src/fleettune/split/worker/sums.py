@@ -176,7 +176,8 @@ class OpenSum:
     async def _take_through(self, group: list[Trip]) -> None:
         number, passes = new_number(), [trip.work for trip in group]
         with suppress(EngineLost):
-            process, replies = await self.engines.submit(None, self.lane, Engine.forward, number, self.weights, passes)
+            given = number, self.weights, passes, self.engines.shared_bytes
+            process, replies = await self.engines.submit(None, self.lane, Engine.forward, *given)
             self.pace.forward_s += (process.took_s - self.pace.forward_s) / 8
             process.claims += 1
             for trip, reply in zip(group, replies, strict=True):
