@@ -155,6 +155,8 @@ class Intake:
     def _check(self, leg: Leg, factors: bytes) -> tuple[Adapter, bytes]:
         with refusing_bad_tensors():
             change = unpack_device_update(self._context.base.config, leg.assignment.plan, factors)
+        if self._context.guarantee and probe(change).any():
+            raise Refused(Reason.MALFORMED, "privacy.epsilon freezes the devices' layers, so an update must be empty")
         return change, probe(change).astype("<f4").tobytes()
 
     async def _to_the_end(self, deciding: Awaitable[Answer]) -> Answer:

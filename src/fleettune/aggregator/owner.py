@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 
@@ -25,6 +26,7 @@ from fleettune.ledger.state import Saved, State
 from fleettune.model.adapter import VERSION_CODEC, of_layers, pack, unpack
 from fleettune.model.heap import return_freed_memory
 from fleettune.model.muon import Muon
+from fleettune.model.private_replica import PrivateReplica
 from fleettune.model.probe import probe
 from fleettune.model.replica import Replica
 from fleettune.store.context import Context, running
@@ -147,7 +149,8 @@ class Owner:
         config, recipe, number = context.base.config, context.recipe, state.number
         night = saved_replica.Night(self._name, state.round.number)
         version = await read_version(context.store, config, recipe, head)
-        replica = await asyncio.to_thread(Replica, config, version, recipe.cut, head.tokens, recipe.rate)
+        kind = partial(PrivateReplica, deviation=context.guarantee.deviation) if context.guarantee else Replica
+        replica = await asyncio.to_thread(kind, config, version, recipe.cut, head.tokens, recipe.rate)
         merge = await asyncio.to_thread(Merge, config, of_layers(version, range(recipe.cut)))
         await saved_replica.resume(replica, context.store, head, night)
         merge.optimizer = self._optimizers.get(head.lineage, merge.optimizer)
@@ -205,7 +208,7 @@ class Owner:
         def add_all() -> None:
             for saved, change in readable:
                 worth = saved.update.work.examples, saved.leg.assignment.weight, saved.leg.assignment.answer_tokens
-                draft.weights[saved.number] = draft.merge.add(change, *worth)
+                draft.weights[saved.number] = 0.0 if self._context.guarantee else draft.merge.add(change, *worth)
 
         await in_turn(add_all)
 

@@ -304,7 +304,8 @@ class Stepper:
                 self._unstored[each].append((counted, number))
                 self._pulls[each.leg.assignment.device] += each.leg.assignment.weight * counted.examples
                 each.examples += counted.examples
-            if collected.has_gradient and (tokens := sum(each.tokens_for(counted) for each, counted, _ in passes)):
+            is_due = collected.has_gradient or self._replica.deviation  # noise must hide that a sum is zero
+            if is_due and (tokens := sum(each.tokens_for(counted) for each, counted, _ in passes)):
                 self._had_gradient = True
                 try:
                     await self.holders.apply(lane.number, collected, plan(tokens))

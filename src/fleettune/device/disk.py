@@ -17,7 +17,7 @@ from google.protobuf.message import DecodeError
 
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.download import remove_parts
-from fleettune.device.examples import catching_up, forerunners, from_0_1, saving
+from fleettune.device.examples import catching_up, forerunners, from_0_1, saving, spent
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
@@ -69,6 +69,8 @@ class Notes:
     """A round, and the position from which the device has saved examples in it."""
     replacing: list[str] = field(default_factory=list)
     """The kinds of secret that are replaced in all of the held-back examples."""
+    is_private: bool = False
+    """Whether it last trained under `privacy.epsilon`."""
 
 
 @dataclass(frozen=True)
@@ -152,7 +154,7 @@ class Disk:
         backlog.examine()
         with self.database.writing() as db:
             if position < one(db, "SELECT position FROM device"):
-                saving.rewind(db, position)
+                saving.rewind(db, position, Row.PARKED if self.notes.is_private else Row.WAITING)
             since = one(db, "SELECT position FROM device")
             self._catch_up(db, position, encrypted, backlog.followed)
             found = one(db, f"SELECT count(*) FROM rows WHERE state = {Row.SAVED} AND position > ?", since)
@@ -160,12 +162,14 @@ class Disk:
 
     def _catch_up(self, db: sqlite3.Connection, position: int, encrypted: bytes, followed: Followed) -> None:
         bookmark = Bookmark.decrypt(encrypted, self._bookmark_key)
+        is_behind = position > one(db, "SELECT position FROM device")
         if bookmark or not from_0_1.catch_up(db, position, encrypted, self._bookmark_key):
-            is_behind = position > one(db, "SELECT position FROM device")
             known = bookmark or (Bookmark.of_anything(position) if is_behind else saving.bookmark_of_rows(db, position))
             catching_up.catch_up(db, position, known, followed.files, followed.is_whole)
         pass_on(db)
         settle_alike(db, followed.files)
+        if is_behind and self.notes.is_private:
+            spent.park_all(db)
 
     def inherit(self, ask: Callable[[pb.ForerunnersRequest], pb.ForerunnersReply], backlog: Backlog) -> list[str]:
         """For a depot's device that has saved nothing: finds the names that it had, and what it saved under them."""
@@ -194,13 +198,16 @@ class Disk:
             self.notes.model = identity
             self.save_notes()
 
-    def train_in(self, era: int, era_positions: Mapping[int, int]) -> None:
+    def train_in(self, era: int, era_positions: Mapping[int, int], is_private: bool = False) -> None:
         """Goes back to where this disk's history and the ledger's part. Only the bookmark can tell what came after."""
+        was_private, self.notes.is_private = self.notes.is_private, is_private
         if self.notes.era != era:
             own = [*self.notes.era_positions, (self.notes.era, position := self.position)]
             in_common = max(min(its_end, era_positions.get(each, 0)) for each, its_end in own)
             with self.database.writing() as db:
-                saving.rewind(db, min(in_common, position))
+                if parks := was_private and is_private:
+                    spent.park_begun(db)
+                saving.rewind(db, min(in_common, position), Row.PARKED if parks else Row.WAITING)
             self.notes.era, self.notes.era_positions = era, sorted(era_positions.items())
             self.save_notes()
 

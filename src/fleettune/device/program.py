@@ -19,9 +19,11 @@ from fleettune.device.examples.following import MOST_READINGS, follow
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
+from fleettune.device.examples.spent import park_taught
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Limits, Stopped
 from fleettune.device.placing import Placing
+from fleettune.device.placing_by_name import PlacingByName
 from fleettune.device.servers import Servers
 from fleettune.model.base import BaseModel
 from fleettune.model.heap import map_large_blocks, return_freed_memory
@@ -38,7 +40,7 @@ log = logging.getLogger(__name__)
 
 class Device:
     _base: BaseModel
-    _placing: Placing
+    _placing: Placing | PlacingByName
 
     def __init__(
         self,
@@ -261,6 +263,11 @@ class Device:
         """Loads the next examples to train."""
         self._placing.release()
         backlog.select(self._adopting.most_held_back, spent)
+        if self._notes.is_private and (backlog.taught.is_set_aside or not backlog.is_replay):
+            with self._disk.database.writing() as db:
+                parked = park_taught(db, backlog.taught)
+            if parked:
+                backlog.select(self._adopting.most_held_back, spent)
         self._placing.read(backlog)
         return_freed_memory()
         self._memory_bytes = self._limits.memory_for_training(self._most_memory)
@@ -268,9 +275,12 @@ class Device:
 
     def _train(self, hello: pb.HelloReply) -> str:
         """Returns why there is no more to do."""
-        self._disk.train_in(hello.era, hello.era_positions)
+        self._disk.train_in(hello.era, hello.era_positions, hello.is_private)
         self.progress, self._missing = {}, 0
-        self._placing = Placing(self._servers, self._link, self._base, self._disk, self._limits, hello)
+        if hello.is_private:
+            self._placing = PlacingByName(self._servers)
+        else:
+            self._placing = Placing(self._servers, self._link, self._base, self._disk, self._limits, hello)
         self._notes.began = self._night, self._disk.position - self._saved
         backlog, readings, spent = self._read(hello), 1, set[str]()
         if hello.position != (position := self._disk.position) or self._disk.lacks_bookmark:
@@ -366,7 +376,7 @@ class Device:
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
             for_other_clusters=sum(backlog.waiting[name] for name in others if name),
             can_put_off=bool(others - spent),
-            taught=backlog.taught if backlog.has_an_unfinished_leg() else None,
+            taught=backlog.taught if self._notes.is_private or backlog.has_an_unfinished_leg() else None,
             replays=backlog.is_replay and backlog.total > position,
         )
         self._adopting.describe(request)

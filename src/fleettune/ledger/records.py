@@ -31,6 +31,8 @@ class Terms(Record, frozen=True):
     model: str
     version_rank: int
     cut: int = 1
+    epsilon: float | None = None
+    delta: float | None = None
 
 
 class Rebase(Record, frozen=True):
@@ -231,6 +233,8 @@ class Assignment(Record, frozen=True):
     """The fewest devices that rehearse in a step that holds one of its passes."""
     most_rehearsals: tuple[int, int] | None = None
     """In its cluster, and at its server. Coordinators that summon at once could otherwise take every slot."""
+    mark: list[int] | None = None
+    """Under `privacy.epsilon`: its device's when that was told of its stored passes. See `privacy.py`."""
 
     @property
     def replica_weight(self) -> float:

@@ -10,6 +10,8 @@ from fleettune.ledger.state import Cluster, State
 def order(state: State, record: Retrain, kept_rounds: int) -> str | None:
     """Returns why not. It replaces any earlier order for that cluster and round."""
     oldest = state.round.number - kept_rounds + 1
+    if state.is_private:
+        return "privacy.epsilon allows an example to be trained only once"
     if record.cluster not in state.clusters:
         return f"there is no cluster {record.cluster}"
     if not max(1, oldest) <= record.round <= state.round.number - state.round.open:

@@ -15,6 +15,7 @@ from fleettune.ledger import (
     company,
     enrollment,
     lineage,
+    privacy,
     recovery,
     releases,
     replay,
@@ -223,6 +224,8 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
         return Rejected(why)
     if why := allowance.why_not_assign(device, cluster, record) or replay.why_not_assign(state, device, record):
         return Rejected(why)
+    if why := privacy.why_not_assign(state, device, record):
+        return Rejected(why)
 
     company.note_assignment(state, device, record)
     device.pulls.setdefault(record.cluster, 0.0)
@@ -231,7 +234,7 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
     state.void_leg(device)
     state.legs[leg.number] = leg
-    device.leg, device.highest_version = leg.number, cluster.head.number
+    device.leg, device.latest_leg, device.highest_version = leg.number, leg.number, cluster.head.number
     if not record.is_rehearsal:
         device.cluster = record.cluster
     return leg
@@ -296,6 +299,8 @@ def _publish(state: State, record: r.Publish) -> Verdict:
         return Rejected("it holds nothing new")
     if record.replica and (cluster.ended or not state.round.open or record.replica.replica < state.round.opened_in):
         return Rejected("its replica's round, or its cluster, has ended")
+    if record.replica and (why := privacy.why_not_publish(state, record.replica)):
+        return Rejected(why)
     for number in record.updates:
         del cluster.pending[number]
     tokens = cluster.head.tokens

@@ -192,6 +192,8 @@ class Device(Struct, gc=False):
     examples."""
     is_outdated: bool = False
     """Whether it last called with another release than the servers'. No round waits for it."""
+    latest_leg: int = 0
+    """The last that it was given, ended or not."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]
@@ -285,6 +287,11 @@ class State(Struct):
     def number(self) -> int:
         """The number of a leg or a version that the latest record makes."""
         return self.epoch * EPOCH + self.sequence
+
+    @property
+    def is_private(self) -> bool:
+        """Whether `privacy.epsilon` is set. Only a rebase changes that, so it holds of every version."""
+        return bool(self.terms and self.terms.epsilon)
 
     @property
     def highest_release(self) -> int:

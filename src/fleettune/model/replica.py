@@ -14,6 +14,7 @@ import numpy as np
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.muon import Muon, flatten, unflatten
+from fleettune.model.noise import with_noise
 from fleettune.model.probe import flat_probe
 from fleettune.model.recipe import Recipe
 
@@ -52,8 +53,12 @@ class Move(NamedTuple):
     forgetting: float
     is_slow: bool
     """A slow lane's step has no momentum, and teaches the optimizer nothing."""
+    noise: float = 0.0
+    """If it is set, the sum may reach the weights only through `with_noise`, whose state replaces the momentum."""
 
     def change(self, gradient: Floats, optimizer: Muon, momentum: Floats) -> Floats:
+        if self.noise:
+            return -self.length * with_noise(gradient, self.noise, momentum)
         if not self.is_slow:
             optimizer.observe(gradient)
             momentum *= MOMENTUM
@@ -74,6 +79,9 @@ class Replica:
 
     An owner only plans each step here, and has workers take it. `step` and `add_slow_step` do both in one process.
     """
+
+    deviation = 0.0
+    """That of the noise in each step's sum: see `private_replica.py`."""
 
     def __init__(
         self, config: ModelConfig, version: Adapter, cut: int, tokens_so_far: float, rate: float = Recipe.rate

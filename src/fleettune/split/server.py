@@ -19,6 +19,7 @@ from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.codec import Codec, decode, encoded_size
 from fleettune.model.gpu.claim import count_gpus
 from fleettune.model.heap import keep_freed_memory
+from fleettune.model.noise import ERROR_GAIN
 from fleettune.model.server_half import is_possible_gradient
 from fleettune.split.demand import BusyShare, legs_wanted
 from fleettune.split.evaluation import Evaluator
@@ -274,7 +275,7 @@ class SplitServer:
         slot.note_gradient(exchange)
         if exchange.gradient.done():
             raise Refused(Reason.LATE_GRADIENT, "the replica's step has closed: send the activations again")
-        exchange.gradient.set_result(gradient_AD)
+        exchange.gradient.set_result(gradient_AD * ERROR_GAIN if self._context.guarantee else gradient_AD)
         if isinstance(result := await exchange.result, Refused):
             raise Refused(result.reason, result.why)
         receipt = self._context.seal.sign(slot.receipt) if slot.receipt.steps else None

@@ -16,6 +16,7 @@ from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
 from fleettune.model.base import BaseModel
 from fleettune.model.footprint import longest_piece_s
+from fleettune.model.noise import Guarantee
 from fleettune.model.parts import identity_of
 from fleettune.model.recipe import Recipe
 from fleettune.store.client import Store
@@ -62,6 +63,8 @@ class Context:
     joining: Joining | None = None
     replace: tuple[str, ...] = ()
     """The secrets that devices are told to replace."""
+    guarantee: Guarantee | None = None
+    """That of `privacy.epsilon`."""
     needs_approval: bool = False
     """Whether a version that passes the gate waits for `fleettune release`."""
     peer_address: str = ""
@@ -108,7 +111,7 @@ class Context:
     @property
     def terms(self) -> Terms:
         self.recipe.check_fits(self.base.config)  # once they are in the ledger, they cannot be corrected
-        return Terms(identity_of(self.base), self.recipe.version_rank, self.recipe.cut)
+        return Terms(identity_of(self.base), self.recipe.version_rank, self.recipe.cut, *self.guarantee or ())
 
     @asynccontextmanager
     async def following_ledger(self) -> AsyncIterator[Ledger]:
@@ -139,7 +142,7 @@ def check_terms(own: Terms, cluster: Terms) -> None:
     for name, mine in msgspec.structs.asdict(own).items():
         if mine != (theirs := getattr(cluster, name)):
             raise UserError(
-                f"This machine's {name} is {mine} and the deployment's is {theirs}: give it the same "
+                f"This machine's {name} is {mine or 'off'} and the deployment's is {theirs or 'off'}: give it the same "
                 f"{'model folder' if name == 'model' else 'setting'}, or see `fleettune rebase --help`."
             )
 

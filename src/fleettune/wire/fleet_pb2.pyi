@@ -1030,6 +1030,7 @@ class HelloReply(_message.Message):
     REPLACE_FIELD_NUMBER: _builtins.int
     SERVING_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
+    IS_PRIVATE_FIELD_NUMBER: _builtins.int
     protocol: _builtins.int
     """the servers', which a device's must equal"""
     round: _builtins.int
@@ -1054,6 +1055,8 @@ class HelloReply(_message.Message):
     """the round is closed, and each of its versions is released or held"""
     fetch_in_s: _builtins.float
     """until this device's turn to download them"""
+    is_private: _builtins.bool
+    """privacy.epsilon is set"""
     @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]: ...
     @_builtins.property
@@ -1103,10 +1106,11 @@ class HelloReply(_message.Message):
         replace: _abc.Iterable[_builtins.str] | None = ...,
         serving: _abc.Iterable[_builtins.str] | None = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
+        is_private: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "is_private", b"is_private", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1143,6 +1147,7 @@ class CheckInRequest(_message.Message):
     REHEARSES_FIELD_NUMBER: _builtins.int
     STAYS_FIELD_NUMBER: _builtins.int
     TAUGHT_FIELD_NUMBER: _builtins.int
+    MARK_FIELD_NUMBER: _builtins.int
     REPLAYS_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     fingerprint: _builtins.bytes
@@ -1207,6 +1212,10 @@ class CheckInRequest(_message.Message):
     def taught(self) -> Global___Taught:
         """as it last heard; only from a device that has the rows of a leg which it did not finish"""
 
+    @_builtins.property
+    def mark(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """not from the device: its coordinator notes here what the ledger then had of it"""
+
     def __init__(
         self,
         *,
@@ -1237,11 +1246,12 @@ class CheckInRequest(_message.Message):
         rehearses: _abc.Iterable[_builtins.str] | None = ...,
         stays: _builtins.bool = ...,
         taught: Global___Taught | None = ...,
+        mark: _abc.Iterable[_builtins.int] | None = ...,
         replays: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -1262,17 +1272,21 @@ class Taught(_message.Message):
 
     LEG_FIELD_NUMBER: _builtins.int
     EXAMPLES_FIELD_NUMBER: _builtins.int
+    IS_SET_ASIDE_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     examples: _builtins.int
+    is_set_aside: _builtins.bool
+    """only under privacy.epsilon: they cannot be replayed, and may not be trained again"""
     def __init__(
         self,
         *,
         leg: _builtins.int = ...,
         examples: _builtins.int = ...,
+        is_set_aside: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["examples", b"examples", "leg", b"leg"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["examples", b"examples", "is_set_aside", b"is_set_aside", "leg", b"leg"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1653,6 +1667,7 @@ class Ticket(_message.Message):
     EXPIRES_AT_FIELD_NUMBER: _builtins.int
     REVOCATIONS_FIELD_NUMBER: _builtins.int
     REPLACED_KEYS_FIELD_NUMBER: _builtins.int
+    IS_PRIVATE_FIELD_NUMBER: _builtins.int
     IS_REPLAY_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     device: _builtins.str
@@ -1686,6 +1701,8 @@ class Ticket(_message.Message):
     """on the ledger's clock: it must be opened by then"""
     revocations: _builtins.int
     """how many keys had been revoked or replaced: it also expires soon after another is"""
+    is_private: _builtins.bool
+    """privacy.epsilon is set, so the layers below the cut are frozen and its update is empty"""
     is_replay: _builtins.bool
     """the replica has its examples already, so its weight is zero. It is handed in as any other"""
     @_builtins.property
@@ -1718,11 +1735,12 @@ class Ticket(_message.Message):
         expires_at: _builtins.float = ...,
         revocations: _builtins.int = ...,
         replaced_keys: _abc.Iterable[_builtins.str] | None = ...,
+        is_private: _builtins.bool = ...,
         is_replay: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "is_private", b"is_private", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -24,7 +24,7 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger import replay, retraining
+from fleettune.ledger import privacy, replay, retraining
 from fleettune.ledger.state import Device
 from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.store.settling import Settling, Unfinished
@@ -94,6 +94,7 @@ class CheckInService:
             ],
             replace=self._replace,
             held_back=self._settings.held_back,
+            is_private=state.is_private,
         )
 
     async def check_in(self, name: str, request: pb.CheckInRequest) -> pb.CheckInReply:
@@ -158,13 +159,15 @@ class CheckInService:
     async def _replay_first(self, name: str, device: Device, request: pb.CheckInRequest) -> pb.CheckInReply | None:
         """Tells of examples that a replica has and no update counts, or gives their leg. That moves no replica, so it
         needs neither company nor allowance."""
-        backlog = request.backlog
-        if not request.HasField("taught") or backlog.total == backlog.position:
+        state, backlog = self._ledger.state, request.backlog
+        if not (request.HasField("taught") or state.is_private) or backlog.total == backlog.position:
             return None
         if not await self._settle_legs(name, device):
             return pb.CheckInReply(call_again_s=0.0, why="the last passes of its unfinished leg are being stored")
-        due = replay.due(self._ledger.state, device)
-        if request.taught != (taught := pb.Taught(leg=due.leg, examples=due.stored)):
+        due = replay.due(state, device)
+        told = device.taught if state.is_private and device.taught.unsaved else due
+        request.mark[:] = privacy.mark_of(device)
+        if request.taught != (taught := pb.Taught(leg=told.leg, examples=told.stored, is_set_aside=told != due)):
             return pb.CheckInReply(taught=taught)
         if not request.replays:
             return None

@@ -9,12 +9,15 @@ from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from fleettune.coordinator.admission import legs
 from fleettune.coordinator.admission.pacing import rehearsal_length, rehearsal_turn
 from fleettune.coordinator.admission.vacancies import Vacancies
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds.company import Company, slots_for_rehearsal
+from fleettune.ledger import privacy
 from fleettune.ledger.allowance import LEAST_WEIGHT
 from fleettune.ledger.records import Assignment, Republish
 from fleettune.ledger.rules import BEHIND, Verdict
@@ -132,6 +135,8 @@ class Scheduler:
             is_late=waiting.late_weight is not None,
             most_rehearsals=most_rehearsals if request.rehearses else None,
         )
+        if state.is_private:
+            assignment = replace(privacy.fitted(assignment), mark=[*request.mark])
         verdict: Verdict = None
         with suppress(StoreUnavailable):
             verdict = await self._ledger.propose(assignment)
@@ -159,6 +164,7 @@ class Scheduler:
             skips=plan.skips,
             weight=assignment.replica_weight,
             is_replay=assignment.is_replay,
+            is_private=state.is_private,
             max_examples=assignment.examples,
             epochs=assignment.epochs,
             is_rehearsal=assignment.is_rehearsal,

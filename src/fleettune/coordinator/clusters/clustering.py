@@ -43,7 +43,7 @@ def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = Non
     if not (state.centres and request.fingerprint):
         return None
     if request.fingerprint == wire.BLANK and len(state.centres) > 1:
-        return last if last in state.centres else None
+        return last if last in state.centres and not state.is_private else None
     names, centres = zip(*(each for each in state.all_centres if each[0]), strict=True)
     mean_1D = wire.decode([request.fingerprint]).means_ND
     return names[wire.nearest(mean_1D, wire.decode_centres(centres), wire.blurs(centres))[0]]
@@ -53,6 +53,9 @@ def require_cluster(request: pb.CheckInRequest, cluster: str | None, state: Stat
     """Refuses examples that have done their waiting and have no cluster."""
     if request.is_surely_stray:
         why = "its work is like no cluster's, and there is too little of it to found one without `fleettune task`"
+        raise Refused(Reason.FITS_NO_CLUSTER, why)
+    if state.centres and not cluster and state.is_private:
+        why = "with privacy.epsilon and several clusters, examples must name one of the tasks of `fleettune task`"
         raise Refused(Reason.FITS_NO_CLUSTER, why)
     if state.centres and not cluster:
         why = "it has too few examples to choose a cluster without giving them away: add more, or name their task"

@@ -108,16 +108,14 @@ def whole_bookmark(db: sqlite3.Connection) -> Bookmark:
     return bookmark
 
 
-def rewind(db: sqlite3.Connection, position: int) -> None:
+def rewind(db: sqlite3.Connection, position: int, to: Row = Row.WAITING) -> None:
     """Undoes all that came after that position, as a restored ledger has. Its bookmark must then be asked for."""
     undone = f"state > {Row.SKIPPED} AND position > {position}"
     since = one(db, f"SELECT min(since) FROM rows WHERE {undone}")
     sought = Bookmark.from_bytes(one(db, "SELECT sought FROM device"))
     if max([sought.forgotten_through, *(span.position for span in sought.spans)]) > position:
         since, sought = 0, Bookmark()
-    db.execute(
-        f"UPDATE rows SET state = {Row.WAITING}, round = NULL, leg = NULL, position = NULL, since = NULL WHERE {undone}"
-    )
+    db.execute(f"UPDATE rows SET state = {to}, round = NULL, leg = NULL, position = NULL, since = NULL WHERE {undone}")
     db.execute("UPDATE device SET position = ?", [position])
     commit_leg(db, None)
     # A bookmark does not say which of its rows were saved before that position, so they are all looked up again.

@@ -6,6 +6,8 @@ from collections.abc import Callable, Iterator
 from itertools import groupby
 from statistics import fmean
 
+import numpy as np
+
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
@@ -180,7 +182,8 @@ class Leg:
         )
         check_stamp(backward.stamp, stamp)
         if trains and self.steps not in self._losses:  # a step that is taken again is in the device's sum already
-            added = half.backward(self._decode(backward.gradient, batch.layout.positions, width))
+            gradient_TD = self._decode(backward.gradient, batch.layout.positions, width)
+            added = half.backward(np.zeros_like(gradient_TD) if self.ticket.is_private else gradient_TD)
             self._beyond_receipt[self.steps] = encode(added[None], update_codec(self._codec))
             self._losses[self.steps] = loss
         if backward.HasField("receipt"):

@@ -20,6 +20,7 @@ from fleettune.device.examples.replacing import Replacer
 from fleettune.errors import UserError
 from fleettune.model import hub
 from fleettune.model.base import SMALL_MODEL, default_limit
+from fleettune.model.noise import Guarantee
 from fleettune.model.recipe import MOST_EPOCHS, Recipe
 from fleettune.model.tokens import SMALL_MODEL_LIMIT
 from fleettune.ops.launch.former_keys import with_current_keys
@@ -56,6 +57,12 @@ _RANGES: dict[str, tuple[float, float]] = {
     "recipe.rate": (0, 1000),
     "store.max_gb": (0.01, 10**6),
 }
+_WITH_EPSILON = {
+    ("recipe", "batch"): (1, "each example's gradient is bounded alone"),
+    ("recipe", "epochs"): (1, "an example may be trained only once"),
+    ("coordinator", "held_back"): (0, "devices' votes have no noise (an evaluation set can judge releases)"),
+}
+"""What `privacy.epsilon` requires, and why. These are then the defaults too."""
 
 
 @dataclass(frozen=True)
@@ -172,6 +179,17 @@ class Privacy(_Section):
     # (journal/planted-secrets.md).
     replace: list[str] = []
     """What devices swap for made-up text before they train: "phone", "email", "card", or regular expressions."""
+    # Bounds what all adapters together can tell of any one example. Off, since only a task with some hundred thousand
+    # examples a night learns much through the noise. Set it where you must prove such a bound, once `fleettune plan
+    # --epsilon` says that the fleet can afford it (journal/differential-privacy.md).
+    epsilon: float | None = Field(default=None, ge=0.01, le=100, strict=True)
+    """Differential privacy for each example, such as 4. Less is more private. Only `fleettune rebase` changes it."""
+    delta: float = Field(default=1e-8, ge=1e-15, le=1e-3)
+    """The chance that the bound of epsilon fails. Keep it under one over the number of examples."""
+
+    @property
+    def guarantee(self) -> Guarantee | None:
+        return Guarantee(self.epsilon, self.delta) if self.epsilon else None
 
     @field_validator("replace", mode="before")
     @classmethod
@@ -333,6 +351,20 @@ class Deployment(_Section):
             f"The deployment file has no host {named or socket.gethostname()!r}: "
             f"say which this machine is, as in --machine {self.hosts[0]}."
         )
+
+    @model_validator(mode="before")
+    @classmethod
+    def _suits_epsilon(cls, settings: dict[str, Any]) -> dict[str, Any]:
+        if not isinstance(privacy := settings.get("privacy"), dict) or privacy.get("epsilon") is None:
+            return settings
+        needs = []
+        for (section, key), (value, why) in _WITH_EPSILON.items():
+            if isinstance(table := settings.get(section, {}), dict):
+                settings = settings | {section: {key: value} | table}
+                needs += [f"{section}.{key} = {value}, since {why}"] * (table.get(key, value) != value)
+        if needs:
+            raise ValueError(f"privacy.epsilon needs {'; and '.join(needs)}")
+        return settings
 
     @model_validator(mode="after")
     def _is_in_range(self) -> Self:

@@ -151,6 +151,7 @@ def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: St
         token_limit=deployment.token_limit,
         stopping=asyncio.Event(),
         replace=tuple(deployment.privacy.replace),
+        guarantee=deployment.privacy.guarantee,
         needs_approval=deployment.releases.approval == "manual",
         joining=Joining(join_address, Signer.load(keys, "devices")) if server.role == "coordinator" else None,
     )

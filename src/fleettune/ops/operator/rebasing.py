@@ -29,7 +29,9 @@ async def change_model(deployment: Deployment, store: Store, ledger: Ledger, bac
         raise UserError(f'Give the model its commit, so that every machine gets the same: write model = "{name}".')
     base, recipe = BaseModel(deployment.model_folder), deployment.recipe
     recipe.check_fits(base.config)
-    record = records.Rebase(records.Terms(identity_of(base), recipe.version_rank, recipe.cut))
+    record = records.Rebase(
+        records.Terms(identity_of(base), recipe.version_rank, recipe.cut, *deployment.privacy.guarantee or ())
+    )
     if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and run `fleettune up --only store`.")
     if record.terms == ledger.state.terms:

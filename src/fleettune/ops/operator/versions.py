@@ -116,7 +116,9 @@ def base_of(deployment: Deployment, state: State) -> BaseModel:
     """The model in the deployment file, if it is the one that was trained."""
     base, recipe = BaseModel(deployment.model_folder), deployment.recipe
     if state.terms:
-        check_terms(Terms(identity_of(base), recipe.version_rank, recipe.cut), state.terms)
+        check_terms(
+            Terms(identity_of(base), recipe.version_rank, recipe.cut, *deployment.privacy.guarantee or ()), state.terms
+        )
     return base
 
 

@@ -1,0 +1,38 @@
+"""The rules by which, under `privacy.epsilon`, no example is in two passes that versions hold.
+
+A device is given a leg only once it has heard of every stored pass of its last, and no more of those can then be
+stored. The device does the rest: see `device/examples/spent.py`.
+"""
+
+from msgspec.structs import replace
+
+from fleettune.ledger.records import Assignment, ReplicaUpdate
+from fleettune.ledger.state import Device, State
+
+SKIPS = 7
+"""The passes that bring down no loss, after each that does."""
+
+
+def fitted(assignment: Assignment) -> Assignment:
+    """The leg as it must be. A pass is one example, so that each is bounded alone, and counts as one token."""
+    plan = replace(assignment.plan, batch=1, skips=SKIPS)
+    return replace(assignment, plan=plan, answer_tokens=1.0, epochs=1, is_rehearsal=False)
+
+
+def mark_of(device: Device) -> list[int]:
+    """Changes whenever the device is given a leg, or one of its passes is stored."""
+    return [device.latest_leg, device.taught.leg, device.taught.stored]
+
+
+def why_not_assign(state: State, device: Device, record: Assignment) -> str | None:
+    if not state.is_private:
+        return None
+    if record != fitted(record):
+        return "privacy.epsilon allows one pass over each example, alone"
+    return None if record.mark == mark_of(device) else "the device may not know of all its passes"
+
+
+def why_not_publish(state: State, replica: ReplicaUpdate) -> str | None:
+    if state.is_private and any(x.pull and x.leg != state.devices[x.device].latest_leg for x in replica.legs):
+        return "it has passes whose examples a later leg may train again"
+    return None
