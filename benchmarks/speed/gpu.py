@@ -1,46 +1,92 @@
-"""A split server's arithmetic on a GPU, at Llama 3.2 1B's shape, beside plain PEFT on the same GPU.
+"""An engine's arithmetic on a GPU, at a Llama's shape, beside PEFT and the frozen products alone on the same GPU.
 
-    python -m benchmarks.speed.gpu FOLDER      (2.5 GB of random weights are written there, and kept)
+    python -m benchmarks.speed.gpu FOLDER [--size 3b] [--side ours ...]
 
-Ours is a worker's whole share of a step: loading the weights, the passes with their codecs, and encoding the sum. There
-is no network and no device. PEFT trains the whole model in bfloat16, on as many examples, 128 at a time.
+FOLDER has a model, or gets random weights. Ours is an engine's whole share of a step: uploading the weights, the passes
+with their codecs, and downloading the sum. There is no network and no device. PEFT trains the whole model in bfloat16,
+on as many examples, 128 at a time. Each side prints a line, and one that fails does not stop the others.
 """
 
+import gc
 import json
 import time
+import traceback
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import click
 import torch
-from peft import LoraConfig, get_peft_model
-from transformers import AutoModelForCausalLM
 
-from benchmarks.speed.llama_shape import write_model
+from benchmarks.speed.llama_shape import SIZES, write_weights
 from benchmarks.speed.step import ANSWER, PROMPT, RANK, flops_an_example, layout_of, stepper
-from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
+from fleettune.model.heap import keep_freed_memory
+from fleettune.model.server_half import blank_adapter
 
-PEFT_BATCH = 128
+PEFT_BATCH, LENGTH = 128, PROMPT + ANSWER
+
+Steps = dict[str, Callable[[], None]]
 
 
-def peft_step(base: BaseModel, device: str, examples: int) -> Callable[[], None]:
-    model = AutoModelForCausalLM.from_pretrained(base.folder, dtype=torch.bfloat16).to(device)
-    model = get_peft_model(model, LoraConfig(r=RANK, target_modules="all-linear"))
+class Trial(NamedTuple):
+    base: BaseModel
+    device: str
+    step: int
+    examples: tuple[int, ...]
+
+
+def ours(trial: Trial, **options: Any) -> Steps:
+    base = trial.base
+    half = GpuHalf(Gpu(base, trial.device, **options), blank_adapter(base.config, RANK), cut=1, exact=False)
+    return {f"passes of {n}": stepper(base, half, trial.step // n, layout_of(n)) for n in trial.examples}
+
+
+def peft(trial: Trial, compiled: bool = False) -> Steps:
+    from peft import LoraConfig, get_peft_model
+    from transformers import AutoConfig, AutoModelForCausalLM
+
+    with torch.device(trial.device):
+        model = AutoModelForCausalLM.from_config(AutoConfig.from_pretrained(trial.base.folder), dtype=torch.bfloat16)
+    layers, model = model.model.layers, get_peft_model(model, LoraConfig(r=RANK, target_modules="all-linear"))
+    for layer in layers if compiled else ():
+        layer.compile()
+    loss = torch.compile(torch.nn.functional.cross_entropy, disable=not compiled)
     optimizer = torch.optim.AdamW([x for x in model.parameters() if x.requires_grad], 1e-4, fused=True)
-    ids_BT = torch.randint(base.config.vocab, (examples, PROMPT + ANSWER), device=device)
+    ids_BT = torch.randint(trial.base.config.vocab, (trial.step, LENGTH), device=trial.device)
 
     def step() -> None:
         for some_BT in ids_BT.split(PEFT_BATCH):
-            with torch.autocast(device, torch.bfloat16):
+            with torch.autocast(trial.device, torch.bfloat16):
                 logits = model(input_ids=some_BT[:, :-1], logits_to_keep=ANSWER, use_cache=False).logits
-                torch.nn.functional.cross_entropy(logits.flatten(0, 1), some_BT[:, -ANSWER:].flatten()).backward()
+                loss(logits.flatten(0, 1), some_BT[:, -ANSWER:].flatten()).backward()
         optimizer.step()
         optimizer.zero_grad()
 
-    return step
+    return {"": step}
+
+
+def products(trial: Trial) -> Steps:
+    """The servers' frozen matrices, fused, forward and backward, and nothing else: what bfloat16 allows at the most."""
+    config, rows, answers = trial.base.config, trial.step * (LENGTH - 1), trial.step * ANSWER
+    queries, keys = config.shape("q")[0], config.shape("k")[0]
+    widths = queries + 2 * keys, queries, 2 * config.mlp_width, config.mlp_width
+    sizes = [(rows, x, config.layers - 2) for x in widths] + [(answers, x, 1) for x in (*widths, config.vocab)]
+    new = partial(torch.randn, device=trial.device, dtype=torch.bfloat16)
+    work = [(new(count, config.width), new(width, config.width), times) for count, width, times in sizes]
+
+    def step() -> None:
+        for x, matrix, times in work:
+            for _ in range(times):
+                x @ matrix.T @ matrix
+
+    return {"": step}
+
+
+SIDES = {"ours": ours, "peft": peft, "compiled-peft": partial(peft, compiled=True), "products": products}
 
 
 def seconds(step: Callable[[], None], steps: int) -> float:
@@ -52,23 +98,52 @@ def seconds(step: Callable[[], None], steps: int) -> float:
     return (time.monotonic() - started) / steps
 
 
+def kernels_of(step: Callable[[], None]) -> list[str]:
+    """The longest, with their milliseconds and launches in one step."""
+    with torch.profiler.profile() as profile:
+        seconds(step, 1)
+    kernels = [each for each in profile.key_averages() if each.device_type == torch.profiler.DeviceType.CUDA]
+    rows = sorted(((each.device_time_total, each.count, each.key) for each in kernels), reverse=True)
+    rows.insert(0, (sum(row[0] for row in rows), sum(row[1] for row in rows), "all"))
+    return [f"{us / 1e3:7.1f} {count:5} {name[:100]}" for us, count, name in rows[:32]]
+
+
+def measure(side: str, trial: Trial, steps: int, profile: bool) -> None:
+    for case, step in SIDES[side](trial).items():
+        warm_up_s = round(seconds(step, 2) * 2)
+        rates = sorted(round(trial.step * LENGTH / seconds(step, steps)) for _ in range(3))
+        tflops = round(rates[1] / LENGTH * flops_an_example(trial.base) / 1e12, 1)
+        figures = {"tokens_per_s": rates, "useful_tflops": tflops, "warm_up_s": warm_up_s}
+        click.echo(json.dumps({"side": side, "case": case, "width": trial.base.config.width} | figures))
+    if profile:
+        click.echo("\n".join(kernels_of(step)))
+
+
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.argument("folder", type=click.Path(path_type=Path))
-@click.option("--step", default=384, help="Examples in a step.")
-@click.option("--examples", default=4, help="In one device's pass.")
-@click.option("--steps", default=4, help="In each of three turns.")
+@click.option("--size", type=click.Choice([*SIZES]), default="1b")
+@click.option("--side", "sides", type=click.Choice([*SIDES]), multiple=True, help="[default: all]")
+@click.option("--step", default=768, help="Examples in a step.")
+@click.option("--examples", default=[1, 4, 16], multiple=True, help="In one device's pass.")
+@click.option("--steps", default=2, help="In each of three timings.")
+@click.option("--profile", is_flag=True, help="List the kernels of each side's last case.")
 @click.option("--device", type=click.Choice(["cuda", "cpu"]), default="cuda", help="The CPU only tries the script.")
-def main(folder: Path, step: int, examples: int, steps: int, device: str) -> None:
-    if device == "cuda" and not torch.cuda.is_available():
+def main(folder: Path, size: str, sides: tuple[str, ...], steps: int, profile: bool, **options: Any) -> None:
+    if options["device"] == "cuda" and not torch.cuda.is_available():
         raise click.ClickException("PyTorch sees no GPU: install its CUDA build")
-    base = BaseModel(write_model(folder))
-    half = GpuHalf(Gpu(base, device), initial_adapter(base.config, RANK), cut=1, exact=False)
-    sides = {"ours": stepper(base, half, step // examples, layout_of(examples)), "peft": peft_step(base, device, step)}
-    warm_up_s = {name: round(seconds(side, 1)) for name, side in sides.items()}
-    turns = [{name: step * (PROMPT + ANSWER) / seconds(side, steps) for name, side in sides.items()} for _ in range(3)]
-    rates = {name: sorted(round(turn[name]) for turn in turns) for name in sides}
-    tflops = round(rates["ours"][1] / (PROMPT + ANSWER) * flops_an_example(base) / 1e12, 1)
-    click.echo(json.dumps({"tokens_per_s": rates, "our_useful_tflops": tflops, "warm_up_s": warm_up_s}))
+    if not (folder / "config.json").exists():
+        write_weights(folder, SIZES[size], one_layer=True)
+    keep_freed_memory()
+    trial, failed = Trial(BaseModel(folder), **options), []
+    for side in sides or SIDES:
+        try:
+            measure(side, trial, steps, profile)
+        except Exception:
+            traceback.print_exc()
+            failed.append(side)
+        gc.collect()
+    if failed:
+        raise click.ClickException(f"these sides failed: {', '.join(failed)}")
 
 
 if __name__ == "__main__":

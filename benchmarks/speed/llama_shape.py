@@ -23,6 +23,11 @@ CONFIG = {
     "rope_theta": 500_000.0,
     "rms_norm_eps": 1e-5,
 }
+SIZES = {
+    "1b": CONFIG,
+    "3b": CONFIG | {"num_hidden_layers": 28, "hidden_size": 3072, "num_attention_heads": 24},
+    "8b": CONFIG | {"num_hidden_layers": 32, "hidden_size": 4096, "intermediate_size": 14_336},
+}
 WORDS = ["".join(letters) for letters in product("abcdefghijklmnopqrs", repeat=4)][:120_700]
 """Each is one token, and with their pieces they fill the vocabulary."""
 MERGES = 280_147  # as Llama 3 has: a tokenizer's memory is mostly these
@@ -34,12 +39,13 @@ def write_model(folder: Path) -> Path:
     return folder
 
 
-def write_weights(folder: Path, settings: dict) -> Path:
+def write_weights(folder: Path, settings: dict, one_layer: bool = False) -> Path:
+    """With `one_layer`, all layers name the same bytes. That is quick to write, but transformers cannot read it."""
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "config.json").write_text(json.dumps(settings))
     config, path = ModelConfig.load(folder), folder / "model.safetensors"
     shapes = {"model.embed_tokens.weight": (config.vocab, config.width), "model.norm.weight": (config.width,)}
-    for layer in range(config.layers):
+    for layer in range(1 if one_layer else config.layers):
         shapes |= {f"{module_name(layer, name)}.weight": config.shape(name) for name in PROJECTIONS}
         shapes |= {f"model.layers.{layer}.{at}_layernorm.weight": (config.width,) for at in ("input", "post_attention")}
     index, filled = {}, 0
@@ -49,6 +55,8 @@ def write_weights(folder: Path, settings: dict) -> Path:
             "shape": shape,
             "data_offsets": [filled, filled := filled + 2 * math.prod(shape)],
         }
+    for layer in range(1, config.layers) if one_layer else ():
+        index |= {name.replace(".0.", f".{layer}."): index[name] for name in shapes}
     header, random = json.dumps(index).encode(), np.random.default_rng(0)
     with path.open("wb") as file:
         file.write(len(header).to_bytes(8, "little") + header)
