@@ -80,10 +80,10 @@ def _by_labels(labels_L: np.ndarray, counts_L: np.ndarray, favoured_CH: np.ndarr
     """
     directions_CH = favoured_CH / np.maximum(np.linalg.norm(favoured_CH, axis=1, keepdims=True), 1e-6)
     deviations_C1L = 8 * (directions_CH @ label_directions(labels_L).T)[:, None]
-    expected_CK1 = 8 * np.sqrt(0.9 * (1 - noisy_CK) / FAVOURITES_K)[..., None]
-    odds_CKL = np.exp(expected_CK1 * deviations_C1L - expected_CK1**2 / 2)
     seen, weights_L = (np.sum(counts_L > 1) - 1).clip(0.1) / max(1, len(counts_L) - 1), np.sqrt(counts_L)
-    shares_KL = np.minimum(0.85, FAVOURITES_K[:, None] * seen * weights_L / weights_L.sum())
+    places_KL = FAVOURITES_K[:, None] * seen * weights_L / weights_L.sum()
+    expected_CKL = 8 * np.sqrt(0.9 * (1 - noisy_CK) / FAVOURITES_K)[..., None] * places_KL.clip(min=1)
+    shares_KL, odds_CKL = places_KL.clip(max=0.85), np.exp(expected_CKL * deviations_C1L - expected_CKL**2 / 2)
     usual_CK, own_CK = (np.log1p(share * shares_KL * (odds_CKL - 1)).sum(axis=2) for share in (1, 0.1))
     own = np.clip(3 * np.mean(counts_L <= 2), *OWN_LABELS)
     return np.logaddexp(usual_CK + np.log(1 - own), own_CK + np.log(own))
