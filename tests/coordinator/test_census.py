@@ -12,7 +12,7 @@ from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from tests.coordinator.test_clustering import day_of, declare, tokens
-from tests.support.fleets import SKETCHER, Day, Fleet, noised
+from tests.support.fleets import SKETCHER, Day, Fleet, desks, noised
 from tests.support.servers import sums
 
 WORDS = "card cash lost late rate bill book flight hotel alarm song order status change cancel weather"
@@ -191,6 +191,16 @@ def test_other_labels_for_other_prompts_wait_or_found_a_cluster_of_their_own(cou
         (fleet := Fleet()).night({f"{seed}.{row}": [("sum", each) for each in sums(400, row)] for row in range(2)})
         day = labelled(["drying room", "claims desk", "spill bay"], count, Random(seed))
         assert fleet.night({f"desk{seed}": day}).trained == trained
+
+
+@pytest.mark.parametrize("tasks", [("sums", "desks"), ("desks", "sums")], ids=" then ".join)
+def test_a_devices_second_labelling_task_gets_its_own_cluster_in_99_draws_of_100(tasks):
+    first, second = ([(task, pair) for pair in {"sums": sums, "desks": desks}[task](300)] for task in tasks)
+    parted = 0
+    for seed in range(100):
+        (fleet := Fleet()).night({f"van{seed}": first})
+        parted += fleet.night({f"van{seed}": second}).trained == {(tasks[1], "c2"): 300}
+    assert parted >= 99
 
 
 def test_depots_of_a_task_with_so_many_labels_that_they_share_no_favourite_get_one_cluster():

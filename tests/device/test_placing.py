@@ -21,7 +21,7 @@ from fleettune.device.training import choosing, fingerprint, voting
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire.refusals import TryAgain
-from tests.support.fleets import ENCODER, SKETCHER
+from tests.support.fleets import ENCODER, SKETCHER, desks
 from tests.support.servers import running_servers, sums
 
 
@@ -94,13 +94,16 @@ async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_follo
         assert min(losses, key=losses.get) == f"c{1 + row % 2}"
 
 
-async def test_a_change_to_other_labels_in_mid_queue_waits_for_a_census_and_founds_their_cluster(tmp_path, monkeypatch):
-    monkeypatch.setattr(fingerprint, "SystemRandom", Mock(return_value=Random(0)))  # one draw in 12 hides the labels
-    desks = [(f"Box {n} arrived wet. Desk?", ("drying room", "claims desk", "spill bay")[n % 3]) for n in range(300)]
+@pytest.mark.parametrize("seed", range(3))
+async def test_a_change_to_other_labels_in_mid_queue_waits_for_a_census_and_founds_their_cluster(
+    tmp_path, monkeypatch, seed
+):
+    """test_census.py has a hundred draws of this, without servers."""
+    monkeypatch.setattr(fingerprint, "SystemRandom", Mock(return_value=Random(seed)))
     async with running_servers(tmp_path) as servers:
         await servers.start_all()
         assert await night(servers, van=sums(300)) == {"c1": 300}
-        assert await night(servers, van=sums(340) + desks) == {"c1": 40, "c2": 300}
+        assert await night(servers, van=sums(340) + desks(300)) == {"c1": 40, "c2": 300}
 
 
 async def test_a_device_ends_in_the_cluster_of_its_latest_work_though_earlier_work_waited_for_a_census(tmp_path):

@@ -46,6 +46,10 @@ def noised(examples: list, seed: int, model: Model = SMALL) -> bytes:
     return wire.encode(model.sketcher.total(examples, noise_D), len(examples))
 
 
+def desks(count: int) -> list[tuple[str, str]]:
+    return [(f"Box {n} arrived wet. Desk?", ("drying room", "claims desk", "spill bay")[n % 3]) for n in range(count)]
+
+
 def days_of(scenario: Scenario, tasks: dict[str, Task], night: int = 1) -> dict[str, Day]:
     days = {}
     for member in (Member(scenario, row) for row in range(scenario.devices)):

@@ -76,17 +76,20 @@ def _by_labels(labels_L: np.ndarray, counts_L: np.ndarray, favoured_CH: np.ndarr
     """C x K: the log-odds from which of a centre's favourite answers the run has too.
 
     To have one says much. To lack one says as much as the run has seen of its task's answers, which is little if
-    most of them occur once.
+    most of them occur once. Its answers are weighed one by one, as if each were a favourite by its own chance. That
+    would often leave none of them one, so the case of none is taken out, and weighed by what the run has not seen.
     """
     directions_CH = favoured_CH / np.maximum(np.linalg.norm(favoured_CH, axis=1, keepdims=True), 1e-6)
     deviations_C1L = 8 * (directions_CH @ label_directions(labels_L).T)[:, None]
+    expected_CK1 = 8 * np.sqrt(0.9 * (1 - noisy_CK) / FAVOURITES_K)[..., None]
+    odds_CKL = np.exp(expected_CK1 * deviations_C1L - expected_CK1**2 / 2)
     seen, weights_L = (np.sum(counts_L > 1) - 1).clip(0.1) / max(1, len(counts_L) - 1), np.sqrt(counts_L)
-    places_KL = FAVOURITES_K[:, None] * seen * weights_L / weights_L.sum()
-    expected_CKL = 8 * np.sqrt(0.9 * (1 - noisy_CK) / FAVOURITES_K)[..., None] * places_KL.clip(min=1)
-    shares_KL, odds_CKL = places_KL.clip(max=0.85), np.exp(expected_CKL * deviations_C1L - expected_CKL**2 / 2)
-    usual_CK, own_CK = (np.log1p(share * shares_KL * (odds_CKL - 1)).sum(axis=2) for share in (1, 0.1))
+    shares_KL = np.minimum(0.85, FAVOURITES_K[:, None] * seen * weights_L / weights_L.sum())
+    any_CK, own_CK = (np.log1p(share * shares_KL * (odds_CKL - 1)).sum(axis=2) for share in (1, 0.1))
+    none_K, unseen_K = np.log1p(-shares_KL).sum(axis=1), (1 - seen) ** FAVOURITES_K
+    some_CK = (np.exp(any_CK) - np.exp(none_K)).clip(0) / -np.expm1(none_K)
     own = np.clip(3 * np.mean(counts_L <= 2), *OWN_LABELS)
-    return np.logaddexp(usual_CK + np.log(1 - own), own_CK + np.log(own))
+    return np.log((1 - own) * (unseen_K + (1 - unseen_K) * some_CK) + own * np.exp(own_CK))
 
 
 def _by_repeats(labels_E: np.ndarray, favourites_2: np.ndarray, likelihoods_CK: np.ndarray) -> np.ndarray:
