@@ -20,18 +20,11 @@ from fleettune.model.prediction import decode_prediction
 from fleettune.model.replica import Replica
 from fleettune.model.server_half import Pass, ServerHalf
 from tests.support import models
-from tests.support.models import WHOLE_BLOCKS, random_adapter, random_examples
+from tests.support.models import LLAMA_3_ROPE, WHOLE_BLOCKS, random_adapter, random_examples
 from tests.support.passes import error
 from tests.support.reference import Reference, distance, padded, products
 
 EXACT, BOUND = Codec.EXACT, 2e-4
-LLAMA_3_ROPE = {
-    "rope_type": "llama3",
-    "factor": 8.0,
-    "low_freq_factor": 1.0,
-    "high_freq_factor": 4.0,
-    "original_max_position_embeddings": 64,
-}
 WINDOW = {"use_sliding_window": True, "sliding_window": 7}  # far shorter than the examples
 FAMILIES = {
     "mistral": {"model_type": "mistral", "sliding_window": 7},

@@ -21,6 +21,13 @@ TINY = {
     "pad_token_id": None,
     "tie_word_embeddings": True,
 }
+LLAMA_3_ROPE = {
+    "rope_type": "llama3",
+    "factor": 8.0,
+    "low_freq_factor": 1.0,
+    "high_freq_factor": 4.0,
+    "original_max_position_embeddings": 64,
+}
 WHOLE_BLOCKS = {"head_dim": 32, "intermediate_size": 128}
 """With these, its sizes suit the native kernels."""
 

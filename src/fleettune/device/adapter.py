@@ -4,8 +4,9 @@ import errno
 import json
 import logging
 import os
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -27,7 +28,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import Refused
+from fleettune.wire.refusals import Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
@@ -40,52 +41,62 @@ class Released(NamedTuple):
     version: int
 
 
-def fetch_adapter(state: Path | str, base: str | None = None, task: str = "") -> Released:
+def fetch_adapter(state: Path | str, base: str | None = None, task: str = "", gguf: bool = False) -> Released:
     """Fetches the released adapter for the device whose state folder this is, even while it trains.
 
     It waits for a coordinator as long as it takes. The device keeps the adapter that it has if the release is worse on
     its own held-back examples, or if no split server is up to measure that.
 
     `base` is where the application has the whole base model, for `AutoPeftModelForCausalLM` to find. Later downloads
-    name it too. `task` names a cluster other than the one that the device is in. This is the application's own
-    request, so the cap never refuses it, but it leaves the device that much less.
+    name it too. With `gguf`, this adapter and later ones also have an adapter.gguf, for llama.cpp. `task` names a
+    cluster other than the one that the device is in. This is the application's own request, so the cap never refuses
+    it, but it leaves the device that much less.
     """
-    state = Path(state)
-    if not (state / "model" / "config.json").exists():
-        raise UserError(f"No device has trained with {state} as its state folder: run `fleettune device` first.")
-    credentials = Credentials.load(state / "keys")
-    limits, folder = Limits(), AdapterFolder(state)
-    link = GrpcLink(credentials, limits.traffic)
-    try:
-        disk = Disk(state)
-        servers = Servers(link, (state / "coordinators").read_text().split(), credentials.name)
-        model, night = BaseModel(state / "model"), disk.notes.spending[0]
-        try:
-            with disk.erasing_if_revoked():
-                hello = servers.hello()
-                comparer = Comparer(servers, Measurer(link, model, disk, folder, limits, hello.token_limit), folder)
-                adapters = Adapters(servers, model.config, folder, limits, comparer, disk.notes.model)
-                released = adapters.fetch(
-                    task, lambda offer: disk.record_fetch(night, offer), disk.notes.highest_version
-                )
-                servers.say_holdings(folder.holdings(hello.era))
-        finally:
-            with suppress(OSError):  # an application that may only read the folder is still told what is there
-                folder.count_fetch(night, limits.spending[1])
+    with calling(state := Path(state)) as (servers, link, disk, limits):
+        model, folder = BaseModel(state / "model"), AdapterFolder(state)
+        if gguf:
+            folder.want_gguf()
+        hello = servers.hello()
+        comparer = Comparer(servers, Measurer(link, model, disk, folder, limits, hello.token_limit), folder)
+        adapters = Adapters(servers, model.config, folder, limits, comparer, disk.notes.model)
+        released = adapters.fetch(task, partial(disk.record_fetch, disk.notes.spending[0]), disk.notes.highest_version)
+        servers.say_holdings(folder.holdings(hello.era))
+        if gguf:
+            folder.mend_gguf(released.folder)
         if base:
             with folder.alone():
                 folder.note_base(released.folder, base)
                 _name_base(released.folder, base)
         return released
+
+
+@contextmanager
+def calling(state: Path) -> Iterator[tuple[Servers, GrpcLink, Disk, Limits]]:
+    """For the application's own calls, beside a device that may be running. They count against its cap."""
+    if not (state / "model" / "config.json").exists():
+        raise UserError(f"No device has trained with {state} as its state folder: run `fleettune device` first.")
+    credentials, limits = Credentials.load(state / "keys"), Limits()
+    link = GrpcLink(credentials, limits.traffic)
+    try:
+        disk = Disk(state)
+        servers = Servers(link, (state / "coordinators").read_text().split(), credentials.name)
+        try:
+            with disk.erasing_if_revoked():
+                yield servers, link, disk, limits
+        finally:
+            with suppress(OSError):  # an application that may only read the folder is still told what is there
+                AdapterFolder(state).count_fetch(disk.notes.spending[0], limits.spending[1])
     except OSError as error:
         raise UserError(
             f"Cannot use {error.filename or state} ({error.strerror}): make room or allow access."
         ) from None
     except Refused as refusal:
         raise UserError(f"The cluster refused {credentials.name}: {refusal.why}.") from None
+    except TryAgain as error:
+        raise UserError(f"The model's download failed ({error}): try again.") from None
     finally:
         link.hang_up()
-        give_to_the_device(state, "adapters", "history.jsonl")
+        give_to_the_device(state, "adapters", "history.jsonl", "model")
 
 
 OnOffer = Callable[[pb.AdapterReply], None]

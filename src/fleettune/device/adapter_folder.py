@@ -18,14 +18,16 @@ from typing import NamedTuple
 
 from fleettune.device.download import sha256_of
 from fleettune.device.servers import Servers
-from fleettune.device.state_folder import give_to_the_device
+from fleettune.device.state_folder import give_to_the_device, require_room
 from fleettune.errors import UserError
+from fleettune.model.config import ModelConfig
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file, sync_folder_of
 
 log = logging.getLogger(__name__)
 
 FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE = "release.json", "adapter_config.json", "adapter_model.safetensors"
+GGUF_FILE, _GGUF_HASH_FILE = "adapter.gguf", "adapter.gguf.sha256"
 CLUSTER_NAME = re.compile("c[0-9]{1,9}")
 MOST_HOLDINGS = 32
 """So many fit in one request to a coordinator."""
@@ -83,6 +85,8 @@ class Memo:
     """By cluster."""
     tasks: list[str] = field(default_factory=list)
     """Those that the application named for its latest examples."""
+    told: dict[str, str] = field(default_factory=dict)
+    """The `file_sha256` of which the application was last told, by the name of the link."""
 
 
 def is_withdrawn(servers: Servers, cluster: str, facts: Facts) -> bool:
@@ -97,6 +101,38 @@ class AdapterFolder:
         self._spent = self._copies / "fleettune-fetched.bytes"
         self._base = self._copies / "fleettune-base.json"
         self._memo = self._copies / "fleettune-memo-1.json"
+        self._wants_gguf = self._copies / "fleettune-wants-gguf"
+
+    def links(self) -> dict[Path, Facts]:
+        """Those that lead to an adapter, with the one in use first."""
+        return {link: facts for link in (self.in_use, *map(self.link_of, self._own())) if (facts := Facts.read(link))}
+
+    def want_gguf(self) -> None:
+        """From now on, each adapter that any process checks or puts in use is also kept as GGUF."""
+        with self.alone():
+            self._wants_gguf.touch()
+
+    def mend_gguf(self, link: Path) -> None:
+        if Facts.read(link) and self._lacks_gguf(link):
+            with self.alone():
+                self._write_gguf(link)
+
+    def _lacks_gguf(self, folder: Path) -> bool:
+        """Whether the file is wanted, and is missing or differs from the hash beside it."""
+        try:
+            if self._wants_gguf.exists():
+                return (folder / _GGUF_HASH_FILE).read_bytes() != sha256_of(folder / GGUF_FILE).hex().encode()
+        except OSError:
+            return True
+        return False
+
+    def _write_gguf(self, folder: Path) -> None:
+        """Call `alone`."""
+        from fleettune.model.gguf_export import export_gguf  # its library takes memory that other devices can use
+
+        require_room(folder, (folder / WEIGHTS_FILE).stat().st_size, spare=0)
+        export_gguf(folder, ModelConfig.load(self._copies.with_name("model")), folder / GGUF_FILE)
+        replace_file(folder / _GGUF_HASH_FILE, sha256_of(folder / GGUF_FILE).hex().encode())
 
     def link_of(self, cluster: str) -> Path:
         """The name is a server's word, so it is checked before it becomes a path."""
@@ -120,6 +156,8 @@ class AdapterFolder:
     def put_in_use(self, offer: pb.AdapterReply) -> None:
         """Call `alone`, once the weights are in their place."""
         link, place = self.link_of(offer.cluster), self.place_for(offer)
+        if self._lacks_gguf(place):
+            self._write_gguf(place)
         kept = Facts.read(place)
         Facts.of(offer, kept.file_sha256 if kept else sha256_of(place / WEIGHTS_FILE).hex()).write(place)
         if link.resolve() != place.resolve():
@@ -215,7 +253,10 @@ class AdapterFolder:
                 log.warning("Version %d of %s is withdrawn by a restore or a new model.", facts.version, cluster)
 
     def drop_damaged(self) -> None:
-        """Deletes the adapters that are no longer as they were written, so that they are fetched again."""
+        """Deletes the adapters that are no longer as they were written, so that they are fetched again.
+
+        A GGUF file is made again from the sound weights beside it.
+        """
         for cluster, paths in self._own().items():
             for path in filter(_is_damaged, paths):
                 with self.alone():
@@ -229,6 +270,10 @@ class AdapterFolder:
                     else:
                         remove(path)
                 log.warning("The adapter in %s was damaged, and is deleted. Check this disk.", path)
+            try:
+                self.mend_gguf(self.link_of(cluster))
+            except OSError as error:
+                log.warning("The %s of %s is not written yet: %s", GGUF_FILE, cluster, error)
 
     def spent_by_fetch(self, round: int) -> int:
         """The bytes of the application's own fetches since that round opened."""
@@ -290,7 +335,7 @@ def _is_own(link: Path) -> bool:
     if link.is_symlink():
         target = link.readlink()
         return not target.is_absolute() and bool(CLUSTER_NAME.match(target.name))
-    return link.is_dir() and {path.name for path in link.iterdir()} == _FILES
+    return link.is_dir() and {path.name for path in link.iterdir() if GGUF_FILE not in path.name} == _FILES
 
 
 def _point(link: Path, target: Path) -> None:

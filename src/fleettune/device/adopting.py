@@ -5,6 +5,7 @@ from pathlib import Path
 
 from fleettune.device.adapter import Adapters
 from fleettune.device.adapter_folder import AdapterFolder
+from fleettune.device.announcing import Announcer, OnRelease
 from fleettune.device.comparing import Comparer
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
@@ -20,11 +21,21 @@ LONGEST_REST_S = 60.0
 
 class Adopting:
     def __init__(
-        self, servers: Servers, link: Link, disk: Disk, folder: Path, limits: Limits, *, measures: bool, fetches: bool
+        self,
+        servers: Servers,
+        link: Link,
+        disk: Disk,
+        folder: Path,
+        limits: Limits,
+        *,
+        measures: bool,
+        fetches: bool,
+        on_release: OnRelease | None = None,
     ) -> None:
         self._servers, self._link, self._disk, self._limits = servers, link, disk, limits
         self._folder = AdapterFolder(folder)
         self._measures, self._fetches = measures, fetches
+        self._announcer = Announcer(self._folder, on_release) if on_release else None
         self.subscription = Subscription(servers, disk, folder, limits)
         self.most_held_back = 0
         """How many examples the device may hold back in this round."""
@@ -81,6 +92,8 @@ class Adopting:
         comparer = Comparer(self._servers, self._measurer(base, hello.token_limit), self._folder)
         adapters = Adapters(self._servers, base.config, self._folder, self._limits, comparer, self._disk.notes.model)
         self.subscription.fetch(hello, adapters)
+        if self._announcer:
+            self._announcer.tell()
 
     def _measurer(self, base: BaseModel, token_limit: int) -> Measurer:
         return Measurer(self._link, base, self._disk, self._folder, self._limits, token_limit)

@@ -10,13 +10,17 @@ import time
 from collections import Counter
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import click
 
 from fleettune.device.field_option import field_option
 from fleettune.errors import UserError
+from fleettune.hooks import run_hook
 from fleettune.model.fields import Fields
+
+if TYPE_CHECKING:
+    from fleettune.device.adapter import Released
 
 _COUNT = click.IntRange(min=1)
 _UNFINISHED = {"waiting", "skipped", "unsure", "parked"}
@@ -50,6 +54,11 @@ finder_option = click.option(
 )
 
 
+# Lets llama.cpp load the adapter. Off, since it doubles each adapter on the disk. Give it if the application runs on
+# llama.cpp (journal/answers-on-the-device.md).
+_gguf_option = click.option(
+    "--gguf", is_flag=True, help="From now on, also keep each adapter as adapter.gguf, for llama.cpp's --lora."
+)
 _queue_mb_option = click.option(
     "--queue-mb", type=_COUNT, default=1024, show_default=True, metavar="MB", help="The most disk for the queue."
 )
@@ -124,6 +133,13 @@ _queue_mb_option = click.option(
     help="Train the files that match, such as chat='chat-*.jsonl', in the task that the operator has given this name. "
     "Repeat it for more.  [default: by what their examples are like]",
 )
+@_gguf_option
+@click.option(
+    "--on-release",
+    metavar="COMMAND",
+    help="A shell command to run once a new adapter is in place. It is given FLEETTUNE_ADAPTER, which is the folder, "
+    "FLEETTUNE_TASK and FLEETTUNE_VERSION.",
+)
 @click.option("--kind", default="device", show_default=True, help="A label for reports, such as scanner.")
 @click.option("--nights", type=_COUNT, metavar="N", help="End after this many rounds.  [default: never]")
 # Trains examples that would wait for ever. Its gain was not measured. Off, since it may train some twice. Give it once,
@@ -143,6 +159,8 @@ def device(
     replace: tuple[str, ...],
     finders: list[Any],
     tasks: tuple[str, ...],
+    gguf: bool,
+    on_release: str | None,
     kind: str,
     nights: int | None,
     retrain_unsure: bool,
@@ -170,6 +188,8 @@ def device(
         files=files,
         fields=fields,
         queue_mb=queue_mb,
+        gguf=gguf,
+        on_release=partial(_run_on_release, on_release) if on_release else None,
     )
     trainer, said = None, ""
     while trainer is None:
@@ -193,6 +213,10 @@ def device(
             trainer.retrain_unsure()
         named = (each.partition("=") for each in tasks)
         trainer.train_nightly(data, nights, {pattern or "*": name for name, _, pattern in named}, inbox)
+
+
+def _run_on_release(command: str, released: "Released") -> None:
+    run_hook(command, adapter=released.folder, task=released.cluster, version=released.version)
 
 
 def _reason_in(path: Path) -> str | bool:
@@ -220,12 +244,13 @@ _state_option = click.option(
     metavar="TEXT",
     help="Where this device has the whole base model, for AutoPeftModelForCausalLM to find.",
 )
+@_gguf_option
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
-def fetch(state: Path, task: str, base: str | None, as_json: bool) -> None:
+def fetch(state: Path, task: str, base: str | None, gguf: bool, as_json: bool) -> None:
     """Download the released adapter now, as a PEFT folder. `fleettune device` does so by itself, in its own time."""
     from fleettune.device.adapter import fetch_adapter
 
-    folder, cluster, version = fetch_adapter(state, base, task)
+    folder, cluster, version = fetch_adapter(state, base, task, gguf=gguf)
     facts = {"cluster": cluster, "version": version, "folder": str(folder)}
     what = (
         f"Version {version} of {cluster}" if version else f"{cluster} has no release, so an adapter that does nothing"

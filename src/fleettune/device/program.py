@@ -10,6 +10,7 @@ from pathlib import Path
 
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.adopting import Adopting
+from fleettune.device.announcing import OnRelease
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
@@ -60,6 +61,7 @@ class Device:
         waits_at_cap: bool = False,
         files: Files = "append",
         inbox: Inbox | None = None,
+        on_release: OnRelease | None = None,
     ) -> None:
         """It trains its queue, and what is new in the `sources` of a round. `memory_bytes` is what training may use.
 
@@ -82,7 +84,14 @@ class Device:
         self._link, self._is_of_a_depot = link, depot_of(credentials.name) != credentials.name
         self._on_progress = on_progress
         self._adopting = Adopting(
-            self._servers, link, self._disk, folder, self._limits, measures=measures, fetches=fetches
+            self._servers,
+            link,
+            self._disk,
+            folder,
+            self._limits,
+            measures=measures,
+            fetches=fetches,
+            on_release=on_release,
         )
         self._legs = Legs(self._servers, link, self._disk, self._limits, self._adopting.subscription)
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")

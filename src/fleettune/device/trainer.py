@@ -12,6 +12,8 @@ from pathlib import Path
 from threading import Lock
 from typing import Any, Self, get_args
 
+from fleettune.device.adapter_folder import AdapterFolder
+from fleettune.device.announcing import OnRelease
 from fleettune.device.disk import Disk, forget_examples
 from fleettune.device.examples.backlog import Progress
 from fleettune.device.examples.database import Files
@@ -54,6 +56,8 @@ class Trainer:
         files: Files = "append",
         fields: Mapping[str, str] | Fields | None = None,
         queue_mb: float = MOST_MB,
+        gguf: bool = False,
+        on_release: OnRelease | None = None,
     ) -> None:
         """`folder` is the device's own, for its key, its layers and its notes. `token` is needed the first time.
 
@@ -68,6 +72,9 @@ class Trainer:
 
         `files` says what the application does with followed files and with `train`'s lists: "append" to them, "replace"
         them with new data, or keep each line "unique". `fields` says where a line has its prompt, label and so on.
+
+        With `gguf`, each adapter also has an adapter.gguf, for llama.cpp. `on_release` is called in the training thread
+        with a `Released`, once other weights are in place. If it raises, it is called again in the next round.
         """
         if files not in get_args(Files):
             raise UserError(f"There is no way with files named {files!r}: choose from {', '.join(get_args(Files))}.")
@@ -76,7 +83,7 @@ class Trainer:
         self._inbox: Inbox | None = None
         self._replace = [replace] if isinstance(replace, str) else list(replace)
         Replacer(self._replace)  # a mistake is reported now, and not in the night
-        self._on_progress, self._in_use = on_progress, Lock()
+        self._on_progress, self._on_release, self._in_use = on_progress, on_release, Lock()
         self.progress = Progress(0, 0)
         """The latest, over all the sources that the device last read."""
         self._folder, self._kind = Path(folder), kind
@@ -88,6 +95,8 @@ class Trainer:
             try:
                 stack.enter_context(claim(self._folder))
                 Disk(self._folder).prepare()
+                if gguf:
+                    AdapterFolder(self._folder).want_gguf()
                 self._credentials = self._identify(Path(data) if data else None)
                 self._coordinators = (self._folder / "coordinators").read_text().split()
             except OSError as error:
@@ -227,7 +236,7 @@ class Trainer:
             device = Device(
                 self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind,
                 link, self._limits, measures, self._replace, self._report, waits_at_cap=waits_at_cap,
-                files=self._files, inbox=self._inbox,
+                files=self._files, inbox=self._inbox, on_release=self._on_release,
             )  # fmt: skip
             return device.night(after), device
         except OSError as error:

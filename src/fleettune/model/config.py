@@ -29,6 +29,7 @@ class ModelConfig:
     head_dim: int
     vocab: int
     eos_id: int
+    family: str = "llama"  # a key of ARCHITECTURES
     tied_head: bool = True
     biased: tuple[str, ...] = ()  # the projections that have a bias
     norm_epsilon: float = 1e-6
@@ -104,6 +105,7 @@ def _parse(settings: dict[str, Any]) -> ModelConfig:
         head_dim=int(settings.get("head_dim") or width // heads),
         vocab=int(settings["vocab_size"]),
         eos_id=int(eos[0] if isinstance(eos, list) else eos),
+        family=settings["model_type"],
         tied_head=bool(settings.get("tie_word_embeddings", False)),
         norm_epsilon=float(settings.get("rms_norm_eps", 1e-6)),
     )

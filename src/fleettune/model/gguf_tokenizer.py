@@ -1,16 +1,26 @@
-"""A GGUF file's vocabulary as a Hugging Face tokenizer, with its special tokens and chat template."""
+"""A GGUF file's vocabulary as a Hugging Face tokenizer, with its special tokens and chat template, and the reverse."""
 
 import json
+import re
 from pathlib import Path
 from typing import Any
 
-from gguf import TokenType
+from gguf import GGUFWriter, TokenType
 from tokenizers import AddedToken, Tokenizer, decoders, models, normalizers, pre_tokenizers, processors
 
-from fleettune.model.tokenizer_settings import SPACE, words_pattern
+from fleettune.errors import UserError
+from fleettune.model.config import ModelConfig
+from fleettune.model.tokenizer_settings import SPACE, open_tokenizer, words_pattern
+from fleettune.model.tokens import Encoder
 
 KINDS = {("gpt2", "smollm"), ("gpt2", "gpt-2"), ("gpt2", "llama-bpe"), ("llama", "default")}
 """The pairs of `tokenizer.ggml.model` and `tokenizer.ggml.pre` that are known."""
+_FIRST_CUTS: dict[str, list[pre_tokenizers.PreTokenizer]] = {
+    "gpt-2": [],
+    "smollm": [pre_tokenizers.Digits(individual_digits=True)],
+    "llama-bpe": [pre_tokenizers.Split(words_pattern(digits="{1,3}"), "isolated")],
+    "qwen2": [pre_tokenizers.Split(words_pattern(digits=""), "isolated")],
+}
 
 
 def save_tokenizer(fields: dict[str, Any], folder: Path) -> None:
@@ -30,17 +40,59 @@ def save_tokenizer(fields: dict[str, Any], folder: Path) -> None:
     (folder / "tokenizer_config.json").write_text(json.dumps(settings, indent=2))
 
 
+def add_tokenizer(writer: GGUFWriter, folder: Path, config: ModelConfig) -> None:
+    tokenizer, settings = open_tokenizer(folder)
+    stored, added = json.loads(tokenizer.to_str()), tokenizer.get_added_tokens_decoder()
+    tokens = [tokenizer.id_to_token(index) for index in range(config.vocab)]
+    kinds = [TokenType.NORMAL if token else TokenType.UNUSED for token in tokens]
+    if stored["model"].get("byte_fallback") and "merges" in stored["model"]:
+        ranks = {"".join(pair): rank for rank, pair in reversed(list(enumerate(stored["model"]["merges"])))}
+        is_byte = [re.fullmatch("<0x[0-9A-F]{2}>", token or "") for token in tokens]
+        kinds = [TokenType.BYTE if is_byte[index] else kind for index, kind in enumerate(kinds)]
+        writer.add_tokenizer_model("llama")
+        writer.add_token_scores([-float(ranks.get(token or "", len(stored["model"]["merges"]))) for token in tokens])
+        writer.add_add_space_prefix(SPACE in tokenizer.encode("a", add_special_tokens=False).tokens[0])
+    else:
+        writer.add_tokenizer_model("gpt2")
+        writer.add_tokenizer_pre(_way_of_cutting(tokenizer, folder))
+        writer.add_token_merges([" ".join(pair) for pair in stored["model"]["merges"]])
+    for index in added.keys() & range(config.vocab):
+        tokens[index] = added[index].content if added[index].special else added[index].content.replace(SPACE, " ")
+        kinds[index] = TokenType.CONTROL if added[index].special else TokenType.USER_DEFINED
+    writer.add_token_list([token or f"[PAD{index}]" for index, token in enumerate(tokens)])
+    writer.add_token_types(kinds)
+    encoder = Encoder(folder)
+    start_ids = encoder.pair_start_ids or [tokenizer.token_to_id(settings.get("bos_token", "")) or 0]
+    writer.add_add_bos_token(bool(encoder.pair_start_ids))
+    writer.add_bos_token_id(start_ids[0])
+    named_end = tokenizer.token_to_id(settings.get("eos_token", ""))  # which a template writes
+    writer.add_eos_token_id(config.eos_id if named_end is None else named_end)
+    writer.add_eot_token_id(max(encoder.end_ids()))
+    writer.add_eom_token_id(min(encoder.end_ids()))
+    if encoder.chat:
+        writer.add_chat_template(settings["chat_template"])
+
+
+def _way_of_cutting(tokenizer: Tokenizer, folder: Path) -> str:
+    """llama.cpp has a name for each way to cut a text into words, and the file cannot describe another."""
+    text = "It'S  12345 _a\n\n b,\t(é)'ll?\r\n中文 \n"
+    words = tokenizer.pre_tokenizer and tokenizer.pre_tokenizer.pre_tokenize_str(text)
+    for name in _FIRST_CUTS if isinstance(tokenizer.model, models.BPE) else ():
+        if _cutter(name).pre_tokenize_str(text) == words:
+            return name
+    raise UserError(f"The tokenizer in {folder} is an unusual one: use llama.cpp's convert_hf_to_gguf.py.")
+
+
+def _cutter(name: str) -> pre_tokenizers.PreTokenizer:
+    as_bytes = pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=name in ("gpt-2", "smollm"))
+    return pre_tokenizers.Sequence([*_FIRST_CUTS[name], as_bytes])
+
+
 def _byte_level(own: dict[str, Any]) -> Tokenizer:
     merges = [tuple(merge.split(" ")) for merge in own["merges"]]
     ids, is_llama_3 = {token: index for index, token in enumerate(own["tokens"])}, own["pre"] == "llama-bpe"
     tokenizer = Tokenizer(models.BPE(ids, merges, ignore_merges=is_llama_3))
-    first_cuts: dict[str, list[pre_tokenizers.PreTokenizer]] = {
-        "gpt-2": [],
-        "smollm": [pre_tokenizers.Digits(individual_digits=True)],
-        "llama-bpe": [pre_tokenizers.Split(words_pattern(digits="{1,3}"), "isolated")],
-    }
-    as_bytes = pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=not is_llama_3)
-    tokenizer.pre_tokenizer = pre_tokenizers.Sequence([*first_cuts[own["pre"]], as_bytes])
+    tokenizer.pre_tokenizer = _cutter(own["pre"])
     tokenizer.add_tokens([AddedToken(token, normalized=False) for token in _of_kind(own, TokenType.USER_DEFINED)])
     tokenizer.decoder = decoders.ByteLevel()
     return tokenizer

@@ -25,7 +25,7 @@ from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Refused, TryAgain
 from tests.support.servers import sums
-from tests.support.site import running_site, until
+from tests.support.site import Site, running_site, until
 
 BARE = """
 import sys
@@ -33,7 +33,7 @@ import sys
 class OnlyWhatADeviceInstalls:
     def find_spec(self, name, path=None, target=None):
         allowed = "fleettune click cryptography _cffi_backend numpy google tokenizers typing_extensions".split()
-        allowed += ["hpack", "jinja2", "markupsafe", "safetensors"]
+        allowed += ["hpack", "jinja2", "markupsafe", "safetensors", "gguf", "yaml"]
         if name.partition(".")[0] not in {*allowed, *sys.stdlib_module_names}:
             raise ModuleNotFoundError(name, name=name)
 
@@ -295,3 +295,22 @@ def test_every_metric_in_the_alerts_and_the_reference_is_served(site):
     table = (root / "docs/reference.md").read_text().partition("| From | Metrics |")[2].partition("\n\n")[0]
     assert set(re.findall(r"`(\w+)`", table)) == served
     assert set(re.findall(r"fleettune_(\w+?)(?:_count)?\b", (root / "deploy/alerts.yml").read_text())) <= served
+
+
+def test_a_device_with_only_its_own_dependencies_keeps_a_gguf_tells_the_application_and_answers(tmp_path):
+    bare = Site(tmp_path, [sys.executable, "-c", BARE])
+    with running_site(tmp_path) as site:
+        site.write("van/day.jsonl", 60)
+        hook = 'head -c 4 "$FLEETTUNE_ADAPTER/adapter.gguf" >> told; echo " $FLEETTUNE_TASK $FLEETTUNE_VERSION" >> told'
+        site.device("van", "--gguf", "--on-release", hook, command=bare.command)
+        assert "has no adapter" in bare.run("ask", "--state", "van/.fleettune", "1 + 1", code=1)
+        site.run("open", "--wait")
+        version = bare.json("fetch", "--state", "van/.fleettune")["version"]
+        until(lambda: (told := tmp_path / "told").exists() and told.read_text() == f"GGUF c1 {version}\n")
+        assert site.run("ask", "c1", "1 + 1") == bare.run("ask", "--state", "van/.fleettune", "1 + 1")
+        site.write("van/day.jsonl", 20)
+        assert "20 examples saved" in site.run("open", "--wait")
+        bare.run("fetch", "--state", "van/.fleettune")
+        answer = site.run("ask", "c1", "1 + 1")
+        site.stop("up")
+        assert bare.run("ask", "c1", "1 + 1", "--state", "van/.fleettune") == answer != ""

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shlex
 import signal
 import subprocess
 import sys
@@ -12,6 +13,7 @@ import psutil
 import pytest
 
 from fleettune.lab.emulator.sizing import free_ports
+from tests.support import llama_cpp
 from tests.support.hub import smollm2
 
 TUTORIAL = Path(__file__).parents[3] / "docs" / "tutorial.md"
@@ -28,7 +30,7 @@ def is_a_device_of(process: psutil.Process, group: int) -> bool:
 
 
 @pytest.mark.slow
-def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path):
+def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path, monkeypatch):
     smollm2()
     with free_ports() as port, (tmp_path / "output").open("w") as output:
         script = blocks(TUTORIAL.read_text(), "bash").replace("--port 7400", f"--port {port}")
@@ -49,6 +51,7 @@ def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path):
     assert said.count("392 examples saved, 8 held back to measure with, and 0 left") == 3
     assert "of c1 is released: its loss on 24 held-back examples" in said
     assert "of damage is in anna/adapter." in said
+    assert {"repacking line", "drying room"} <= set(said.splitlines())
     base_loss, loss = (float(re.findall(rf"([\d.]+)  {what}", said)[-1]) for what in ("the base model", "version"))
     assert loss < base_loss / 10
 
@@ -56,3 +59,6 @@ def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path):
     names = {"adapter_folder": adapter, "prompt": "The big bag arrived torn. Send it to?"}
     exec(blocks((adapter / "README.md").read_text(), "python"), names)
     assert names["answer"] == "repacking line"
+
+    monkeypatch.chdir(adapter.parent)
+    assert "express van [end of text]" in llama_cpp.run(*shlex.split(blocks(TUTORIAL.read_text(), "shell")))

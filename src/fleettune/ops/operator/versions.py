@@ -14,7 +14,7 @@ from fleettune.model import hub
 from fleettune.model.adapter import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.export import export_peft
-from fleettune.model.gguf_adapter import export_gguf
+from fleettune.model.gguf_export import export_gguf
 from fleettune.model.marking import Marker
 from fleettune.model.parts import identity_of
 from fleettune.model.tokens import Encoder
@@ -147,7 +147,7 @@ async def export(
     try:
         export_peft(adapter, base.config, folder, base_name or hub.name_of(base.folder) or str(base.folder.resolve()))
         if with_gguf:
-            export_gguf(adapter, base, folder / "adapter.gguf")
+            export_gguf(folder, base.config, folder / "adapter.gguf")
         (folder / "generation_config.json").write_text(json.dumps({"eos_token_id": end_ids}) + "\n")
         (folder / "README.md").write_text(_model_card(deployment, state, base, kept))
     except OSError as error:
@@ -158,7 +158,7 @@ async def ask(
     deployment: Deployment, store: Store, state: State, kept: KeptVersion, question: str, most_tokens: int, plain: bool
 ) -> str:
     base = base_of(deployment, state)
-    model = Marker(base, await read(deployment, store, base, kept.version))
+    model = Marker.for_sets(base, await read(deployment, store, base, kept.version))
     encoder = Encoder(base.folder, bare_pairs=state.bare_pairs)
     return encoder.decode(
         await asyncio.to_thread(model.answer, encoder.prompt(question, plain), most_tokens, encoder.end_ids())

@@ -1,6 +1,7 @@
 """The commands for clusters' adapters. A TASK is a cluster of devices: c1, or the name that it was given."""
 
 import json
+import logging
 import math
 import os
 from collections import Counter
@@ -170,6 +171,25 @@ def export(
 
 
 @click.command()
+@click.argument("file", type=PATH)
+@deployment_option
+def export_base(file: Path, deployment_file: Path) -> None:
+    """Write the deployment's base model as a new GGUF FILE in 16 bits, for llama.cpp's --model."""
+    from fleettune.model import gguf_export
+    from fleettune.model.base import BaseModel, check_whole
+    from fleettune.ops.launch.deployment import Deployment
+
+    if file.exists():
+        raise UserError(f"{file} is in the way: remove it, or name a new file.")
+    check_whole(folder := Deployment.load(deployment_file).model_folder)
+    try:
+        gguf_export.export_base(BaseModel(folder), file)
+    except OSError as error:
+        raise UserError(f"Cannot write {file} ({error.strerror or error}): make room, or name another.") from None
+    click.echo(f"The base model is in {file}.")
+
+
+@click.command()
 @click.argument("task")
 @click.argument("version", type=int)
 @deployment_option
@@ -210,16 +230,36 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
 
 
 @click.command()
-@click.argument("task")
+@click.argument("tasks", nargs=-1, metavar="TASK")
 @click.argument("question")
+@click.option("--state", type=PATH, help="On a device: its state folder. Without a TASK, the adapter in use answers.")
 @_version_option
 @click.option("--tokens", type=click.IntRange(min=1), default=100, show_default=True, help="The longest answer.")
 # Asks as plain examples were trained. No gain was measured, and it has no journal entry. Off, since conversations are
 # trained with the template. Give it for a task of prompts and completions.
 @click.option("--plain", is_flag=True, help="Without the chat template, for plain prompts and completions.")
 @deployment_option
-def ask(task: str, question: str, number: int | None, tokens: int, plain: bool, deployment_file: Path) -> None:
+def ask(
+    tasks: tuple[str, ...],
+    question: str,
+    state: Path | None,
+    number: int | None,
+    tokens: int,
+    plain: bool,
+    deployment_file: Path,
+) -> None:
     """Print the released adapter's answer to a QUESTION, worked out on this machine."""
+    if len(tasks) > 1 or not ((task := "".join(tasks)) or state):
+        raise UserError('Give a task, and then the question in quotes: fleettune ask damage "Is it wet?"')
+    if state:
+        from fleettune.device import asking
+
+        if number is not None:
+            raise UserError("A device has one version of each task: leave out --version.")
+        logging.basicConfig(level=logging.INFO, format="%(message)s")
+        return click.echo(asking.ask(state, question, task, most_tokens=tokens, plain=plain))
+    if not deployment_file.exists():
+        raise UserError(f"There is no {deployment_file}: give --cluster FILE, or on a device --state FOLDER.")
     from fleettune.ops.operator import session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str:

@@ -11,7 +11,6 @@ import click
 
 from fleettune.device.commands import finder_option, replace_option
 from fleettune.device.field_option import field_option
-from fleettune.errors import UserError
 from fleettune.model.fields import Fields
 
 
@@ -60,6 +59,8 @@ def check(
     from fleettune.device.examples.replacing import Replacer
     from fleettune.device.examples.sources import files_in, folder_sources, is_data_file
     from fleettune.model.base import SMALL_MODEL, default_limit
+    from fleettune.model.gguf import as_folder
+    from fleettune.model.hub import folder_of
     from fleettune.model.tokens import Encoder
 
     if deployment_file or Path("cluster.toml").exists():
@@ -71,7 +72,8 @@ def check(
     downloaded = path / ".fleettune" / "model"
     model = model or (downloaded if (downloaded / "tokenizer.json").exists() else SMALL_MODEL)
     with tempfile.TemporaryDirectory() as scratch:
-        encoder = Encoder(_as_folder(model, Path(scratch)), token_limit or default_limit(model))
+        folder = as_folder(folder_of(model, weights=False), Path(scratch))
+        encoder = Encoder(folder, token_limit or default_limit(model))
     preview = Preview(encoder, Replacer([*replace, *finders], os.urandom(32)), show)
     for source in folder_sources(path) if path.is_dir() else ():
         if is_table(path / source.name):
@@ -93,17 +95,3 @@ def check(
             more = f" and {len(passed_over) - 5:,} more" if len(passed_over) > 5 else ""
             click.echo(f"Not read, since they are not .jsonl or .json files: {', '.join(passed_over[:5])}{more}.")
     raise SystemExit(int(not preview.is_sound))
-
-
-def _as_folder(model: Path, scratch: Path) -> Path:
-    from fleettune.model.hub import folder_of
-
-    if (model := folder_of(model, weights=False)).is_dir():
-        return model
-    if not model.exists():
-        raise UserError(f"There is no {model}: give a folder, a .gguf file or OWNER/NAME.")
-    try:
-        from fleettune.model.gguf import as_folder
-    except ModuleNotFoundError:
-        raise UserError("Reading a .gguf file needs more packages: pip install 'fleettune[server]'.") from None
-    return as_folder(model, scratch)

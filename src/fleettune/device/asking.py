@@ -1,0 +1,29 @@
+"""Answers a question on the device, with an adapter that it has fetched."""
+
+from pathlib import Path
+
+from fleettune.device.adapter import calling
+from fleettune.device.adapter_folder import AdapterFolder
+from fleettune.device.download import Download
+from fleettune.errors import UserError
+from fleettune.model.base import BaseModel
+from fleettune.model.export import import_peft
+from fleettune.model.marking import Marker
+from fleettune.model.tokens import Encoder
+
+
+def ask(state: Path | str, question: str, task: str = "", most_tokens: int = 100, plain: bool = False) -> str:
+    """The greedy answer of the adapter in use, or of that task's. The question stays on the device.
+
+    The first call downloads the layers that training does not need. Later ones need no network.
+    """
+    folder = AdapterFolder(state := Path(state))
+    links = [link for link, facts in folder.links().items() if task in (facts.cluster, link.name)]
+    if not (links := links if task else [folder.in_use] * folder.in_use.exists()):
+        raise UserError(f"{state} has no adapter{f' of {task}' * bool(task)}: run `fleettune fetch`.")
+    base = BaseModel(state / "model")
+    if len(list(base.folder.glob("layer-*.safetensors"))) < base.config.layers:
+        with calling(state) as (servers, _, disk, _):
+            base = Download(servers, base.folder).complete(base.config.layers, disk.notes.model)
+    encoder, model = Encoder(base.folder), Marker.for_sets(base, import_peft(links[0].resolve(), base.config))
+    return encoder.decode(model.answer(encoder.prompt(question, plain), most_tokens, encoder.end_ids()))

@@ -1,0 +1,120 @@
+"""The GGUF files that llama.cpp loads: an adapter for `--lora`, and its base model for `--model`."""
+
+import json
+import logging
+import math
+import os
+import re
+from collections.abc import Mapping
+from contextlib import closing
+from itertools import chain
+from pathlib import Path
+
+import gguf
+import numpy as np
+
+from fleettune.model.base import BaseModel
+from fleettune.model.config import ModelConfig
+from fleettune.model.gguf_tokenizer import add_tokenizer
+from fleettune.model.rope import Rope
+from fleettune.model.weights import Weight, read_index, widen
+
+logging.getLogger("gguf").setLevel(logging.WARNING)  # or it tells a device's log of each draft
+
+ARCHITECTURES = {
+    "llama": gguf.MODEL_ARCH.LLAMA,
+    "mistral": gguf.MODEL_ARCH.LLAMA,
+    "smollm3": gguf.MODEL_ARCH.SMOLLM3,
+    "qwen2": gguf.MODEL_ARCH.QWEN2,
+    "qwen3": gguf.MODEL_ARCH.QWEN3,
+    "gemma3_text": gguf.MODEL_ARCH.GEMMA3,
+}
+"""The names that llama.cpp gives to the families."""
+_ROTATING_NEIGHBOURS = gguf.MODEL_ARCH.LLAMA, gguf.MODEL_ARCH.SMOLLM3
+"""Families in which llama.cpp rotates neighbouring rows of a head together, and transformers its two halves."""
+
+
+def export_gguf(folder: Path, config: ModelConfig, path: Path) -> None:
+    """Converts a folder that `export_peft` wrote. The file states no alpha, which llama.cpp takes for a scale of 1."""
+    writer, tensors = _writer(config), dict[str, Weight]()
+    writer.add_type(gguf.GGUFType.ADAPTER)
+    writer.add_string(gguf.Keys.Adapter.TYPE, "lora")
+    for name, weight in read_index(folder / "adapter_model.safetensors").items():
+        module, factor, _ = name.removeprefix("base_model.model.").rsplit(".", 2)
+        tensors[f"{module}.weight.{factor.lower()}"] = weight
+    _write(writer, config, tensors, made={}, path=path)
+
+
+def export_base(base: BaseModel, path: Path) -> None:
+    """The whole model, with its tokenizer and its chat template."""
+    config, writer = base.config, _writer(base.config)
+    settings = json.loads((base.folder / "config.json").read_bytes())
+    add_tokenizer(writer, base.folder, config)
+    writer.add_file_type(gguf.LlamaFileType.MOSTLY_F16)
+    writer.add_block_count(config.layers)
+    writer.add_context_length(settings.get("max_position_embeddings", 2048))
+    writer.add_embedding_length(config.width)
+    writer.add_feed_forward_length(config.mlp_width)
+    writer.add_head_count(config.heads)
+    writer.add_head_count_kv(config.kv_heads)
+    writer.add_key_length(config.head_dim)
+    writer.add_value_length(config.head_dim)
+    writer.add_layer_norm_rms_eps(config.norm_epsilon)
+    near, *_, far = sorted((each for each in 2 * config.attention if each.rope), key=lambda each: not each.window)
+    rope, made = far.rope or Rope(), {}
+    writer.add_rope_freq_base(rope.theta)
+    if near.window and near.rope:
+        writer.add_sliding_window(near.window)
+        writer.add_rope_freq_base_swa(near.rope.theta)
+    if rope.scaling:
+        made["rope_freqs.weight"] = Rope(rope.theta).frequencies(config.head_dim) / rope.frequencies(config.head_dim)
+    elif rope.slowdown != 1:
+        writer.add_rope_scaling_type(gguf.RopeScalingType.LINEAR)
+        writer.add_rope_scaling_factor(rope.slowdown)
+    unused = ("inv_freq", "lm_head.weight") if config.tied_head else ("inv_freq",)
+    tensors = {name: each for name, each in base.tensors.items() if not name.endswith(unused)}
+    _write(writer, config, tensors, made=made, path=path)
+
+
+def _writer(config: ModelConfig) -> gguf.GGUFWriter:
+    return gguf.GGUFWriter(None, gguf.MODEL_ARCH_NAMES[ARCHITECTURES[config.family]])
+
+
+def _write(
+    writer: gguf.GGUFWriter,
+    config: ModelConfig,
+    stored: Mapping[str, Weight],
+    made: Mapping[str, np.ndarray],
+    path: Path,
+) -> None:
+    """The file appears whole. `stored` has transformers' names, and is read a tensor at a time. `made` has GGUF's."""
+    names = gguf.get_tensor_name_map(ARCHITECTURES[config.family], config.layers)
+    for name, values in made.items():
+        writer.add_tensor_info(name, values.shape, values.dtype, values.nbytes)
+    for name, weight in stored.items():
+        dtype = np.dtype(np.float16 if len(weight.shape) > 1 else np.float32)
+        own_name = names.get_name(name, (".weight", ".bias", ".weight.lora_a", ".weight.lora_b")) or name
+        writer.add_tensor_info(own_name, weight.shape, dtype, math.prod(weight.shape) * dtype.itemsize)
+    draft = path.with_name(f"{path.name}.unfinished")
+    try:
+        with closing(writer):
+            writer.write_header_to_file(draft)
+            writer.write_kv_data_to_file()
+            writer.write_ti_data_to_file()
+            for values in chain(made.values(), (_values(*each, config) for each in stored.items())):
+                writer.write_tensor_data(values)
+        with draft.open("rb") as file:
+            os.fsync(file.fileno())
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+def _values(name: str, weight: Weight, config: ModelConfig) -> np.ndarray:
+    """Matrices in 16 bits, and vectors in 32."""
+    values, is_turned = weight.map(), re.search(r"[qk]_proj\.(bias|weight|weight\.lora_b)$", name)
+    if is_turned and ARCHITECTURES[config.family] in _ROTATING_NEIGHBOURS:
+        values = values.reshape(len(values) // config.head_dim, 2, config.head_dim // 2, -1).swapaxes(1, 2)
+    if len(weight.shape) == 1:
+        return widen(values) + np.float32(config.gain_offset * name.endswith("norm.weight"))
+    return np.ascontiguousarray(values if weight.dtype == "F16" else widen(values), np.float16)

@@ -1,0 +1,94 @@
+"""llama.cpp computes from the GGUF files what transformers and PEFT do from the folders."""
+
+import json
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from peft import PeftModel
+from tokenizers import Tokenizer, models, pre_tokenizers, processors, trainers
+from transformers import AutoModelForCausalLM, AutoTokenizer
+
+from fleettune.errors import UserError
+from fleettune.model import architectures
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.export import export_peft
+from fleettune.model.gguf_export import export_base, export_gguf
+from fleettune.model.tokenizer_settings import words_pattern
+from tests.support import llama_cpp
+from tests.support.models import LLAMA_3_ROPE, random_adapter, random_model
+
+PROMPT = "The big red crate arrived soaked at the northern depot, and nobody there knew where it should be sent next."
+GEMMA = {"head_dim": 32, "query_pre_attn_scalar": 32, "sliding_window": 7}
+MODELS = {family: {"model_type": family} for family in architectures.ARCHITECTURES}
+MODELS["llama 3"] = {"rope_parameters": LLAMA_3_ROPE | {"rope_theta": 500.0}, "tie_word_embeddings": False}
+MODELS["mistral"] |= {"dtype": "bfloat16"}
+MODELS["qwen3"] |= {"head_dim": 32}
+MODELS["smollm3"] |= {"num_hidden_layers": 4}
+MODELS["gemma3_text"] |= GEMMA | {"num_hidden_layers": 6, "rope_scaling": {"rope_type": "linear", "factor": 8.0}}
+
+
+def model_with_a_tokenizer(folder: Path, **settings) -> BaseModel:
+    random_model(folder, vocab_size=BaseModel(SMALL_MODEL).config.vocab + 8, **settings)
+    shutil.copy(SMALL_MODEL / "tokenizer.json", folder)
+    shutil.copy(SMALL_MODEL / "tokenizer_config.json", folder)
+    return BaseModel(folder)
+
+
+@pytest.mark.parametrize("name", MODELS)
+def test_llama_cpp_agrees_with_peft(tmp_path, name):
+    base = model_with_a_tokenizer(tmp_path / "base", **MODELS[name])
+    export_base(base, tmp_path / "base.gguf")
+    export_peft(random_adapter(base.config, 4), base.config, tmp_path / "peft")
+    export_gguf(tmp_path / "peft", base.config, tmp_path / "adapter.gguf")
+
+    def last_logits(*options: object) -> np.ndarray:
+        saving = "--save-logits", "--logits-output-dir", tmp_path
+        llama_cpp.run("llama-debug", "-m", tmp_path / "base.gguf", "-p", PROMPT, "-t", 1, "-c", 64, *saving, *options)
+        return np.fromfile(tmp_path / "llamacpp-base.bin", np.float32)
+
+    ids = torch.tensor([AutoTokenizer.from_pretrained(base.folder).encode(PROMPT)])
+    with torch.no_grad():
+        plain = (model := AutoModelForCausalLM.from_pretrained(base.folder, dtype="float32"))(ids).logits[0, -1].numpy()
+        tuned = PeftModel.from_pretrained(model, tmp_path / "peft")(ids).logits[0, -1].numpy()
+    change = np.linalg.norm(tuned - plain)
+    assert np.linalg.norm(last_logits() - plain) < 0.02 * change
+    assert np.linalg.norm(last_logits("--lora", tmp_path / "adapter.gguf") - tuned) < 0.02 * change
+
+
+def tokenizer_of(kind: str) -> Tokenizer:
+    if kind in ("LlamaTokenizer", "GemmaTokenizer"):
+        tokenizer = Tokenizer(models.BPE(byte_fallback=True))
+        tokenizer.pre_tokenizer = pre_tokenizers.Metaspace()
+        first = ["<unk>", "<s>", "</s>", *(f"<0x{byte:02X}>" for byte in range(256))]
+        lines = Path(json.__file__).read_text().splitlines()
+        tokenizer.train_from_iterator(lines, trainers.BpeTrainer(vocab_size=900, special_tokens=first))
+        tokenizer = Tokenizer(tokenizer.model)  # in which the bytes are ordinary tokens
+        tokenizer.post_processor = processors.TemplateProcessing("<s> $A", special_tokens=[("<s>", 1)])
+        return tokenizer
+    tokenizer = Tokenizer.from_file(str(SMALL_MODEL / "tokenizer.json"))
+    words = pre_tokenizers.Split(words_pattern(digits="{1,3}"), "isolated")
+    tokenizer.pre_tokenizer = pre_tokenizers.Sequence([words, pre_tokenizers.ByteLevel(False, use_regex=False)])
+    return tokenizer
+
+
+@pytest.mark.parametrize("kind", ["PreTrained", "GPT2", "Qwen2", "Llama", "Gemma"])
+def test_llama_cpp_cuts_a_text_into_the_same_tokens(tmp_path, kind):
+    base = model_with_a_tokenizer(tmp_path)
+    tokenizer_of(f"{kind}Tokenizer").save(str(tmp_path / "tokenizer.json"))
+    (tmp_path / "tokenizer_config.json").write_text(json.dumps({"tokenizer_class": f"{kind}TokenizerFast"}))
+    export_base(base, tmp_path / "base.gguf")
+    text = f"{PROMPT}\n\nIt'S  1999 or 12345 (the object's)\tcafé, 中文 - parse_float: json.dumps"
+    theirs = llama_cpp.run("llama-tokenize", "-m", tmp_path / "base.gguf", "-p", text, "--ids", "--log-disable")
+    assert json.loads(theirs) == AutoTokenizer.from_pretrained(tmp_path).encode(text)
+
+
+def test_a_tokenizer_that_llama_cpp_has_no_name_for_is_refused(tmp_path):
+    base, tokenizer = model_with_a_tokenizer(tmp_path), tokenizer_of("")
+    tokenizer.pre_tokenizer = pre_tokenizers.Whitespace()
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    with pytest.raises(UserError, match="unusual"):
+        export_base(base, tmp_path / "base.gguf")
+    assert not list(tmp_path.glob("base.gguf*"))
