@@ -12,6 +12,8 @@ class Theft(NamedTuple):
     """Its wait before each gradient. That gets it a slow lane, where no honest gradient may be beside its own."""
     lurks: bool = False
     """Whether it begins when the honest devices have finished."""
+    on_time: int = 0
+    """How many examples it trains before it lurks."""
     leaves: bool = False
     """Whether it stops once it has trained its claim, so that no rehearsal follows at which it weighs little."""
     hands_in: bool = True
@@ -25,7 +27,9 @@ THEFTS = {
     "padding": Theft(400, pads=True),
     "dawdling": Theft(400, pads=True, delay_s=1.5),
     "lurking": Theft(400, pads=True, lurks=True),
+    "trickling": Theft(24, pads=True, lurks=True),
     "ambushing": Theft(300, pads=True, lurks=True, leaves=True),
+    "straggling": Theft(400, pads=True, lurks=True, on_time=200, leaves=True),
     "creeping": Theft(400, delay_s=2, lurks=True),
     "abandoning": Theft(16, pads=True, hands_in=False),
     "squatting": Theft(10**7, squats_s=10),

@@ -48,16 +48,11 @@ class Setting:
             self.row["stopped"] = self.night
 
     def note(self, what: str, **details: object) -> None:
-        line = {
-            "t": time.time(),
-            "night": self.night,
-            "event": "injected",
-            "what": what,
-            **details,
-            **self.traffic.report(),
-        }
+        self.record("injected", what=what, **details, **self.traffic.report())
+
+    def record(self, event: str, **details: object) -> None:
         with (self.folder / "history.jsonl").open("a") as history:
-            history.write(json.dumps(line) + "\n")
+            history.write(json.dumps({"t": time.time(), "night": self.night, "event": event, **details}) + "\n")
 
 
 class Wrapper:

@@ -1,8 +1,12 @@
-"""A stolen device. Once its honest program has found a cluster, the thief's takes over."""
+"""A stolen device. Once its honest program has found a cluster, the thief's takes over.
+
+It lies to the servers and not to its history, so an audit can check that they kept their promises to it too.
+"""
 
 import itertools
 import math
 import time
+from collections.abc import Sequence
 from typing import Any
 
 from fleettune.device.examples.encoding import Examples, encoder
@@ -41,12 +45,12 @@ class Thief(Wrapper):
         return self._steal(address, request, timeout_s) if call is CHECK_IN and reply.HasField("ticket") else reply
 
     def _steal(self, coordinator: str, request: pb.CheckInRequest, timeout_s: float) -> pb.CheckInReply:
-        while self._theft.lurks and not (self._others_are_done() or self.setting.wait_for(Phase.CLOSED, 0.5)):
-            pass
-        examples = self._examples()
+        examples, lurks_from = self._examples(), request.backlog.position + self._theft.on_time
         request.ClearField("grouping")
         ends_at = math.inf
         while time.monotonic() < ends_at and not self.setting.wait_for(Phase.CLOSED, 0.05):
+            if self._theft.lurks and request.backlog.position >= lurks_from and not self._others_are_done():
+                continue
             if self._others_are_done() and not self._theft.leaves:
                 ends_at = min(ends_at, time.monotonic() + TAIL_S)
             request.backlog.total = self._theft.claim + (0 if self._theft.leaves else request.backlog.position)
@@ -57,7 +61,7 @@ class Thief(Wrapper):
                 if reply.HasField("position"):
                     request.backlog.position = reply.position
                 elif reply.HasField("ticket"):
-                    self._run_leg(reply, examples, timeout_s)
+                    self._run_leg(reply, request.backlog, examples, timeout_s)
             except (Refused, TryAgain) as error:
                 if isinstance(error, Refused) and error.reason in (Reason.TOO_LATE, Reason.NO_COMPANY):
                     ends_at = min(ends_at, time.monotonic() + TAIL_S * (not self._theft.leaves))
@@ -66,7 +70,7 @@ class Thief(Wrapper):
             request.backlog.total = request.backlog.position = reply.position
         return pb.CheckInReply(finished="the thief has had enough")
 
-    def _run_leg(self, reply: pb.CheckInReply, examples: Examples, timeout_s: float) -> None:
+    def _run_leg(self, reply: pb.CheckInReply, claim: pb.Backlog, examples: Examples, timeout_s: float) -> None:
         leg = Leg(self, self._base, reply.ticket)
         if self._theft.squats_s:
             leg.open()
@@ -75,8 +79,22 @@ class Thief(Wrapper):
         batches = itertools.cycle(examples.batches(0, len(examples), ticket.batch, ticket.max_positions))
         update = leg.run(batches)  # until the server says that the ticket is used up
         self.setting.note(str(self.spec.behaviour), steps=leg.steps, weight=ticket.weight)
+        self.setting.record("trained", **leg.summary())
         if update and self._theft.hands_in:
-            self.inner.call(reply.aggregators[0], HAND_IN, update, timeout_s)
+            name, count = f"u{ticket.leg}", pb.Receipt.FromString(update.receipt.body).examples
+            self.setting.record("read", position=claim.position, usable=claim.total - claim.position)
+            self.setting.record("sent", update=name, cluster=ticket.cluster, position=claim.position, examples=count)
+            self._hand_in(name, update, reply.aggregators, timeout_s)
+
+    def _hand_in(self, name: str, update: pb.HandInRequest, aggregators: Sequence[str], timeout_s: float) -> None:
+        for address in itertools.cycle(aggregators):
+            try:
+                reply = self.inner.call(address, HAND_IN, update, timeout_s)
+                return self.setting.record("acked", update=name, carried=reply.carried)
+            except Refused as refusal:
+                return self.setting.record("refused", update=name, reason=refusal.reason)
+            except TryAgain:
+                time.sleep(0.5)
 
     def _examples(self) -> Examples:
         files = night_files(self._workload.data_folder(self.spec), self.setting.night)
