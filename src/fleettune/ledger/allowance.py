@@ -16,11 +16,18 @@ MOST_LOST_LEGS = 8
 """So many legs in a row that move a replica end a device's night, unless the last is handed in."""
 
 
+def note_assignment(device: Device, cluster: Cluster, record: Assignment) -> None:
+    """A leg may lower its device's allowance, and no later one of the round can raise it."""
+    device.pulls.setdefault(record.cluster, 0.0)
+    if not record.is_replay and record.allowance < cluster.allowance:
+        device.allowances[record.cluster] = record.allowance
+
+
 def why_not_assign(device: Device, cluster: Cluster, record: Assignment) -> str | None:
     if not LEAST_WEIGHT <= record.weight <= 1:
         return f"a leg's weight is from {LEAST_WEIGHT} to 1"
-    if 0 < cluster.allowance < record.allowance:
-        return "the roll call has fixed a smaller allowance"
+    if 0 < device.allowances.get(record.cluster, cluster.allowance) < record.allowance:
+        return "the roll call or an earlier leg has fixed a smaller allowance"
     if overdraws(record, device.pulls.get(record.cluster, 0.0)):
         return "the leg would take the device past its allowance"
     return None

@@ -161,7 +161,7 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     for device in state.devices.values():
         company.begin_round(device)
         device.backlog_report, device.excuse, device.strikes = None, None, 0
-        device.pulls, device.legs, device.lost_legs, device.backlog = {}, 0, 0, 0
+        device.pulls, device.allowances, device.legs, device.lost_legs, device.backlog = {}, {}, 0, 0, 0
     for cluster in state.clusters.values():
         cluster.trained, cluster.allowance = 0, 0.0
         stints.begin(state, cluster, cluster.head.weights)
@@ -228,7 +228,7 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
         return Rejected(why)
 
     company.note_assignment(state, device, record)
-    device.pulls.setdefault(record.cluster, 0.0)
+    allowance.note_assignment(device, cluster, record)
     device.legs += UNUSED_LEG if device.leg and not state.legs[device.leg].stored_steps else 1
     leg = Leg(state.number, record, cluster.head, state.time, state.time)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.

@@ -5,7 +5,7 @@ import random
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
 from fleettune.coordinator.admission.companions import Companions
-from fleettune.coordinator.admission.legs import has_had_its_turns, late_weight, share_of, urgency
+from fleettune.coordinator.admission.legs import Share, has_had_its_turns, own_allowance, share_of, urgency
 from fleettune.coordinator.admission.opening import Opener
 from fleettune.coordinator.admission.pacing import (
     closing_pass_examples,
@@ -249,10 +249,13 @@ class CheckInService:
         leg = self._ledger.state.legs.get(device.leg or 0)
         return bool(leg and 0 < request.lost_leg < leg.number and self._ledger.now() < leg.heard_at + CLONE_SILENT_S)
 
+    def _share(self, device: Device, cluster: str, left: int) -> Share:
+        is_ending = (self._view.company(cluster) or Company()).is_ending
+        allowance = own_allowance(device, cluster, self._view.allowance(cluster), is_ending)
+        return share_of(left, device.pulls.get(cluster, 0.0), allowance)
+
     def _check_allowance(self, device: Device, cluster: str | None, left: int) -> None:
-        if not (cluster and (allowance := self._view.allowance(cluster))):
-            return
-        if not share_of(left, device.pulls.get(cluster, 0.0), allowance).most_examples:
+        if cluster and self._view.allowance(cluster) and not self._share(device, cluster, left).most_examples:
             why = f"it has taught {cluster} all that one device may in a night, and keeps {left:,} examples"
             raise Refused(Reason.ALLOWANCE_SPENT, why)
 
@@ -261,13 +264,11 @@ class CheckInService:
         left = backlog.total - backlog.position
         own, load = max(left, device.backlog), self._view.load(cluster, recipe)
         load = load._replace(examples=max(load.examples, own))
-        company, weight = self._view.company(cluster or "") or Company(), None
+        company = self._view.company(cluster or "") or Company()
         examples = pass_examples(own, left, load, recipe.batch)
-        if cluster and company.is_late(device):
-            claimed = max(own, left + device.pulls.get(cluster, 0.0))  # it may own up to its examples a few at a time
-            weight = late_weight(claimed, self._view.allowance(cluster))
+        if (is_late := company.is_late(device)) and cluster:
             together = company.latecomers_in_a_step(self._view.slots)
-            pull = weight * rehearsal_ratio(company.latecomers, company.reserve)
+            pull = self._share(device, cluster, left).weight * rehearsal_ratio(company.latecomers, company.reserve)
             most = late_pass_examples(together, company.finished, pull, load, recipe.batch)
             examples = min(pass_examples(own, own, load, recipe.batch), most, left)
         elif load.devices > MIXED_DEVICES and 2 * left <= own:
@@ -278,7 +279,7 @@ class CheckInService:
         believed = 0 if has_had_its_turns(device.legs, census.legs.get(cluster, 0)) else left
         is_first = bool(believed) and not device.pulls.get(cluster or "")
         needs = urgency(believed, fitting / usual, device.is_slow)
-        return WaitingDevice(name, cluster, plan, urgency=needs, request=request, is_first=is_first, late_weight=weight)
+        return WaitingDevice(name, cluster, plan, urgency=needs, request=request, is_first=is_first, is_late=is_late)
 
     async def _hold(self, waiting: WaitingDevice, hold_s: float = CHECK_IN_HOLD_S) -> pb.CheckInReply:
         self._queue.enter(waiting)

@@ -13,6 +13,8 @@ SHORTEST_PASSES, LONGEST_PASSES = 16, 64
 PASSES_A_CORE = 0.15
 RESERVE = 0.25
 """The share of an allowance that is kept for lost legs, for rehearsal and for examples that come later."""
+LATE_SHARE = 1 / ALLOWANCE_TIMES / (1 - RESERVE)
+"""One median device's pull, with its reserve."""
 SPARE_LEGS = 2
 LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
@@ -37,11 +39,6 @@ def leg_weight(left: int, pull: float, allowance: float) -> float:
     return min(max(to_spend / left, LEAST_WEIGHT), 1.0)
 
 
-def late_weight(own: float, allowance: float) -> float:
-    """The most that the legs weigh of a latecomer with so many examples: in all, it counts as one median device."""
-    return min(max(allowance / ALLOWANCE_TIMES / own, LEAST_WEIGHT), 1.0)
-
-
 class Share(NamedTuple):
     """What a device's allowance lets its next leg have."""
 
@@ -51,13 +48,20 @@ class Share(NamedTuple):
     allowance: float
 
 
-def share_of(left: int, pull: float, allowance: float, most_weight: float = 1.0) -> Share:
-    weight = min(leg_weight(left, pull, allowance), most_weight)
+def share_of(left: int, pull: float, allowance: float) -> Share:
+    weight = leg_weight(left, pull, allowance)
     return Share(weight, _room(pull, weight, allowance), allowance)
+
+
+def own_allowance(device: Device, cluster: str, allowance: float, is_ending: bool) -> float:
+    """The cluster's, until its night is ending. From its first leg after that, a device may add `LATE_SHARE` of it."""
+    late = device.pulls.get(cluster, 0.0) + LATE_SHARE * allowance if is_ending else allowance
+    return device.allowances.get(cluster, min(late, allowance))
 
 
 def rehearsal_share(device: Device, cluster: str, allowance: float) -> Share:
     """Spreads what a finished device has left of its allowance over what it may still rehearse."""
+    allowance = device.allowances.get(cluster, allowance)
     pull, left = device.pulls.get(cluster, 0.0), rehearsal_left(device.backlog, device.rehearsed)
     weight = min(max((allowance - pull) / (left + 2), LEAST_WEIGHT), leg_weight(max(device.backlog, 1), 0.0, allowance))
     return Share(weight, min(_room(pull, weight, allowance), left), allowance)

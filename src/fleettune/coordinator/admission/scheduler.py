@@ -105,7 +105,7 @@ class Scheduler:
             examples, epochs, weight = device.taught.unsaved, 1, min(max(device.taught.weight, LEAST_WEIGHT), 1.0)
             share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
         else:
-            share = legs.share_of(here, pull, allowance, waiting.late_weight or 1.0)
+            share = legs.share_of(here, pull, legs.own_allowance(device, waiting.cluster, allowance, company.is_ending))
             examples = legs.leg_examples(left, waiting.plan.batch, cores, is_first=not pull, epochs=epochs)
         if not share.most_examples:
             return waiting.answer(ASK_AGAIN)
@@ -132,7 +132,7 @@ class Scheduler:
             is_rehearsal=bool(request.rehearses),
             epochs=epochs,
             is_replay=request.replays,
-            is_late=waiting.late_weight is not None,
+            is_late=waiting.is_late,
             most_rehearsals=most_rehearsals if request.rehearses else None,
         )
         if state.is_private:

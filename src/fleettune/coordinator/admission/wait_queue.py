@@ -22,8 +22,7 @@ class WaitingDevice:
     is_first: bool = False
     """Whether it has yet to teach its cluster anything tonight. Those go first, or a short night would leave out
     every device that has little."""
-    late_weight: float | None = None
-    """The most that its leg may weigh, if it is a latecomer."""
+    is_late: bool = False
     admission: Admission = field(default_factory=Admission)
     reply: asyncio.Future[pb.CheckInReply | None] = field(default_factory=asyncio.Future)
     """None sends the device away, to call again later."""
