@@ -1,9 +1,11 @@
 """Who trains, waits, rehearses or is refused, and in passes of what size: the real rules, census and decisions."""
 
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
 from fleettune.aggregator.quorum import is_mixed
-from fleettune.coordinator.admission import legs
+from fleettune.coordinator.admission import companions, legs
 from fleettune.coordinator.admission.pacing import (
     Load,
     closing_pass_examples,
@@ -14,13 +16,20 @@ from fleettune.coordinator.admission.pacing import (
     rehearsal_ratio,
     rehearsal_turn,
 )
+from fleettune.coordinator.admission.planning import Planner
+from fleettune.coordinator.admission.wait_queue import WaitingDevice
+from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import company
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.company import HERE_IN_A_LEG_S, SUMMONS_S, Admission, Company
+from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
+from fleettune.model.codec import Codec
+from fleettune.model.recipe import Recipe
 from fleettune.ops.status.stages import awaited
 from fleettune.wire.refusals import Reason, Refused
+from tests.support.light import CONFIG, check_in
 from tests.support.states import PLAN, Script
 
 LONGEST_S = 288.0
@@ -50,6 +59,21 @@ class Night(Script):
     def rehearse(self, *names: str) -> None:
         for name in names:
             self.assign(name, is_rehearsal=True)
+
+    def share(self, name: str, claim: int) -> legs.Share:
+        device, allowance = self.state.devices[name], self.call_roll()
+        return legs.device_share(device, "c1", claim, allowance, is_in_last_part=self.company.is_in_last_part)
+
+    def train(self, name: str, claim: int, most: int = 64) -> int:
+        """The examples of one leg, of a device that says it has so many left."""
+        self.report_backlog(name, self.state.devices[name].position + claim)
+        weight, room, allowance = self.share(name, claim)
+        if examples := min(claim, most, room):
+            leg = self.assign(name, weight=weight, examples=examples, allowance=allowance)
+            version = self.replica_update(leg)
+            version.replica.legs[0] = r.LegSteps(leg.number, name, examples, (1,), pull=weight * examples)
+            self.write(version), self.write(self.update(leg, examples))
+        return examples
 
     def admit(self, name: str, waited_s: float = 0.0, most: int = 3) -> Admission | None:
         return company.admit(self.company, self.state.devices[name], most, waited_s, LONGEST_S, slots=24)
@@ -179,10 +203,10 @@ def test_a_device_that_begins_after_the_fleet_stays_late_and_one_that_only_finis
     assert night.company.is_late(late) and not night.company.is_late(last)
     night.hand_in(night.assign("d0", is_late=True), at=0, examples=60)
     assert night.company.is_late(late) and night.company.latecomers == 1
-    assert rehearsal_length(night.company.ever_late) == 1
+    assert rehearsal_length(night.company.ever_late, own=100, rehearsed=0) == 1
     night.hand_in(night.assign("d0", is_late=True), at=0, examples=40), night.rehearse("d0")
     night.assign("d1", is_late=True)
-    assert rehearsal_length(night.company.ever_late) == 0.5
+    assert rehearsal_length(night.company.ever_late, own=100, rehearsed=0) == 0.5
 
 
 @pytest.mark.parametrize(("devices", "claim"), [(20, 300), (40, 300), (40, 3000), (100, 100), (100, 400)])
@@ -190,15 +214,79 @@ def test_a_late_tenth_is_outweighed_in_each_step_and_for_as_long_as_it_trains(de
     (night := Night(devices)).finish(*night.names[(late := devices // 10) :])
     night.call(*night.names[:late])
     counted, load = night.company, Load(100 * devices, devices)
-    weight = legs.late_weight(claim, allowance=400)
+    weight = night.share("d0", claim).weight
     pull = weight * rehearsal_ratio(late, counted.reserve)
     in_a_step = late * weight * late_pass_examples(late, counted.finished, pull, load, 16)
     assert 16 * rehearsal_pass_examples(100, load, 16) >= 4.5 * in_a_step
     assert 200 * counted.reserve >= 7.9 * late * weight * claim
 
 
-def test_a_latecomer_counts_for_at_most_one_median_device():
-    assert [legs.late_weight(examples, allowance=400) for examples in (48, 100, 400)] == [1, 1, 0.25]
+@pytest.mark.parametrize("examples", [48, 100, 400, 3000])
+def test_a_latecomer_is_saved_in_full_and_counts_for_about_one_median_device_at_most(examples):
+    (night := Night(8)).finish(*night.names[1:])
+    for left in range(examples, 0, -64):
+        night.train("d0", left)
+    assert night.state.devices["d0"].position == examples
+    assert night.state.devices["d0"].pull == pytest.approx(min(examples, 100), rel=0.15)
+
+
+@pytest.mark.parametrize("on_time", [0, 40, 200])
+@pytest.mark.parametrize("claim", [24, 400, 10**7])
+def test_no_claim_gets_over_a_third_of_the_allowance_in_the_last_third_of_the_night(on_time, claim):
+    (night := Night(8)).call(*night.names)
+    night.train("d0", 300, most=on_time)
+    for name in night.names[1:]:
+        night.train(name, 100, most=67)
+    while night.train("d0", claim, most=1000):
+        pass
+    assert night.state.devices["d0"].pull == pytest.approx(on_time + 400 / 3, abs=0.1)
+
+
+def test_a_lowered_allowance_stays_for_the_round_though_more_devices_call():
+    (night := Night(9)).finish("d1", "d2")
+    night.train("d0", 400)
+    night.call(*night.names[3:])
+    assert (night.share("d0", 336).allowance, night.share("d3", 100).allowance) == pytest.approx((400 / 3, 400))
+    record = r.Assignment("d0", 1, "c1", 64, 0, PLAN, "s0", 1, "k", night.state.sequence, allowance=400)
+    assert "smaller allowance" in rules.apply(night.state, 99, 0.0, r.Envelope(record, 0, 0.0)).why
+    night.write(r.CloseRound(1, "done")), night.write(r.OpenRound(2, 1000))
+    night.call(*night.names)
+    assert night.share("d0", 100).allowance == 400
+
+
+def test_a_large_device_that_keeps_pace_with_its_cluster_keeps_its_weight():
+    (night := Night(8)).call(*night.names)
+    for left in range(100, 10, -10):
+        assert night.share("d0", 10 * left).weight == pytest.approx(0.3)
+        night.train("d0", 10 * left, most=100)
+        for name in night.names[1:]:
+            night.train(name, left, most=10)
+
+
+def test_all_of_a_devices_turns_of_rehearsal_lengthen_steps_less_than_its_new_examples_did():
+    turn = rehearsal_turn(100, wanted=15, reserve=64)
+    assert sum(turn * rehearsal_length(1, own=100, rehearsed=done) for done in range(0, 200, turn)) < 100
+
+
+@pytest.mark.parametrize(("finished", "spent", "gives_way"), [(40, 0, True), (20, 0, False), (40, 20, False)])
+async def test_a_rehearser_gives_way_for_one_call_after_its_turn_if_others_can_relieve_it(
+    monkeypatch, finished, spent, gives_way
+):
+    monkeypatch.setattr(companions, "HOLD_S", companions.LOOK_EVERY_S)
+    (night := Night(1 + finished)).finish(*night.names[1:])
+    night.call("d0"), night.rehearse("d1"), night.call_roll()
+    for name in night.names[3 : 3 + spent]:
+        night.state.devices[name].rehearsed = 200
+    ledger = Mock(state=night.state, now=lambda: 0.0, propose=AsyncMock(side_effect=night.write))
+    view = FleetView(ledger, Mock(), Mock(), Mock(), servers=[Mock(slots=24)])
+    service = companions.Companions(view, Planner(CONFIG, Recipe(), 192, Codec.INT8), Settings())
+
+    async def is_called_on(name: str) -> bool:
+        answer = await service.stand_by(name, check_in(total=100, position=100, rehearses=["c1"]))
+        assert isinstance(answer, WaitingDevice) or answer.HasField("call_again_s")
+        return isinstance(answer, WaitingDevice)
+
+    assert [await is_called_on(name) for name in ("d1", "d2", "d1")] == [not gives_way, True, True]
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,7 @@ MOST_LOST_LEGS = 8
 
 
 def note_assignment(device: Device, cluster: Cluster, record: Assignment) -> None:
-    """A leg may lower its device's allowance, and no later one of the round can raise it."""
+    """A leg may lower its device's allowance for new examples, and no later one of the round can raise it."""
     device.pulls.setdefault(record.cluster, 0.0)
     if not record.is_replay and record.allowance < cluster.allowance:
         device.allowances[record.cluster] = record.allowance
@@ -26,7 +26,8 @@ def note_assignment(device: Device, cluster: Cluster, record: Assignment) -> Non
 def why_not_assign(device: Device, cluster: Cluster, record: Assignment) -> str | None:
     if not LEAST_WEIGHT <= record.weight <= 1:
         return f"a leg's weight is from {LEAST_WEIGHT} to 1"
-    if 0 < device.allowances.get(record.cluster, cluster.allowance) < record.allowance:
+    own = None if record.is_rehearsal else device.allowances.get(record.cluster)
+    if 0 < (own or cluster.allowance) < record.allowance:
         return "the roll call or an earlier leg has fixed a smaller allowance"
     if overdraws(record, device.pulls.get(record.cluster, 0.0)):
         return "the leg would take the device past its allowance"

@@ -149,7 +149,7 @@ class Device(Struct, gc=False):
     pulls: dict[str, float] = {}
     """Its examples that have moved each cluster in this round, handed in or not, each times its leg's weight."""
     allowances: dict[str, float] = {}
-    """Its own in this round, in each cluster where that has fallen below the cluster's."""
+    """Its own for this round's new examples, in each cluster where that has fallen below the cluster's."""
     legs: int = 0
     """How many it has been given in this round. One that replaces an unused one counts as several."""
     excuse: Reason | None = None

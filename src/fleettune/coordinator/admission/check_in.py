@@ -5,7 +5,7 @@ import random
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
 from fleettune.coordinator.admission.companions import Companions
-from fleettune.coordinator.admission.legs import Share, has_had_its_turns, own_allowance, share_of, urgency
+from fleettune.coordinator.admission.legs import Share, device_share, has_had_its_turns, urgency
 from fleettune.coordinator.admission.opening import Opener
 from fleettune.coordinator.admission.pacing import (
     closing_pass_examples,
@@ -250,9 +250,8 @@ class CheckInService:
         return bool(leg and 0 < request.lost_leg < leg.number and self._ledger.now() < leg.heard_at + CLONE_SILENT_S)
 
     def _share(self, device: Device, cluster: str, left: int) -> Share:
-        is_ending = (self._view.company(cluster) or Company()).is_ending
-        allowance = own_allowance(device, cluster, self._view.allowance(cluster), is_ending)
-        return share_of(left, device.pulls.get(cluster, 0.0), allowance)
+        allowance, company = self._view.allowance(cluster), self._view.company(cluster) or Company()
+        return device_share(device, cluster, left, allowance, is_in_last_part=company.is_in_last_part)
 
     def _check_allowance(self, device: Device, cluster: str | None, left: int) -> None:
         if cluster and self._view.allowance(cluster) and not self._share(device, cluster, left).most_examples:

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from fleettune.coordinator.admission.pacing import rehearsal_left
+from fleettune.coordinator.admission.pacing import LAST_PART, rehearsal_left
 from fleettune.coordinator.admission.planning import SLOW_PASSES
 from fleettune.coordinator.rounds.timing import crowding
 from fleettune.ledger.allowance import LEAST_WEIGHT
@@ -13,8 +13,6 @@ SHORTEST_PASSES, LONGEST_PASSES = 16, 64
 PASSES_A_CORE = 0.15
 RESERVE = 0.25
 """The share of an allowance that is kept for lost legs, for rehearsal and for examples that come later."""
-LATE_SHARE = 1 / ALLOWANCE_TIMES / (1 - RESERVE)
-"""One median device's pull, with its reserve."""
 SPARE_LEGS = 2
 LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
@@ -53,15 +51,18 @@ def share_of(left: int, pull: float, allowance: float) -> Share:
     return Share(weight, _room(pull, weight, allowance), allowance)
 
 
-def own_allowance(device: Device, cluster: str, allowance: float, is_ending: bool) -> float:
-    """The cluster's, until its night is ending. From its first leg after that, a device may add `LATE_SHARE` of it."""
-    late = device.pulls.get(cluster, 0.0) + LATE_SHARE * allowance if is_ending else allowance
-    return device.allowances.get(cluster, min(late, allowance))
+def device_share(device: Device, cluster: str, left: int, allowance: float, *, is_in_last_part: bool) -> Share:
+    """Its first leg in the night's last part lowers a device's allowance to its pull so far and that part's share."""
+    pull, part = device.pulls.get(cluster, 0.0), LAST_PART * allowance
+    own = device.allowances.get(cluster, pull + part if is_in_last_part else allowance)
+    if own >= allowance:
+        return share_of(left, pull, allowance)
+    weight = min(leg_weight(left, pull, allowance), leg_weight(left, pull + part - own, part))
+    return Share(weight, _room(pull, weight, own), own)
 
 
 def rehearsal_share(device: Device, cluster: str, allowance: float) -> Share:
     """Spreads what a finished device has left of its allowance over what it may still rehearse."""
-    allowance = device.allowances.get(cluster, allowance)
     pull, left = device.pulls.get(cluster, 0.0), rehearsal_left(device.backlog, device.rehearsed)
     weight = min(max((allowance - pull) / (left + 2), LEAST_WEIGHT), leg_weight(max(device.backlog, 1), 0.0, allowance))
     return Share(weight, min(_room(pull, weight, allowance), left), allowance)

@@ -7,12 +7,14 @@ from fleettune.model.recipe import MIXED_DEVICES, PASSES_A_STEP
 
 MOST_STRETCH = 4
 """A small cluster's night lasts for its largest device, up to so many times its mean one's examples."""
+LAST_PART = 1 / 3
+"""The last third of a cluster's night has a third of each device's allowance, so none can save up for the end."""
 REHEARSAL_TIMES, LEAST_REHEARSAL = 2, 100
 """In a night a device rehearses at most so many times its examples, or so many."""
 REHEARSAL_RATIO = 8
 """A step has about so many rehearsed examples for each of latecomers', who could all be thieves. With 3, a late
 tenth still cost ten points in `benchmarks/robustness/latecomers.py`."""
-SHORTEST_REHEARSAL = 0.25
+REHEARSAL_FADE = 0.25
 
 
 class Load(NamedTuple):
@@ -78,12 +80,13 @@ def late_pass_examples(latecomers: int, finished: int, pull: float, load: Load, 
     return max(1, round(rehearsed / (pull * min(max(latecomers, 1), MIXED_DEVICES))))
 
 
-def rehearsal_length(latecomers: int) -> float:
+def rehearsal_length(latecomers: int, own: int, rehearsed: int) -> float:
     """What a rehearsed example adds to a step's length, beside a new one, once so many have come late in a round.
 
     A lone latecomer has few steps, and needs them whole. Several have so many that whole ones would overfit free text.
+    So can one, by light or small passes, so it also fades with each time that the device has been through its `own`.
     """
-    return max(1 / max(latecomers, 1), SHORTEST_REHEARSAL)
+    return min(max(1 / max(latecomers, 1), REHEARSAL_FADE), math.pow(REHEARSAL_FADE, rehearsed / max(own, 1)))
 
 
 def rehearsal_turn(own: int, wanted: int, reserve: int) -> int:

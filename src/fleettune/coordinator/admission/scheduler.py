@@ -98,19 +98,20 @@ class Scheduler:
         epochs = self._view.load(waiting.cluster, self._context.recipe).epochs
         company = self._view.company(waiting.cluster) or Company()
         rehearsers = company.rehearsers_wanted(self._view.slots)
+        answer_tokens = min(usual.answer_tokens, self._context.token_limit)
         if request.rehearses:
+            answer_tokens *= rehearsal_length(company.ever_late, device.backlog, device.rehearsed)
             share = legs.rehearsal_share(device, waiting.cluster, allowance)
             examples = rehearsal_turn(device.backlog, rehearsers, company.reserve)
         elif request.replays:
             examples, epochs, weight = device.taught.unsaved, 1, min(max(device.taught.weight, LEAST_WEIGHT), 1.0)
             share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
         else:
-            share = legs.share_of(here, pull, legs.own_allowance(device, waiting.cluster, allowance, company.is_ending))
+            share = legs.device_share(device, waiting.cluster, here, allowance, is_in_last_part=company.is_in_last_part)
             examples = legs.leg_examples(left, waiting.plan.batch, cores, is_first=not pull, epochs=epochs)
         if not share.most_examples:
             return waiting.answer(ASK_AGAIN)
         most_rehearsals = rehearsers, max(1, slots_for_rehearsal(server.slots))
-        answer_tokens = min(usual.answer_tokens, self._context.token_limit)
         assignment = Assignment(
             device=waiting.name,
             round=request.round,
@@ -123,7 +124,7 @@ class Scheduler:
             coordinator=self._context.name,
             seen=state.sequence,
             weight=share.weight,
-            answer_tokens=answer_tokens * (rehearsal_length(company.ever_late) if request.rehearses else 1),
+            answer_tokens=answer_tokens,
             examples=min(examples, share.most_examples),
             allowance=share.allowance,
             quorum=waiting.admission.quorum,

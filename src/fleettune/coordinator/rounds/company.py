@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from fleettune.coordinator.admission.pacing import rehearsal_left
+from fleettune.coordinator.admission.pacing import LAST_PART, rehearsal_left
 from fleettune.ledger.company import HERE_IN_A_LEG_S, HERE_S
 from fleettune.ledger.release_state import lot
 from fleettune.ledger.state import Device, State
@@ -35,6 +35,8 @@ class Company:
     trained: int = 0
     finished: int = 0
     unfinished: int = 0
+    advanced: int = 0
+    """Those of both kinds that have at most a third of their examples left to train."""
     working: int = 0
     """The unfinished ones that are present."""
     marked_late: int = 0
@@ -84,7 +86,8 @@ class Company:
             count.finished += has_trained and not is_unfinished
             count.rehearsing += is_rehearsing
             count.needed = max(count.needed, leg.assignment.least_rehearsers if leg and is_in_leg else 0)
-            count.stored += leg.stored_examples if leg and is_in_leg and not is_rehearsing else 0
+            count.stored += (stored := leg.stored_examples if leg and is_in_leg and not is_rehearsing else 0)
+            count.advanced += has_trained and is_unfinished * (device.remaining - stored) <= LAST_PART * device.backlog
             count.spent += not is_rehearsing and rehearsal_left(device.backlog, device.rehearsed) < device.rehearsed / 8
             count.awaited += not (is_working or is_rehearsing or is_stuck or device.done)
             count.elsewhere += is_elsewhere and not is_stuck
@@ -94,6 +97,11 @@ class Company:
     @property
     def has_last_few(self) -> bool:
         return self.unfinished * LAST_FEW_ONE_IN < self.trained
+
+    @property
+    def is_in_last_part(self) -> bool:
+        """By the median device, which no claim can move."""
+        return 2 * self.advanced > self.finished + self.unfinished
 
     @property
     def is_ending(self) -> bool:

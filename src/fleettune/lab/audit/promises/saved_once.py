@@ -6,6 +6,7 @@ from itertools import pairwise
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
 from fleettune.lab.audit.promises import arithmetic, muting, pulls, quorums, server_halves, set_aside, shares
 from fleettune.lab.runs.history import Event
+from fleettune.lab.workloads.thefts import THEFTS
 from fleettune.ops.transcript import lines
 
 PROMISE = "Every acknowledged update is in exactly one version, never lost and never counted twice."
@@ -57,6 +58,8 @@ def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> F
         if event.event == "read":
             queue = range(event.position or 0, (event.position or 0) + event.usable)
             held_back = event.held_back
+        elif event.what in THEFTS:  # a thief trains examples that were never queued
+            queue = None
         elif event.event == "sent":
             queues.setdefault(event.update, queue)
             # A workload's file does not change, so a queue that grows has taken trained examples for new.

@@ -49,9 +49,9 @@ class Thief(Wrapper):
         request.ClearField("grouping")
         ends_at = math.inf
         while time.monotonic() < ends_at and not self.setting.wait_for(Phase.CLOSED, 0.05):
-            if self._theft.lurks and request.backlog.position >= lurks_from and not self._others_are_done():
+            if request.backlog.position >= lurks_from and self._others_progress() < self._theft.lurks:
                 continue
-            if self._others_are_done() and not self._theft.leaves:
+            if self._others_progress() == 1 and not self._theft.leaves:
                 ends_at = min(ends_at, time.monotonic() + TAIL_S)
             request.backlog.total = self._theft.claim + (0 if self._theft.leaves else request.backlog.position)
             if request.backlog.total <= request.backlog.position:
@@ -61,7 +61,7 @@ class Thief(Wrapper):
                 if reply.HasField("position"):
                     request.backlog.position = reply.position
                 elif reply.HasField("ticket"):
-                    self._run_leg(reply, request.backlog, examples, timeout_s)
+                    self._run_leg(reply, request.backlog.position, examples, timeout_s)
             except (Refused, TryAgain) as error:
                 if isinstance(error, Refused) and error.reason in (Reason.TOO_LATE, Reason.NO_COMPANY):
                     ends_at = min(ends_at, time.monotonic() + TAIL_S * (not self._theft.leaves))
@@ -70,20 +70,20 @@ class Thief(Wrapper):
             request.backlog.total = request.backlog.position = reply.position
         return pb.CheckInReply(finished="the thief has had enough")
 
-    def _run_leg(self, reply: pb.CheckInReply, claim: pb.Backlog, examples: Examples, timeout_s: float) -> None:
+    def _run_leg(self, reply: pb.CheckInReply, position: int, examples: Examples, timeout_s: float) -> None:
         leg = Leg(self, self._base, reply.ticket)
         if self._theft.squats_s:
             leg.open()
             return time.sleep(self._theft.squats_s)
         ticket, self._codec = leg.ticket, Codec(leg.ticket.codec)
-        batches = itertools.cycle(examples.batches(0, len(examples), ticket.batch, ticket.max_positions))
+        batch = self._theft.batch or ticket.batch
+        batches = itertools.cycle(examples.batches(0, len(examples), batch, ticket.max_positions))
         update = leg.run(batches)  # until the server says that the ticket is used up
         self.setting.note(str(self.spec.behaviour), steps=leg.steps, weight=ticket.weight)
         self.setting.record("trained", **leg.summary())
         if update and self._theft.hands_in:
             name, count = f"u{ticket.leg}", pb.Receipt.FromString(update.receipt.body).examples
-            self.setting.record("read", position=claim.position, usable=claim.total - claim.position)
-            self.setting.record("sent", update=name, cluster=ticket.cluster, position=claim.position, examples=count)
+            self.setting.record("sent", update=name, cluster=ticket.cluster, position=position, examples=count)
             self._hand_in(name, update, reply.aggregators, timeout_s)
 
     def _hand_in(self, name: str, update: pb.HandInRequest, aggregators: Sequence[str], timeout_s: float) -> None:
@@ -111,7 +111,9 @@ class Thief(Wrapper):
         rows = len(gradient) // encoded_size((1, width), self._codec)
         return encode(-decode(gradient, (rows, width), self._codec), self._codec)
 
-    def _others_are_done(self) -> bool:
+    def _others_progress(self) -> float:
         rows = self.setting.status_table.rows
         thieves = sum(device.behaviour in THEFTS for device in self._workload.devices)
-        return int((rows["trained"] < rows["examples"]).sum()) <= thieves
+        if (rows["trained"] < rows["examples"]).sum() <= thieves:
+            return 1.0
+        return float(rows["trained"].clip(max=rows["examples"]).sum() / rows["examples"].sum())
