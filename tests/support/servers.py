@@ -14,6 +14,7 @@ from fleettune.device.limits import Limits
 from fleettune.device.program import Device
 from fleettune.ledger import records
 from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.noise import Guarantee
 from fleettune.model.recipe import Recipe
 from fleettune.store.client import Store
 from fleettune.store.context import Context
@@ -32,6 +33,7 @@ class Servers:
     base: BaseModel
     recipe: Recipe = field(default_factory=Recipe)
     token_limit: int = 192
+    guarantee: Guarantee | None = None
     contexts: dict[str, Context] = field(default_factory=dict)
     tasks: dict[str, asyncio.Task] = field(default_factory=dict)
 
@@ -46,7 +48,9 @@ class Servers:
         credentials = self.trio.authority.issue(role, name)
         model = self.base, self.recipe, self.token_limit
         context = Context(credentials, self.seal, address, address, self.store, *model, asyncio.Event())
-        context = replace(context, peer_address=peer, peer_listen=peer, machine=machine, cores=cores)
+        context = replace(
+            context, peer_address=peer, peer_listen=peer, machine=machine, cores=cores, guarantee=self.guarantee
+        )
         run = import_module(f"fleettune.{role}.server").run
         self.contexts[name] = context
         self.tasks[name] = asyncio.create_task(

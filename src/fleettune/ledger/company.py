@@ -83,5 +83,7 @@ def set_epochs(state: State, record: SetEpochs) -> str | None:
         return "there is no such cluster"
     if record.epochs < 1:
         return "a task has at least one epoch"
+    if record.epochs > 1 and state.is_private:
+        return "privacy.epsilon allows an example to be trained only once"
     cluster.epochs = record.epochs
     return None

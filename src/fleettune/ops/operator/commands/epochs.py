@@ -28,7 +28,7 @@ def epochs(task: str, count: int, deployment_file: Path) -> None:
     from fleettune.ops.operator import session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> None:
-        await session.enact(ledger, SetEpochs(versions.resolve(ledger.state, task), count), "choose another task")
+        await session.enact(ledger, SetEpochs(versions.resolve(ledger.state, task), count), "see `fleettune status`")
 
     session.on_ledger(deployment_file, work)
     click.echo(f"{task} now has {count} epoch{'s' * (count > 1)}, from each device's next leg on.")

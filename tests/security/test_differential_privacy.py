@@ -1,0 +1,135 @@
+"""`privacy.epsilon` on real servers: the noise is in the weights, and no fault or command trains an example twice."""
+
+import shutil
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from fleettune.device.queue import Queue
+from fleettune.ledger import records
+from fleettune.model import noise
+from fleettune.model.adapter import initial_adapter, of_layers
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.export import import_peft
+from fleettune.model.muon import flatten
+from fleettune.model.recipe import Recipe
+from fleettune.model.replica import Move
+from fleettune.wire import calls
+from fleettune.wire.fingerprint import BLANK
+from tests.device.test_night import history, night
+from tests.split.test_leg import running_bench
+from tests.split.test_worker import Cluster
+from tests.support.mishaps import Mishaps
+from tests.support.servers import running_servers, sums
+from tests.support.site import restore, running_site
+
+EXAMPLES = 20
+
+
+async def test_workers_noise_follows_one_series_on_both_lanes_and_begins_anew_where_an_engine_is_lost(
+    tmp_path, monkeypatch
+):
+    async def noise_of_a_step(lane: int = 0) -> np.ndarray:
+        before = cluster.replica.parameters.copy()
+        if lane:
+            await cluster.holders.fork(lane)
+        _, collected = await cluster._collect(lane, cluster.holders.weights)
+        await cluster.holders.apply(lane, collected, Move(1e-4, 1, 0, is_slow=bool(lane), noise=10.0))
+        await cluster.holders.read()
+        return (before - cluster.replica.parameters).reshape(cluster.replica.layers, -1) / 1e-3
+
+    def taken_back(earlier_LN: np.ndarray, later_LN: np.ndarray) -> list[int]:
+        assert later_LN.std(1) == pytest.approx(1.01, abs=0.03)
+        return sorted(np.round(-(earlier_LN * later_LN).mean(1) / noise.TAKEN_BACK))
+
+    mishaps = Mishaps(tmp_path, monkeypatch)
+    async with running_bench(tmp_path) as bench:
+        cluster = Cluster(bench, "split", name="noisy")
+        first, slow = await noise_of_a_step(), await noise_of_a_step(lane=1)
+        assert set(taken_back(first, slow)) == {1}
+        mishaps.plan("applying", "killed")
+        assert taken_back(slow, retaken := await noise_of_a_step())[0] == 0
+        cluster = Cluster(bench, "split", name="noisy")
+        assert set(taken_back(retaken, await noise_of_a_step())) == {0}
+
+
+class Killed(BaseException):
+    pass
+
+
+class Watched:
+    """A device's link. It notes the examples whose gradients were taken, and kills the device once, after three."""
+
+    def __init__(self, servers) -> None:
+        self._link, self._state, self.trained = servers.link("a"), servers.ledger.state, {}
+        self.hang_up, self.first_leg = self._link.hang_up, None
+
+    def call(self, address, call, request, timeout_s):
+        if call is calls.CHECK_IN:
+            assert request.fingerprint in (b"", BLANK) and not request.HasField("sighting")
+        if call is calls.FORWARD:
+            assert len(request.lengths) == 1
+            self._hidden = request.hidden
+        reply = self._link.call(address, call, request, timeout_s)
+        if call is calls.FORWARD and reply.stamp.step == 3 and not self.first_leg:
+            self.first_leg = self._state.legs[reply.stamp.leg]
+            raise Killed
+        if call is calls.BACKWARD and not self._state.legs[reply.stamp.leg].assignment.is_replay:
+            self.trained[reply.stamp.leg, reply.stamp.step] = self._hidden
+        return reply
+
+
+@pytest.mark.parametrize(
+    ("then", "trained", "parked"),
+    [("restarted", EXAMPLES, 0), ("wiped", 3, EXAMPLES), ("rewritten", EXAMPLES, 3), ("rolled back", EXAMPLES, 3)],
+)
+async def test_no_example_is_trained_twice_after_a_kill_in_mid_leg(tmp_path, then, trained, parked):
+    """The device's layer is frozen, so an example's activations name it."""
+    async with running_servers(tmp_path) as servers:
+        servers.recipe, servers.guarantee = Recipe(batch=1), noise.Guarantee(4, 1e-8)
+        await servers.start_all(codec="exact")
+        await servers.open_round(["b"] if then == "rolled back" else ["a"])
+        if then == "rolled back":
+            await night(servers.device("b", sums(2, seed=100)))
+            await servers.until(lambda: servers.ledger.state.reviewed)
+            await servers.open_round(["a"])
+        with pytest.raises(Killed):
+            await night(servers.device("a", sums(EXAMPLES), link := Watched(servers)))
+        if then == "wiped":
+            shutil.rmtree(tmp_path / "a")
+        if then == "rolled back":
+            await servers.until(lambda: link.first_leg.stored_steps == 3)
+            await servers.ledger.propose(records.Rollback("c1", servers.ledger.state.clusters["c1"].released.number))
+        await night(servers.device("a", sums(EXAMPLES)[:: -1 if then == "rewritten" else 1], link))
+        assert Counter(Counter(link.trained.values()).values()) == {1: trained}
+        assert history(servers, "a", "read")[-1]["unsure"] == parked
+
+
+def test_a_deployment_keeps_its_guarantee_through_the_operators_commands(tmp_path):
+    config = BaseModel(SMALL_MODEL).config
+    with running_site(tmp_path, "privacy.epsilon=4") as site:
+        site.write("van/1.jsonl", EXAMPLES)
+        assert "only if" in site.run("check", "van")
+        site.device("van")
+        site.run("backup", "backup")
+        assert site.json("open", "--wait")["examples"] == EXAMPLES
+        site.run("export", "c1", "adapter")
+        assert "ε = 4 and δ = 1e-08" in (tmp_path / "adapter/README.md").read_text()
+        both = import_peft(tmp_path / "adapter", config), initial_adapter(config, Recipe.version_rank)
+        lower, upper = (np.subtract(*(flatten(of_layers(x, y)) for x in both)) for y in (range(1), range(1, 99)))
+        assert abs(lower).max() < 1e-4
+        assert np.median(abs(upper)) > 0.01  # the gradients alone would move no value so far
+        assert "only once" in site.run("retrain", "c1", "--round", 1, code=1)
+        assert "only once" in site.run("epochs", "c1", 2, code=1)
+
+        restore(site, "backup")
+        site.write("van/2.jsonl", 7)
+        assert site.json("open", "--wait")["examples"] == 7
+        assert Queue(tmp_path / "van/.fleettune").counts()["1.jsonl"] == {"parked": EXAMPLES}
+
+        site.stop("up")
+        site.edit("\nheld_back = 0", "\nheld_back = 8")
+        assert "needs coordinator.held_back = 0" in site.run("up", code=1)
+        site.edit("\nepsilon = 4.0", "")
+        assert "epsilon is off and the deployment's is 4.0" in site.run("up", code=1)
