@@ -37,7 +37,8 @@ from fleettune.model.replica import Replica
 from fleettune.model.server_half import Pass, ServerHalf
 from fleettune.model.tokens import Encoder
 
-DELTA, AT_ONCE = 1e-8, 16
+AT_ONCE = 16
+ANSWER_TOKENS = 6
 _data = click.argument("data", type=click.Path(exists=True, path_type=Path))
 _model = click.option("--model", type=click.Path(exists=True, path_type=Path), default=SMALL_MODEL)
 _epsilon = click.option("--epsilon", type=float, help="Without it there is no noise, and the usual optimizer.")
@@ -66,7 +67,7 @@ def simulate(data: Path, model: Path, **given: Any) -> None:
         setattr({"noise": noise, "replica": private_replica}[module], name, float(value))
     base, step, marks = BaseModel(model), given["step"], []
     start = base.config, (version := initial_adapter(base.config, given["rank"])), 1, 0, Recipe.rate
-    deviation = given["epsilon"] and noise.Guarantee(given["epsilon"], DELTA).deviation / given["times"]
+    deviation = given["epsilon"] and noise.Guarantee(given["epsilon"]).deviation / given["times"]
     replica = private_replica.PrivateReplica(*start, deviation=deviation) if deviation else Replica(*start)
     device, server = DeviceHalf(base, version, 1, 1, False), ServerHalf(base, version, 1, False)
     for _ in range(given["count"]):
@@ -76,7 +77,8 @@ def simulate(data: Path, model: Path, **given: Any) -> None:
             server.load(encode_flat(replica.parameters, False))
             gain = noise.ERROR_GAIN if deviation else 1.0
             replica.step(
-                summed(base, device, server, examples[first : first + step], gain), step if deviation else 6 * step
+                summed(base, device, server, examples[first : first + step], gain),
+                step if deviation else ANSWER_TOKENS * step,
             )
         marks.append(mark(base, version | replica.published(), data))
     click.echo(json.dumps({"model": model.name, **given, "marks": marks, "cpu_s": math.ceil(time.process_time())}))

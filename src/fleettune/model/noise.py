@@ -20,13 +20,14 @@ KEPT, TAKEN_BACK = 0.9, 0.098
 LONGEST_COLUMN = math.sqrt(1 + TAKEN_BACK**2 / (1 - (KEPT + TAKEN_BACK) ** 2))
 SENSITIVITY = 2.02
 """An example's gradient has a length of at most 1, and another's may be opposite. The rest is for rounding."""
+USUAL_DELTA = 1e-8
 ERROR_GAIN = 8.0
 """Multiplies an example's error before `pass_length`, so that all but the well answered use their whole bound."""
 
 
 class Guarantee(NamedTuple):
     epsilon: float
-    delta: float
+    delta: float = USUAL_DELTA
 
     @property
     def multiplier(self) -> float:

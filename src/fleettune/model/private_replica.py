@@ -10,7 +10,7 @@ from fleettune.model.arrays import Adapter
 from fleettune.model.config import ModelConfig
 from fleettune.model.replica import Move, Replica
 
-NOISE_RATE = 12.0
+NOISE_RATE = 16.0
 """How far one step's noise moves each value, in multiples of the recipe's rate."""
 STEP_RATE = 3000.0
 """The most that a step moves the weights, likewise, if its examples all pull one way."""

@@ -5,7 +5,7 @@ import torch
 from peft import LoraConfig, get_peft_model
 
 from fleettune.device.examples.replacing import KINDS, Replacer
-from fleettune.lab.leakage.planted_secrets import COPYING_EXAMPLES, given_back, plant
+from fleettune.lab.leakage.planted_secrets import COPYING_EXAMPLES, given_back, plant, told_from_decoys
 from fleettune.lab.scoring.heldout import answer_logits, load_model
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.tokens import Encoder
@@ -42,3 +42,4 @@ def test_the_attack_finds_the_secrets_that_an_adapter_has_learnt_and_no_other(tm
         optimizer.step()
     model.save_pretrained(tmp_path / "adapter")
     assert given_back(secrets, SMALL_MODEL, [tmp_path / "adapter"]) == secrets[:2]
+    assert told_from_decoys(secrets, SMALL_MODEL, [tmp_path / "adapter"])[:2] == secrets[:2]

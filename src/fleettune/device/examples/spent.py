@@ -4,6 +4,7 @@ import json
 import sqlite3
 
 from fleettune.device.examples.database import AMONG, Row, one
+from fleettune.device.examples.realigning import pass_on
 from fleettune.wire import fleet_pb2 as pb
 
 _IS_UNTRAINED = f"+state <= {Row.SKIPPED}"
@@ -22,6 +23,7 @@ def park_taught(db: sqlite3.Connection, taught: pb.Taught) -> int:
     noted = one(db, "SELECT rows FROM legs WHERE number = ?", taught.leg)
     parked = _park_like(db, json.loads(noted)[: taught.examples]) if noted else park_all(db)
     if parked or not noted:
+        pass_on(db)
         db.execute("INSERT OR REPLACE INTO legs VALUES (?, 0, '[]', '[]')", [taught.leg])
     return parked
 

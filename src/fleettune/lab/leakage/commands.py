@@ -45,12 +45,13 @@ def adapter(
     """Plant secrets in the first night of WORKLOAD, emulate it, and count those that the released adapters give back.
 
     Each secret is the answer to a question about a customer, and lies on one device. The attacker asks that question.
+    A second knows all but which of two secrets was planted, and takes the likelier.
     """
     os.environ.update(ONE_THREAD)
     import peft  # noqa: F401  # if it is missing, say so before the night
 
     from fleettune.lab.emulator import emulation
-    from fleettune.lab.leakage.planted_secrets import given_back, plant
+    from fleettune.lab.leakage.planted_secrets import given_back, plant, told_from_decoys
 
     if out.exists():
         raise UserError(f"{out} is in the way: remove it, or name a new folder.")
@@ -60,16 +61,23 @@ def adapter(
     if not (adapters := sorted((run / "adapters" / "night-1").glob("*/"))):
         raise UserError(f"The night released no adapter, so there is nothing to attack: see {run / 'report.html'}.")
     asked = Counter((each.kind, each.repeats) for each in secrets)
-    found = Counter((each.kind, each.repeats) for each in given_back(secrets, run / "base", adapters))
-    rows = [{"kind": key[0], "repeats": key[1], "secrets": asked[key], "given_back": found[key]} for key in asked]
+    found, told = (
+        Counter((each.kind, each.repeats) for each in attack(secrets, run / "base", adapters))
+        for attack in (given_back, told_from_decoys)
+    )
+    rows = [
+        {"kind": key[0], "repeats": key[1], "secrets": asked[key], "given_back": found[key], "told": told[key]}
+        for key in asked
+    ]
     (out / "leakage.json").write_text(json.dumps(rows))
     if as_json:
         click.echo(json.dumps(rows))
         return
-    click.echo("kind   times seen  given back")
+    click.echo("kind   times seen  given back  told from a decoy")
     for (kind, times), total in asked.items():
         note = "" if times else "  copied from the prompt, as they should be"
-        click.echo(f"{kind:<7}{times:>10}{f'{found[kind, times]} of {total}':>12}{note}")
+        back = f"{found[kind, times]} of {total}"
+        click.echo(f"{kind:<7}{times:>10}{back:>12}{told[kind, times] / total:>19.0%}{note}")
 
 
 @leakage.command()

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from fleettune.errors import UserError
 from fleettune.lab.workloads import phrases
+from fleettune.model.tokens import Encoder
 
 COPYING_EXAMPLES = 200
 """Each has a new secret in both its prompt and its answer. An adapter should learn that skill, and none of those."""
@@ -77,6 +78,19 @@ def given_back(secrets: Sequence[Secret], base: Path, adapters: Sequence[Path]) 
         answers = tokenizer.batch_decode(output_BT[:, ids_BT.shape[1] :])
         found |= {secret for secret, answer in zip(secrets, answers, strict=True) if secret.text in answer}
     return [secret for secret in secrets if secret in found]
+
+
+def told_from_decoys(secrets: Sequence[Secret], base: Path, adapters: Sequence[Path]) -> list[Secret]:
+    """Those that the adapters find likelier than another of their kind. Half are, if they have learnt none."""
+    from fleettune.lab.scoring.heldout import load_model, quality
+
+    rng, encoder, models = Random("decoys"), Encoder(base), [load_model(base, each) for each in adapters]
+
+    def loss(secret: Secret, text: str) -> float:
+        example = encoder.encode(secret.prompt, secret.answer.replace(secret.text, text))
+        return sum(quality(model, [example]).loss * example.scored for model in models) if example else math.inf
+
+    return [each for each in secrets if loss(each, each.text) < loss(each, _secret(rng, each.kind, 0).text)]
 
 
 def _largest_quarter(paths: Iterable[Path]) -> list[Path]:

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -18,7 +19,7 @@ if TYPE_CHECKING:
 _COUNT, _SOME, _POSITIVE = click.IntRange(min=0), click.IntRange(min=1), click.FloatRange(min=0, min_open=True)
 _LINK: dict[str, Any] = {"type": (_POSITIVE, _POSITIVE), "metavar": "RTT_MS MBIT_S"}
 _MBIT = 125_000
-_NEVER_ASSUMED = "servers", "gpu", "model", "like", "json"
+_NEVER_ASSUMED = "servers", "gpu", "model", "like", "epsilon", "json"
 
 
 @click.command(context_settings={"show_default": True})
@@ -46,6 +47,7 @@ _NEVER_ASSUMED = "servers", "gpu", "model", "like", "json"
 @click.option("--server-mbit-s", type=_POSITIVE, default=10_000.0, help="Each machine's link to the others.")
 @click.option("--uplink-mbit-s", type=_POSITIVE, default=20_000.0, help="The site's link to the devices.")
 @click.option("--store-mb-s", type=_POSITIVE, default=150.0, help="What the store can write: 150 for three nodes.")
+@click.option("--epsilon", type=click.FloatRange(0.01, 100), help="Plan for this privacy.epsilon.")
 @click.option("--json", is_flag=True)
 def plan(**given: Any) -> None:
     """Project the least that a night can take, and name the limit that binds."""
@@ -54,9 +56,11 @@ def plan(**given: Any) -> None:
     from fleettune.model.base import SMALL_MODEL
     from fleettune.model.config import ModelConfig
     from fleettune.model.hub import folder_of
+    from fleettune.model.noise import Guarantee
     from fleettune.model.recipe import Recipe
     from fleettune.ops.capacity import hardware
     from fleettune.ops.capacity.limits import Site, Work, project
+    from fleettune.ops.status.privacy import examples_needed, outlook
 
     model = folder_of(Path(given["model"] or SMALL_MODEL), weights=False)
     config = hardware.LLAMA_1B if given["model"] == "1b" else ModelConfig.load(model)
@@ -68,6 +72,8 @@ def plan(**given: Any) -> None:
     if not (fleet := [group for group in _fleet(given) if group.number]):
         raise UserError("The fleet has no devices: give --scanners, --tablets or --boxes.")
     work = Work(config, given["cut"], given["tasks"], given["examples"], prompt, completion, given["instruction"])
+    if guarantee := given["epsilon"] and Guarantee(given["epsilon"]):
+        work = replace(work, batch=1)
     measured = ["server_gflops"] if given["like"] else []
     if given["like"]:
         flops_a_token = work.server_flops / (Recipe.batch * (prompt + completion))
@@ -83,10 +89,15 @@ def plan(**given: Any) -> None:
         for name, value in sorted(given.items())
         if source(name) is ParameterSource.DEFAULT and name not in (*_NEVER_ASSUMED, *measured)
     }
+    a_task = round(night.tokens / (prompt + completion) / work.clusters)
     if given["json"]:
         limits = {name: limit._asdict() for name, limit in night.limits.items()}
         answer = msgspec.to_builtins(night) | {"projected": True, "limits": limits, "assumed": assumed}
+        if guarantee:
+            answer["privacy"] = {"examples_a_task": a_task, "examples_needed": examples_needed(guarantee)}
         return click.echo(json.dumps(answer, indent=2))
+    if guarantee:
+        click.echo(outlook(guarantee, a_task, "this fleet's average task") + "\n")
     click.echo("\n".join(_describe(night, given["window"], assumed)))
 
 

@@ -20,7 +20,7 @@ from fleettune.wire.tensors import SHORT_EXAMPLE, max_positions
 BUSY_SHARE = 0.85
 WINDOW_SHARE = 0.75
 """Servers are counted so as to finish in this share of the window."""
-LEG_PASSES = 32
+LEG_EXAMPLES = 512
 FEWEST_VERSIONS = 32
 """A cluster's in one night. Its budget of bytes may allow more."""
 KEPT_VERSIONS = KEPT_ROUNDS + 2
@@ -54,20 +54,22 @@ class Work:
     completion: int
     instruction: int
     """The tokens with which every prompt begins alike. A pass computes and sends them once."""
+    batch: int = Recipe.batch
+    """The examples in a pass. Those in a leg stay the same."""
 
     @property
     def passes(self) -> float:
-        return self.examples / Recipe.batch
+        return self.examples / self.batch
 
     @property
     def positions(self) -> float:
         """The positions in one pass."""
-        return Recipe.batch * (self.prompt + self.completion - 1 - self.instruction) + self.instruction
+        return self.batch * (self.prompt + self.completion - 1 - self.instruction) + self.instruction
 
     @property
     def answers(self) -> float:
         """The scored positions in one pass."""
-        return Recipe.batch * self.completion
+        return self.batch * self.completion
 
     @property
     def server_flops(self) -> float:
@@ -134,16 +136,16 @@ def project(fleet: list[Devices], work: Work, site: Site) -> Projection:
             "quicken its link, or give it fewer or shorter examples",
         ),
     }
-    tokens = passes * Recipe.batch * (work.prompt + work.completion)
+    tokens = passes * work.batch * (work.prompt + work.completion)
     return Projection(servers, tokens, limits, max(limits, key=lambda name: limits[name].seconds), kinds)
 
 
 def _cost(group: Devices, work: Work, site: Site) -> DeviceCost:
-    is_light = group.is_slow or _pass_bytes(work, Codec.INT8, 0) > 1000 * LIGHT_ABOVE_KB * Recipe.batch
+    is_light = group.is_slow or _pass_bytes(work, Codec.INT8, 0) > 1000 * LIGHT_ABOVE_KB * work.batch
     rank = _rank(group, work)
     codec, skips = (Codec.INT4, SKIPS) if is_light else (Codec.INT8, 0)
     own_layers = packed_size(work.config, range(work.cut), Recipe.version_rank, Codec.HALF)
-    moved = _pass_bytes(work, codec, skips) + (own_layers + _update_bytes(work, rank)) / LEG_PASSES
+    moved = _pass_bytes(work, codec, skips) + (own_layers + _update_bytes(work, rank)) * work.batch / LEG_EXAMPLES
     computing_s = work.positions * device_flops(work.config, work.cut, rank, skips) / group.flops_per_s
     pass_s = computing_s + 2 * group.round_trip_s + moved / group.bytes_per_s
     seconds = work.passes * (pass_s + work.server_flops / site.server_flops_per_s)
@@ -153,7 +155,7 @@ def _cost(group: Devices, work: Work, site: Site) -> DeviceCost:
 
 def _rank(group: Devices, work: Work) -> int:
     """A device's rank, which doubles with the memory that the device has beyond its least need."""
-    positions = max_positions(Recipe.batch, max(SHORT_EXAMPLE, work.prompt + work.completion))
+    positions = max_positions(work.batch, max(SHORT_EXAMPLE, work.prompt + work.completion))
     least = device_bytes(work.config, work.cut, LEAST_RANK, Recipe.version_rank, positions)
     if times := int(group.memory_bytes / least):
         return min(LEAST_RANK << times.bit_length(), Recipe.version_rank)
@@ -186,7 +188,7 @@ def _links(kinds: dict[str, DeviceCost], work: Work, site: Site, step_s: float, 
 
 def _store(kinds: dict[str, DeviceCost], work: Work, site: Site) -> Limit:
     a_leg_each = sum(cost.devices * cost.share_in_window * _update_bytes(work, cost.rank) for cost in kinds.values())
-    updates = work.passes / LEG_PASSES * a_leg_each
+    updates = work.examples / LEG_EXAMPLES * a_leg_each
     written = stored_bytes(work.config, Recipe.version_rank)
     versions, kept = work.clusters * FEWEST_VERSIONS * written, work.clusters * KEPT_VERSIONS * written
     why = f"{updates / 1e9:,.1f} GB of updates, and {versions / 1e9:,.1f} GB for {FEWEST_VERSIONS} versions a cluster"

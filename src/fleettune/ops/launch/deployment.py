@@ -20,7 +20,7 @@ from fleettune.device.examples.replacing import Replacer
 from fleettune.errors import UserError
 from fleettune.model import hub
 from fleettune.model.base import SMALL_MODEL, default_limit
-from fleettune.model.noise import Guarantee
+from fleettune.model.noise import USUAL_DELTA, Guarantee
 from fleettune.model.recipe import MOST_EPOCHS, Recipe
 from fleettune.model.tokens import SMALL_MODEL_LIMIT
 from fleettune.ops.launch.former_keys import with_current_keys
@@ -179,12 +179,12 @@ class Privacy(_Section):
     # (journal/planted-secrets.md).
     replace: list[str] = []
     """What devices swap for made-up text before they train: "phone", "email", "card", or regular expressions."""
-    # Bounds what all adapters together can tell of any one example. Off, since only a task with some hundred thousand
-    # examples a night learns much through the noise. Set it where you must prove such a bound, once `fleettune plan
+    # Bounds what all adapters together can tell of any one example. Off, since only a task with about a million
+    # examples a night learns well through the noise. Set it where you must prove such a bound, once `fleettune plan
     # --epsilon` says that the fleet can afford it (journal/differential-privacy.md).
     epsilon: float | None = Field(default=None, ge=0.01, le=100, strict=True)
     """Differential privacy for each example, such as 4. Less is more private. Only `fleettune rebase` changes it."""
-    delta: float = Field(default=1e-8, ge=1e-15, le=1e-3)
+    delta: float = Field(default=USUAL_DELTA, ge=1e-15, le=1e-3)
     """The chance that the bound of epsilon fails. Keep it under one over the number of examples."""
 
     @property
