@@ -133,3 +133,25 @@ def test_a_deployment_keeps_its_guarantee_through_the_operators_commands(tmp_pat
         assert "needs coordinator.held_back = 0" in site.run("up", code=1)
         site.edit("\nepsilon = 4.0", "")
         assert "epsilon is off and the deployment's is 4.0" in site.run("up", code=1)
+
+
+def test_a_rebase_turns_it_on_and_examples_then_go_only_to_the_task_that_they_name(tmp_path):
+    with running_site(tmp_path, "recipe.batch=1") as site:
+        site.write("van/1.jsonl", EXAMPLES)
+        site.device("van", "--task", "kilos=kilos-*.jsonl")
+        site.run("open", "--wait")
+        site.stop("up")
+        site.edit("# epsilon =", "epsilon = 8")
+        site.up("--only", "store")
+        site.run("rebase", "backup")
+        site.stop("up")
+        site.up()
+        assert site.json("open", "--wait")["examples"] == EXAMPLES
+
+        site.write("samples/kilos.jsonl", [(f"Is box {number} wet?", "yes") for number in range(200)])
+        site.run("task", "kilos", "samples/kilos.jsonl")
+        site.write("van/kilos-1.jsonl", 7)
+        site.write("van/2.jsonl", 5)
+        assert site.json("open", "--wait")["examples"] == 7
+        assert site.history("van", "sent")[-1]["cluster"] == "c2"
+        assert "must name one of the tasks" in site.history("van", "refused")[-1]["why"]

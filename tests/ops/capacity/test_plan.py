@@ -94,3 +94,10 @@ def test_it_counts_a_version_with_all_that_is_stored_beside_it():
     _, a_night, quota = (1e9 * float(each.replace(",", "")) for each in re.findall(r"([\d,.]+) GB", why))
     assert a_night == pytest.approx(1000 * 32 * written, rel=0.05)
     assert quota == pytest.approx(1000 * 16 * written, rel=0.05)
+
+
+def test_a_plan_with_epsilon_says_whether_the_fleet_can_afford_it():
+    pilot = "--scanners", 30, "--tablets", 0, "--boxes", 0, "--epsilon", 4
+    assert plan(*pilot)["privacy"] == {"examples_a_task": 30_000, "examples_needed": 1_000_000}
+    assert "too few" in CliRunner().invoke(main, ["plan", *map(str, pilot)]).output
+    assert "are enough" in CliRunner().invoke(main, ["plan", "--epsilon", "4"]).output

@@ -20,6 +20,7 @@ from fleettune.model.parts import identity_of
 from fleettune.model.tokens import Encoder
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.status.adoption import adoptions
+from fleettune.ops.status.privacy import on_the_card
 from fleettune.store.client import Store
 from fleettune.store.context import check_terms
 from fleettune.store.errors import BlobMissing
@@ -207,9 +208,9 @@ A LoRA adapter that a fleet of devices trained with Fleettune, on examples that 
 
 ## Limits
 
-Nobody has read its training examples, and it may repeat them: it has no differential privacy. Share it only with
-those who may see the devices' data. `fleettune evaluate` measures it on examples of your own. The base model's licence
-applies.
+{on_the_card(state.terms)}
+
+`fleettune evaluate` measures it on examples of your own. The base model's licence applies.
 """
 
 

@@ -2,6 +2,7 @@
 
 import math
 
+from fleettune.ledger.records import Terms
 from fleettune.model.noise import Guarantee
 
 EXAMPLES_A_DEVIATION = 200_000
@@ -23,14 +24,14 @@ def outlook(guarantee: Guarantee, examples: int, of_what: str) -> str:
     )
 
 
-def on_the_card(guarantee: Guarantee | None) -> str:
-    if not guarantee:
+def on_the_card(terms: Terms | None) -> str:
+    if not (terms and terms.epsilon):
         return """\
 Nobody has read its training examples, and it may repeat them: it has no differential privacy. Share it only with
 those who may see the devices' data."""
     return f"""\
-It has differential privacy for the text of each of the devices' examples, with ε = {guarantee.epsilon:g} and \
-δ = {guarantee.delta:g}.
+It has differential privacy for the text of each of the devices' examples, with ε = {terms.epsilon:g} and \
+δ = {terms.delta:g}.
 That holds for all of its deployment's adapters together, over all nights. It does not cover:
 
 - a secret that is in several examples, a device's examples as a whole, or an example that was given to the fleet twice;

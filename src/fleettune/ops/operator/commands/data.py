@@ -63,12 +63,14 @@ def check(
     from fleettune.model.hub import folder_of
     from fleettune.model.tokens import Encoder
 
+    guarantee = None
     if deployment_file or Path("cluster.toml").exists():
         from fleettune.ops.launch.deployment import Deployment
 
         deployment = Deployment.load(deployment_file or Path("cluster.toml"))
         model, token_limit = model or deployment.model, token_limit or deployment.token_limit
         replace += tuple(deployment.privacy.replace)
+        guarantee = deployment.privacy.guarantee
     downloaded = path / ".fleettune" / "model"
     model = model or (downloaded if (downloaded / "tokenizer.json").exists() else SMALL_MODEL)
     with tempfile.TemporaryDirectory() as scratch:
@@ -85,12 +87,17 @@ def check(
     passed_over = (
         [str(each.relative_to(path)) for each in files_in(path) if not is_data_file(each)] if path.is_dir() else []
     )
+    privacy = {}
+    if guarantee:
+        from fleettune.ops.status.privacy import outlook
+
+        privacy["privacy"] = outlook(guarantee, preview.usable, str(path))
     if as_json:
-        click.echo(json.dumps(preview.as_json() | {"model": str(model), "passed_over": passed_over}))
+        click.echo(json.dumps(preview.as_json() | {"model": str(model), "passed_over": passed_over} | privacy))
     else:
         sys.stdout.reconfigure(errors="backslashreplace")  # type: ignore[union-attr]
         click.echo(f"With the tokenizer of {'the small model' if model == SMALL_MODEL else model}.")
-        click.echo("\n".join(preview.in_words()))
+        click.echo("\n".join([*preview.in_words(), *privacy.values()]))
         if passed_over:
             more = f" and {len(passed_over) - 5:,} more" if len(passed_over) > 5 else ""
             click.echo(f"Not read, since they are not .jsonl or .json files: {', '.join(passed_over[:5])}{more}.")

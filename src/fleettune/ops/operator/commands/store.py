@@ -60,7 +60,7 @@ def restore(folder: Path, deployment_file: Path, as_json: bool) -> None:
 @click.argument("folder", type=PATH)
 @deployment_option
 def rebase(folder: Path, deployment_file: Path) -> None:
-    """Move to the base model that the deployment file now names. Devices stay enrolled.
+    """Move to the base model, or the privacy.epsilon, that the deployment file now names. Devices stay enrolled.
 
     Adapters start from nothing, and the old ones are first backed up into a new FOLDER. Stop every server, and run
     `fleettune up --only store` first.
