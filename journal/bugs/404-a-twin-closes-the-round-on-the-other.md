@@ -4,6 +4,16 @@
 
 **Found by.** [The promise check](../promise-check.md#the-rows-that-had-no-night).
 
-**Cause.** The ledger keeps one backlog for each name, and takes the latest word for it.
+**Cause.** The ledger kept one backlog for each name, and took the latest word for it.
 
-**To see it.** The night `clones` of `make promises`. It has no test of its own.
+**Fix.** A state folder draws a random nonce for each round, and the ledger keeps what each nonce has left (`ledger/twins.py`). The round waits for a twin that is present,
+and at its start for as many as called in the last round. One that first calls after the close says so. `status` counts a present twin's examples, and names any device with an unfinished one.
+
+**Not chosen.** A nonce for each process would make every restart a twin. A lasting nonce would be cloned with the disk. To wait for a silent twin as for a silent device would hold
+the round for its whole window after an old disk is put back, since the ledger sees the same calls in both cases.
+
+**Limits.** A machine that is cloned in mid-round has its original's nonce until the next round. A twin that is silent for 30 s outside a leg, or pauses, holds the round no longer; `status` still names it.
+
+**Test.** `tests/device/test_clones.py`, and the last of `tests/coordinator/test_closing.py`.
+
+**Cost.** An old disk can keep its round open for 30 s more, or 90 s if its leg was under way, and the next round lasts at least as long as devices take to call, plus 30 s.

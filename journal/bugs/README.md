@@ -309,8 +309,9 @@ The rest were found while those were mended, or were known limits. What is open 
 | 401 | [A replay held nothing back](401-a-replay-held-nothing-back.md) | mended |
 | 402 | [A restore has stored passes taught again](402-a-restore-has-stored-passes-taught-again.md) | mended |
 | 403 | [An old disk revives a stolen key](403-an-old-disk-revives-a-stolen-key.md) | mended |
-| 404 | [A twin closes the round on the other](404-a-twin-closes-the-round-on-the-other.md) | open |
+| 404 | [A twin closes the round on the other](404-a-twin-closes-the-round-on-the-other.md) | mended |
 | 405 | [A replay saved an untaught example](405-a-replay-saved-an-untaught-example.md) | mended |
+| 430 | [A rekey called an honest update forged](430-a-rekey-called-an-honest-update-forged.md) | mended |
 | 387 | [A copy of a deployment deleted the original's blobs from their bucket](387-a-copy-of-a-deployment-swept-the-originals-bucket.md) | mended |
 | 388 | [A lost blob stalled a night in silence, and only a restore got past it](388-a-lost-blob-stalled-a-night-in-silence.md) | mended |
 | 389 | [Two upgrading machines deleted each other's probe](389-two-upgrading-machines-deleted-each-others-probe.md) | mended |

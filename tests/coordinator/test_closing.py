@@ -12,6 +12,7 @@ from fleettune.coordinator.rounds.leader import Leader
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
+from fleettune.ledger.company import HERE_S
 from fleettune.ledger.state import Round
 from fleettune.ops.operator import fleet as operator
 from fleettune.wire.enrollment import name_in_depot
@@ -23,7 +24,7 @@ HOUR_S = 3600
 
 
 def why_close(script: Script, now: float, share: float = 1.0) -> str | None:
-    return timing.why_close(script.state, FleetCensus.of(script.state), now, share)
+    return timing.why_close(script.state, FleetCensus.of(script.state), now, Settings(close_at_share=share))
 
 
 def night(fleet: list[str], stop_early: list[str], stop_last: list[str]) -> Script:
@@ -120,3 +121,17 @@ async def test_a_quiet_ledger_is_told_the_time():
         await ticked.wait()
     keeping.cancel()
     view.ledger.propose.assert_called_with(r.Tick())
+
+
+def test_the_claim_of_a_disk_that_was_replaced_by_an_old_one_holds_the_round_only_while_it_could_be_a_clones():
+    script = Script("a")
+    for nonce, total in (1, 900), (2, 0):
+        rules.apply(
+            script.state,
+            script.state.sequence + 1,
+            0,
+            r.Envelope(r.BacklogReport("a", 1, "box", total, None, nonce=nonce), 0, 5),
+        )
+    assert why_close(script, 5) is None
+    script.state.time += HERE_S
+    assert why_close(script, script.state.time)

@@ -8,7 +8,13 @@ from threading import Event
 import pytest
 
 from fleettune.coordinator.admission import check_in
+from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.rounds.timing import why_close
+from fleettune.coordinator.settings import Settings
 from fleettune.device.training import fingerprint
+from fleettune.ledger import twins
+from fleettune.ops.status.data_health import problems
+from fleettune.ops.status.stages import stage_of
 from fleettune.wire import calls
 from tests.device.test_limits import limited
 from tests.device.test_night import history, night
@@ -45,6 +51,60 @@ async def test_a_clone_whose_leg_was_ended_by_the_others_waits_until_that_is_sav
         await first
         assert answers[0].HasField("call_again_s") and not history(elsewhere, "a", "abandoned")
         assert servers.ledger.state.devices["a"].position == 60
+
+
+async def cloned_after_a_night(servers):
+    """Opens round 2 for the one device `a`. Returns the same servers, with the folder of its clone."""
+    await servers.start_all()
+    await servers.open_round(["a"])
+    await night(limited(servers, "a", 20)[0])
+    await servers.until(lambda: servers.ledger.state.settled)
+    shutil.copytree(servers.folder / "a", servers.folder / "clone" / "a")
+    await servers.open_round([])
+    return replace(servers, folder=servers.folder / "clone")
+
+
+async def test_a_clone_with_nothing_new_does_not_close_the_round_on_its_twin(tmp_path):
+    trains, other_has_finished = Event(), Event()
+
+    def in_mid_leg(call, reply):
+        if call is calls.BACKWARD:
+            trains.set()
+            assert other_has_finished.wait(300)
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        elsewhere, state = await cloned_after_a_night(servers), servers.ledger.state
+        busy = asyncio.create_task(night(limited(servers, "a", 200, in_mid_leg)[0]))
+        try:
+            await asyncio.to_thread(trains.wait, 300)
+            await night(limited(elsewhere, "a", 20)[0])
+            await servers.ledger.up_to_date()
+            assert FleetCensus.of(state).unfinished == 1
+            assert twins.unsaved(state, state.devices["a"], state.time) == 180
+        finally:
+            other_has_finished.set()
+        await busy
+        await servers.until(lambda: state.settled)
+        assert state.devices["a"].position == 200 and not problems(state)
+
+
+async def test_a_clone_that_first_calls_after_the_close_is_reported_and_the_next_round_waits_for_it(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        elsewhere, state = await cloned_after_a_night(servers), servers.ledger.state
+        await night(limited(elsewhere, "a", 20)[0])
+        await servers.until(lambda: state.settled)
+        await night(limited(servers, "a", 60)[0])
+        await servers.ledger.up_to_date()
+        assert stage_of(state, state.devices["a"], state.time) != "done" and problems(state)["twin"].worst == {"a": 1}
+
+        await servers.open_round([])
+        await night(limited(elsewhere, "a", 20)[0], after=2)
+        await servers.ledger.up_to_date()
+        assert state.round.open and not why_close(state, FleetCensus.of(state), state.time, Settings())
+        await night(limited(servers, "a", 60)[0], after=2)
+        await servers.until(lambda: state.settled)
+        assert state.devices["a"].position == 60 and not problems(state)
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])

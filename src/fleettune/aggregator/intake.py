@@ -8,12 +8,14 @@ import math
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import asynccontextmanager, contextmanager, suppress
+
+from google.protobuf.message import DecodeError
 
 from fleettune.aggregator.updates import UpdateCache, in_turn, unpack_device_update
 from fleettune.ledger import records
 from fleettune.ledger.answers import Answer
-from fleettune.ledger.state import Leg
+from fleettune.ledger.state import EPOCH, Leg
 from fleettune.model.adapter import Adapter
 from fleettune.model.probe import probe
 from fleettune.store.context import Context
@@ -67,8 +69,6 @@ class Intake:
     @asynccontextmanager
     async def admit(self, device: str, call: Call) -> AsyncIterator[None]:
         known = self._ledger.state.devices.get(device)
-        if known and known.is_shut_out(caller_key()) and not known.revoked:  # the key may have joined again
-            await self._ledger.up_to_date()
         if known and known.is_shut_out(caller_key()):
             raise Refused(Reason.NOT_ENROLLED, "this device has been revoked or replaced")
         depot, free = depot_of(device), MAX_WAITING - len(self.arriving) - self._unsummed
@@ -115,7 +115,13 @@ class Intake:
         return pb.RecountReply(receipt=self._context.seal.sign(receipt) if receipt.steps and receipt.examples else None)
 
     async def hand_in(self, device: str, request: pb.HandInRequest) -> pb.HandInReply:
-        receipt = self._context.seal.verify(request.receipt, pb.Receipt, device)
+        try:
+            receipt = self._context.seal.verify(request.receipt, pb.Receipt, device)
+        except Refused as refusal:
+            if refusal.reason == Reason.FORGED and self._was_saved_under_former_keys(device, request):
+                receipt = pb.Receipt.FromString(request.receipt.body)
+            else:
+                raise
         try:
             answer = self._ledger.state.answers.get(receipt.leg) or await self._to_the_end(
                 self._decide(receipt, request)
@@ -125,6 +131,23 @@ class Intake:
         if answer.reason:
             raise Refused(answer.reason, answer.why)
         return pb.HandInReply(carried=answer.carried)
+
+    def _was_saved_under_former_keys(self, device: str, request: pb.HandInRequest) -> bool:
+        """Whether an update whose signature cannot be checked is the device's latest in the restored backup.
+
+        A `rekey` comes with a restore, which ends every leg. So any other leg of an earlier epoch is refused as void,
+        whoever signed for it.
+        """
+        state, leg = self._ledger.state, 0
+        with suppress(DecodeError):
+            leg = pb.Receipt.FromString(request.receipt.body).leg
+        if not 0 < leg < state.epoch * EPOCH:
+            return False
+        if (known := state.devices.get(device)) and (known.saved_leg, known.bookmark) == (leg, request.bookmark):
+            return True
+        raise Refused(
+            Reason.LEG_VOID, "a restore has ended the leg, and its receipt is not of the servers' present keys"
+        )
 
     async def _decide(self, receipt: pb.Receipt, request: pb.HandInRequest) -> Answer:
         ledger = self._ledger

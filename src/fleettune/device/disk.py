@@ -5,6 +5,7 @@ A file that is damaged, or of an unknown format, is refused with a `UserError`, 
 
 import json
 import os
+import secrets
 import sqlite3
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -65,6 +66,8 @@ class Notes:
     """A round, and the bytes on the link since it opened."""
     capped: tuple[int, int | None] = (0, None)
     """The last round in which the cap stopped its training, and that cap."""
+    nonce: tuple[int, int, int] = (0, 0, 0)
+    """The latest epoch and round that it has heard of, and a number drawn then, which tells it from its clones."""
     began: tuple[int, int] = (0, 0)
     """A round, and the position from which the device has saved examples in it."""
     replacing: list[str] = field(default_factory=list)
@@ -211,10 +214,18 @@ class Disk:
             self.notes.era, self.notes.era_positions = era, sorted(era_positions.items())
             self.save_notes()
 
+    def draw_nonce(self, epoch: int, round: int) -> bool:
+        """False, with nothing changed, if it has drawn one for this round or a later one."""
+        if is_new := (epoch, round) > tuple(self.notes.nonce[:2]):
+            self.notes.nonce = epoch, round, 1 + secrets.randbits(52)
+            self.save_notes()
+        return is_new
+
     def distrust_servers(self) -> None:
         """Drops what servers have said, once their keys are replaced: a thief may have spoken with them."""
         AdapterFolder(self.model.parent).clear()
         self.notes.highest_version = self.notes.epoch = 0
+        self.notes.nonce = 0, 0, 0
         self.save_notes()
 
     @contextmanager

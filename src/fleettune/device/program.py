@@ -126,6 +126,7 @@ class Device:
             hello = self._wait_for_round(after)
             self._night, self._token_limit, self._servers.era = hello.round, hello.token_limit, hello.era
             epoch = max(epoch, hello.epoch)
+            self._take_a_nonce(hello)
             self._legs.deliver()  # before any reading, which would put other examples in the update's places
             self._adopting.begin(hello)
             self._start_replacing([*hello.replace, *self._own_rules])
@@ -158,6 +159,12 @@ class Device:
             self._notes.epoch = epoch
             self._disk.save_notes()
         return self._night
+
+    def _take_a_nonce(self, hello: pb.HelloReply) -> None:
+        """A device that has missed the round says so, since a clone may have been taken for it."""
+        is_new, self._servers.nonce = self._disk.draw_nonce(hello.epoch, hello.round), self._notes.nonce[2]
+        if is_new and not hello.open:
+            self._servers.check_in(pb.CheckInRequest(round=hello.round, kind=self._kind, wants_bookmark=True))
 
     def _stand_by(self) -> None:
         stays, memory = self._adopting.is_awaited, self._memory_bytes

@@ -34,6 +34,8 @@ class Servers:
         self._turn = zlib.crc32(device.encode())
         self.era: int | None = None
         """That in which the device's night began. A coordinator refuses to go on with it in a later one."""
+        self.nonce = 0
+        """The state folder's, in this round."""
         self.on_pause: Callable[[str], None] | None = None
         """Is given the reason, before the device pauses in place of a call."""
 
@@ -43,11 +45,12 @@ class Servers:
         return hello
 
     def check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
-        request.MergeFrom(pb.CheckInRequest(era=self.era))
+        request.MergeFrom(pb.CheckInRequest(era=self.era, nonce=self.nonce))
         return self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S)
 
     def say_stopped(self, request: pb.CheckInRequest) -> None:
         """Tells a coordinator why the device has stopped. That is only shown to the operator, so it is tried once."""
+        request.nonce = self.nonce
         with suppress(Refused, TryAgain):
             self._link.call(self._coordinator, calls.CHECK_IN, request, TIMEOUT_S)
 

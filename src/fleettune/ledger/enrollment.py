@@ -1,5 +1,6 @@
 """The rules for tokens, and for the devices that join with them. Each returns a reason to reject, or None."""
 
+from fleettune.ledger import twins
 from fleettune.ledger.records import Invite, Join, Withdraw
 from fleettune.ledger.release_records import Holding
 from fleettune.ledger.state import Device, Invitation, State
@@ -61,6 +62,7 @@ def join(state: State, record: Join) -> str | None:
 def replace_key(state: State, device: Device, key: str) -> None:
     if device.keys[-1:] != (key,):
         device.keys = (*(each for each in device.keys if each != key), key)
+        twins.forget(device)
         state.void_leg(device)
 
 

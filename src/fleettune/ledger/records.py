@@ -131,6 +131,18 @@ class BacklogReport(Record, frozen=True):
     """Whether it waits for a cluster to be founded."""
     home: str = ""
     """The cluster of its latest work. Earlier work that waited for a census is trained after that."""
+    nonce: int = 0
+    """That of the state folder which reports: see `twins.py`."""
+
+
+class TwinCalled(Record, frozen=True):
+    """A call from another state folder than the one that last reported under this name. The round may have closed."""
+
+    device: str
+    round: int
+    nonce: int
+    left: int | None
+    """None if it has not counted its examples."""
 
 
 class NewCluster(msgspec.Struct, frozen=True, array_like=True):
@@ -412,7 +424,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
-    | RollCall | Waiting | SetEpochs
+    | RollCall | Waiting | TwinCalled | SetEpochs
     | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
     | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
 )  # fmt: skip

@@ -22,6 +22,7 @@ from fleettune.ledger import (
     retraining,
     roll_call,
     stints,
+    twins,
 )
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
@@ -82,6 +83,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _close_round(state, record)
         case r.BacklogReport():
             return _report_backlog(state, record)
+        case r.TwinCalled():
+            return _rejected_if(twins.note_call(state, record))
         case r.Regroup():
             return _rejected_if(clusters.regroup(state, record))
         case r.Declare():
@@ -160,6 +163,9 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number, due_at=due_at)
     for device in state.devices.values():
         company.begin_round(device)
+        if device.backlog_report:
+            device.earlier_twins = len(device.twins)
+            twins.forget(device)
         device.backlog_report, device.excuse, device.strikes = None, None, 0
         device.pulls, device.allowances, device.legs, device.lost_legs, device.backlog = {}, {}, 0, 0, 0
     for cluster in state.clusters.values():
@@ -193,6 +199,7 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         return Rejected(f"round {record.round} is not open")
     if (device := state.devices.get(record.device)) is None or device.revoked:
         return Rejected("the device is not enrolled")
+    twins.note_report(state, device, record.nonce)
     device.backlog_report, device.backlog = record, max(device.backlog, record.total - device.position)
     company.hear(state, device, record.cluster)
     if record.mean_answer >= 1:
@@ -332,6 +339,8 @@ def _restore(state: State, record: r.Restored) -> Verdict:
         releases.strike_off(state, name)
     for name in record.enrolled_again:
         enrollment.replace_key(state, state.devices.setdefault(name, Device()), enrollment.UNKNOWN_KEY)
+    for device in state.devices.values():
+        twins.forget(device)
     recovery.do_without(state, set(record.missing))
     for each in record.rollbacks:
         releases.apply(state, each)

@@ -131,6 +131,14 @@ class Taught(Struct, frozen=True, array_like=True, gc=False):
     """How many of those no update has counted."""
 
 
+class Twin(Struct, frozen=True, array_like=True, gc=False):
+    """Another state folder that has called under a device's name: see `twins.py`."""
+
+    left: int | None
+    heard_at: float
+    parked: int = 0
+
+
 class Device(Struct, gc=False):
     revoked: bool = False
     position: int = 0
@@ -141,6 +149,12 @@ class Device(Struct, gc=False):
     cluster: str | None = None
     backlog_report: BacklogReport | None = None
     """Its latest report in this round."""
+    nonce: int = 0
+    """That of the state folder which made that report."""
+    twins: dict[int, Twin] = {}
+    """The others of this round, by their nonces."""
+    earlier_twins: int = 0
+    """How many it had in the last round in which it called."""
     stray_since: int = 0
     """The number of the record by which it last asked for a census, or 0 if it has gone on since."""
     leg: int | None = None

@@ -1129,6 +1129,7 @@ class CheckInRequest(_message.Message):
     AVOID_FIELD_NUMBER: _builtins.int
     LOST_LEG_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
+    NONCE_FIELD_NUMBER: _builtins.int
     WANTS_BOOKMARK_FIELD_NUMBER: _builtins.int
     LAYERS_FIELD_NUMBER: _builtins.int
     MEASURES_FIELD_NUMBER: _builtins.int
@@ -1163,6 +1164,8 @@ class CheckInRequest(_message.Message):
     """its last leg, if a server said that it had ended: a clone may have begun another"""
     era: _builtins.int
     """the one in which its night began"""
+    nonce: _builtins.int
+    """what its state folder drew for this round, which tells it from a clone"""
     wants_bookmark: _builtins.bool
     """it asks only for its position and bookmark"""
     layers: _builtins.int
@@ -1228,6 +1231,7 @@ class CheckInRequest(_message.Message):
         avoid: _builtins.str = ...,
         lost_leg: _builtins.int = ...,
         era: _builtins.int | None = ...,
+        nonce: _builtins.int = ...,
         wants_bookmark: _builtins.bool = ...,
         layers: _builtins.int = ...,
         measures: _builtins.bool = ...,
@@ -1251,7 +1255,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015

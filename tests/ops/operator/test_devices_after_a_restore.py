@@ -1,11 +1,16 @@
 """What running devices make of a restore, and what `up` makes of a store's disks under other names."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
+from fleettune.device.limits import Stopped
+from fleettune.device.servers import Servers
 from fleettune.device.trainer import Trainer
 from fleettune.ledger import records
 from fleettune.ledger.state import EPOCH
 from fleettune.ops.operator import session
+from fleettune.wire import fleet_pb2 as pb
+from tests.support.servers import sums
 from tests.support.site import restore, running_site, until
 
 
@@ -45,6 +50,39 @@ def test_after_a_rekey_a_device_forgets_the_numbers_and_the_adapter_that_a_thief
         assert site.json("open", "--wait")["examples"] == 40
         until(facts.exists)
         assert json.loads(facts.read_text())["version"] < forged
+
+
+def test_an_update_that_is_unanswered_at_a_rekey_gets_the_true_answer_and_no_example_is_lost_or_doubled(
+    tmp_path, monkeypatch
+):
+    hand_in, names = Servers.hand_in, ("saved", "unsent")
+
+    def cut_off(servers, request, aggregators):
+        if pb.Receipt.FromString(request.receipt.body).device == "saved":
+            hand_in(servers, request, aggregators)
+        raise Stopped
+
+    def train(name):
+        with Trainer(tmp_path / name / ".fleettune") as trainer:
+            trainer.queue.add(sums(40))
+            trainer.train("none", [])
+
+    monkeypatch.setattr(Servers, "hand_in", cut_off)
+    with running_site(tmp_path) as site, ThreadPoolExecutor() as threads:
+        for name in names:
+            Trainer(tmp_path / name / ".fleettune", site.run("enroll", name)).close()
+        site.run("open")
+        list(threads.map(train, names))
+        site.run("backup", "monday")
+        restore(site, "monday", rekey=True)
+        for name in names:
+            (tmp_path / name / ".fleettune/keys/certificate.pem").unlink()
+            site.device(name)
+        until(lambda: all(site.history(name, "finished") for name in names))
+        answers = [site.history(name, "acked", "refused")[0] for name in names]
+        assert [each["update"] for each in answers] == [site.history(name, "sent")[0]["update"] for name in names]
+        assert [each.get("reason") for each in answers] == [None, "leg_void"]
+        assert [site.json("status", "--device", name)["examples_saved"] for name in names] == [40, 40]
 
 
 def test_a_corrected_host_name_is_refused_until_the_stores_folders_are_renamed_too(tmp_path):

@@ -3,7 +3,9 @@
 import math
 
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
-from fleettune.ledger.records import BacklogReport, LineCounts
+from fleettune.ledger import twins
+from fleettune.ledger.company import HERE_S
+from fleettune.ledger.records import BacklogReport, LineCounts, TwinCalled
 from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -19,6 +21,7 @@ class BacklogReporter:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._limiter = RateLimiter(burst=8, every_s=REPORT_EVERY_S)
+        self._twins = RateLimiter(burst=8, every_s=REPORT_EVERY_S)
 
     def may_cause_record(self, name: str) -> bool:
         """Counts one record against the device's limit, if it has any left."""
@@ -45,12 +48,25 @@ class BacklogReporter:
             request.backlog.mean_answer if math.isfinite(request.backlog.mean_answer) else 0.0,
             request.is_stray,
             home=request.home if request.home in self._ledger.state.centres else "",
+            nonce=request.nonce,
         )
+        await self._propose(backlog_report)
+        return True
+
+    async def record_twin(self, name: str, request: pb.CheckInRequest) -> None:
+        """Keeps a twin present in the ledger, with what it has left. Any other caller costs no record."""
+        device, backlog, now = self._ledger.state.devices[name], request.backlog, self._ledger.now()
+        if twins.is_twin(device, request.nonce) and not request.rehearses:
+            left = None if request.wants_bookmark or request.at_byte_cap else backlog.total - backlog.position
+            known = device.twins.get(request.nonce)
+            if not (known and known.left == left and now < known.heard_at + HERE_S / 3) and self._twins.take(name, now):
+                await self._propose(TwinCalled(device=name, round=request.round, nonce=request.nonce, left=left))
+
+    async def _propose(self, record: BacklogReport | TwinCalled) -> None:
         try:
-            await self._ledger.propose(backlog_report)
+            await self._ledger.propose(record)
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None
-        return True
 
     async def record_stop(self, name: str, request: pb.CheckInRequest) -> None:
         device, excuse = self._ledger.state.devices[name], Reason.BYTE_CAP if request.at_byte_cap else None
@@ -66,6 +82,7 @@ def is_news(device: Device, request: pb.CheckInRequest, cluster: str | None) -> 
         seen is None
         or seen.excuse is not None
         or bool(seen.pause)
+        or twins.is_twin(device, request.nonce)
         or seen.is_stray != request.is_stray
         or seen.total != backlog.total
         or has_new_counts(device, request)

@@ -104,6 +104,8 @@ class CheckInService:
         state = self._ledger.state
         if request.highest_version > state.number:
             raise Refused(Reason.OLDER_VERSION, "the device has trained on a version that this ledger never made")
+        if request.round == state.round.number:
+            await self._reporter.record_twin(name, request)
         if not state.round.open or request.round != state.round.number:
             return pb.CheckInReply(finished="the round has closed")
         if request.pause or request.at_byte_cap:

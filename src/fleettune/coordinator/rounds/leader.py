@@ -38,7 +38,7 @@ class Leader:
             if not self.leads():
                 continue
             with suppress(StoreUnavailable):
-                if timing.why_close(state, self._view.census, now, self._settings.close_at_share):
+                if timing.why_close(state, self._view.census, now, self._settings):
                     await self._close()
                 elif window_s := timing.window_to_open(state, self._settings, now, local := timing.local_now()):
                     await ledger.propose(
@@ -55,7 +55,7 @@ class Leader:
         ledger, state = self._ledger, self._ledger.state
         await ledger.propose(Tick())
         census = self._view.census = FleetCensus.of(state, self._view.census)
-        if why := timing.why_close(state, census, ledger.now(), self._settings.close_at_share):
+        if why := timing.why_close(state, census, ledger.now(), self._settings):
             log.info("closing round %d: %s", state.round.number, why)
             await ledger.propose(CloseRound(state.round.number, why))
             await ledger.save_snapshot()

@@ -4,6 +4,7 @@ import datetime
 
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
+from fleettune.ledger.company import HERE_S
 from fleettune.ledger.state import State
 
 SPREAD_S = 30.0
@@ -19,7 +20,7 @@ def crowding(devices: int) -> float:
     return max(1.0, devices / LARGE_FLEET)
 
 
-def why_close(state: State, census: FleetCensus, now: float, close_at_share: float) -> str | None:
+def why_close(state: State, census: FleetCensus, now: float, settings: Settings) -> str | None:
     """Silence is never a reason: a device that is switched off looks the same as one whose carrier has failed."""
     this = state.round
     if not this.open:
@@ -27,7 +28,10 @@ def why_close(state: State, census: FleetCensus, now: float, close_at_share: flo
     if now >= this.closes_at:
         return "its window is ending"
     done = census.enrolled - census.unfinished
-    if census.round != this.number or (census.unfinished and done / census.enrolled < close_at_share):
+    awaited = census.unfinished + census.lacking_twins * (now < _all_have_heard_at(state, settings) + HERE_S)
+    if census.round != this.number or (
+        awaited and (census.enrolled - awaited) / census.enrolled < settings.close_at_share
+    ):
         return None
     if not (census.unfinished or census.unable):
         return "every device is done"
@@ -77,8 +81,12 @@ def idle_call_s(settings: Settings, local: datetime.datetime) -> float:
 
 def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: float) -> bool:
     """Whether the census may lack a device that is switched on, and has not yet heard that the round is open."""
-    this, call_s = state.round, settings.idle_call_s
-    if census.round == this.number and census.reported + census.unexpected == census.enrolled:
+    if census.round == state.round.number and census.reported + census.unexpected == census.enrolled:
         return False
+    return now < _all_have_heard_at(state, settings)
+
+
+def _all_have_heard_at(state: State, settings: Settings) -> float:
+    this, call_s = state.round, settings.idle_call_s
     spread_s = SPREAD_S if settings.opens_at else min(call_s, SPREAD_S)
-    return now < this.opened_at + min(call_s + spread_s, LONGEST_WAIT_SHARE * this.window_s)
+    return this.opened_at + min(call_s + spread_s, LONGEST_WAIT_SHARE * this.window_s)

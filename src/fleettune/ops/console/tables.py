@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from fleettune.ledger import twins
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import State
 from fleettune.ops.status.digest import Digest
@@ -76,5 +77,6 @@ def device_rows(digest: Digest, now: float, text: str, stage: str) -> list[Devic
         if stage in ("", at) and text.lower() in words.lower():
             pause = device.backlog_report.pause if device.backlog_report else ""
             reason = "revoked" if device.revoked else device.excuse or pause
-            rows.append(DeviceRow(name, kind, at, reason, device.cluster, device.position, device.unsaved))
+            left = twins.unsaved(state, device, now)
+            rows.append(DeviceRow(name, kind, at, reason, device.cluster, device.position, left))
     return sorted(rows, key=lambda row: (-row.left, row.name))

@@ -7,6 +7,7 @@ from operator import attrgetter
 from msgspec import Struct
 from msgspec.structs import asdict
 
+from fleettune.ledger import twins
 from fleettune.ledger.records import LineCounts
 from fleettune.ledger.state import State
 from fleettune.ops.status.words import plural
@@ -20,8 +21,13 @@ PROBLEMS = {
     "missing": "saved earlier and not found since a lost, old or cloned state folder",
     "unread": "that cannot be read",
     "nothing_usable": "found no usable example",
+    "twin": "also called from another state folder, which has not finished",
 }
-"""Words for each field of `LineCounts`, and for one more. That counts devices, and `unread` counts files."""
+"""Words for each field of `LineCounts`, and for two more. Those count devices, and `unread` counts files."""
+TWIN_ADVICE = (
+    "Unless a disk was put back, that is a clone, which may have more examples left than are counted here: "
+    "enroll each machine under its own name."
+)
 NAMED = 5
 
 
@@ -47,19 +53,22 @@ def problems(state: State) -> dict[str, Problem]:
     }
     found = {}
     for kind in PROBLEMS:
-        if counts := {name: number for name, lines in said.items() if (number := lines[kind])}:
+        if counts := {name: number for name, lines in said.items() if (number := lines.get(kind))}:
             worst = dict(nlargest(NAMED, counts.items(), key=lambda item: item[1]))
             rewritten = sum(said[name]["rewritten"] for name in counts) if kind == "unsure" else 0
             found[kind] = Problem(sum(counts.values()), len(counts), worst, rewritten)
+    if names := [name for name, each in state.devices.items() if each.twins and twins.unfinished(each)]:
+        found["twin"] = Problem(len(names), len(names), dict.fromkeys(names[:NAMED], 1))
     return found
 
 
 def fleet_in_words(kind: str, problem: Problem) -> str:
     worst = ", ".join(f"{name} ({number:,})" for name, number in problem.worst.items())
     more = f" and {problem.devices - NAMED:,} more" if problem.devices > NAMED else ""
-    if kind == "nothing_usable":
+    if kind in ("nothing_usable", "twin"):
+        advice = TWIN_ADVICE if kind == "twin" else "`fleettune check` says why."
         names = f"{', '.join(problem.worst)}{more}"
-        return f"{plural(problem.devices, 'device')} {PROBLEMS[kind]}: {names}. `fleettune check` says why."
+        return f"{plural(problem.devices, 'device')} {PROBLEMS[kind]}: {names}. {advice}"
     said = f"{plural(problem.examples, 'file' if kind == 'unread' else 'example')} {PROBLEMS[kind]}, on {worst}{more}."
     return " ".join([said, *_causes(problem.examples, problem.rewritten)]) if kind == "unsure" else said
 

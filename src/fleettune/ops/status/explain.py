@@ -5,11 +5,12 @@ from typing import Any, NamedTuple
 import msgspec
 
 from fleettune.errors import UserError
+from fleettune.ledger import twins
 from fleettune.ledger.answers import ANSWER_ROUNDS
 from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.ledger.state import Leg, State
 from fleettune.ops.status.adoption import holding_in_words
-from fleettune.ops.status.data_health import device_in_words
+from fleettune.ops.status.data_health import PROBLEMS, TWIN_ADVICE, device_in_words
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.stages import STAGES, stage_of
 from fleettune.ops.status.words import duration, plural
@@ -25,7 +26,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
     if (device := state.devices.get(name)) is None:
         raise UserError(f"No device named {name!r} is enrolled: check the name, or enroll it.")
     stage, leg = stage_of(state, device, now), state.legs.get(device.leg or 0)
-    saved, kind = device.position, digest.kinds.get(name)
+    saved, left, kind = device.position, twins.unsaved(state, device, now), digest.kinds.get(name)
     pending = (each.leg for cluster in state.clusters.values() for each in cluster.pending.values())
     unmerged = [each.update_id for each in pending if each.assignment.device == name]
     standing = {"done": "done", "waiting": STAGES[stage] if state.round.open else "unfinished"}.get(
@@ -38,9 +39,11 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
     sentences = [f"{name}{f' ({kind})' if kind else ''} is {standing}."]
     if home := device.cluster and state.title(device.cluster):
         sentences.append(f"It is in cluster {home}, and has had versions up to {device.highest_version}.")
-    sentences.append(f"{plural(saved, 'example')} of its own have been saved in all, and {device.unsaved:,} are left.")
+    sentences.append(f"{plural(saved, 'example')} of its own have been saved in all, and {left:,} are left.")
     if device.backlog_report:
         sentences += device_in_words(device.backlog_report.lines)
+    if twins.unfinished(device):
+        sentences.append(f"It {PROBLEMS['twin']}. {TWIN_ADVICE}")
     sentences += holding_in_words(state, name)
     if leg:
         sentences += _leg_in_words(leg, now)
@@ -57,7 +60,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
         "cluster": device.cluster,
         "highest_version": device.highest_version,
         "examples_saved": saved,
-        "examples_left": device.unsaved,
+        "examples_left": left,
         "lines": device.backlog_report and msgspec.structs.asdict(device.backlog_report.lines),
         "leg": leg
         and {"leg": leg.number, "server": leg.assignment.server, **msgspec.structs.asdict(leg.assignment.plan)},
