@@ -22,3 +22,13 @@ def test_the_model_does_not_change_while_an_acknowledged_update_is_in_no_version
     script.write(r.CloseRound(1, ""))
     assert script.write(script.update(leg)).carried
     assert "carried into round 2" in (rebase(script.state, r.Rebase(r.Terms("new", 8))) or "")
+
+
+def test_only_a_rise_of_the_rank_with_no_other_change_keeps_the_clusters():
+    def keeps_them(terms: r.Terms) -> bool:
+        state = State(terms=r.Terms("old", 8), clusters={"c1": Cluster(Version(7, 1))})
+        assert rebase(state, r.Rebase(terms)) is None and state.terms == terms
+        return "c1" in state.clusters
+
+    others = r.Terms("old", 4), r.Terms("new", 16), r.Terms("old", 16, cut=2), r.Terms("old", 16, epsilon=4.0)
+    assert keeps_them(r.Terms("old", 16)) and not any(map(keeps_them, others))

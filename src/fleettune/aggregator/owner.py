@@ -23,7 +23,7 @@ from fleettune.aggregator.stepper import Snapshot, Stepper
 from fleettune.aggregator.updates import UpdateCache, in_turn
 from fleettune.ledger import records
 from fleettune.ledger.state import Saved, State
-from fleettune.model.adapter import VERSION_CODEC, of_layers, pack, unpack
+from fleettune.model.adapter import VERSION_CODEC, of_layers, pack, unpack, widened
 from fleettune.model.heap import return_freed_memory
 from fleettune.model.muon import Muon
 from fleettune.model.private_replica import PrivateReplica
@@ -149,6 +149,7 @@ class Owner:
         config, recipe, number = context.base.config, context.recipe, state.number
         night = saved_replica.Night(self._name, state.round.number)
         version = await read_version(context.store, config, recipe, head)
+        version = await asyncio.to_thread(widened, version, config, recipe.version_rank)
         kind = partial(PrivateReplica, deviation=context.guarantee.deviation) if context.guarantee else Replica
         replica = await asyncio.to_thread(kind, config, version, recipe.cut, head.tokens, recipe.rate)
         merge = await asyncio.to_thread(Merge, config, of_layers(version, range(recipe.cut)))

@@ -1,9 +1,13 @@
-"""A change of the base model, which keeps the fleet and nothing that was learnt."""
+"""A new base model, which keeps the fleet and nothing that was learnt; or a higher rank, which keeps all."""
 
 from msgspec.structs import replace
 
-from fleettune.ledger.records import Rebase
+from fleettune.ledger.records import Rebase, Terms
 from fleettune.ledger.state import Device, State
+
+
+def only_raises_rank(old: Terms | None, new: Terms) -> bool:
+    return bool(old and old.version_rank < new.version_rank and replace(old, version_rank=new.version_rank) == new)
 
 
 def rebase(state: State, record: Rebase) -> str | None:
@@ -12,6 +16,9 @@ def rebase(state: State, record: Rebase) -> str | None:
         return "the deployment has this model already"
     if not state.settled:
         return f"round {state.round.number} is {'open' if state.round.open else 'still being merged'}"
+    if only_raises_rank(state.terms, record.terms):
+        state.terms = record.terms
+        return None
     if carried := sum(len(cluster.pending) for cluster in state.clusters.values()):
         return f"acknowledged updates ({carried}) are carried into round {state.round.merging_in}"
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []

@@ -1,6 +1,7 @@
 """What can be written to the ledger. A record is only a proposal: the rules decide, from its place in the log."""
 
 import math
+from typing import Any
 
 import msgspec
 
@@ -36,9 +37,15 @@ class Terms(Record, frozen=True):
 
 
 class Rebase(Record, frozen=True):
-    """The operator's change of the base model."""
+    """The operator's change of the terms. Unless it only raises the rank, the adapters go with the old ones."""
 
     terms: Terms
+
+
+class NightSettings(Record, frozen=True):
+    """The settings that a coordinator runs with in this round, for its report. No rule reads them."""
+
+    settings: dict[str, Any]
 
 
 class Invite(Record, frozen=True):
@@ -424,7 +431,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
-    | RollCall | Waiting | TwinCalled | SetEpochs
+    | RollCall | Waiting | TwinCalled | SetEpochs | NightSettings
     | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
     | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
 )  # fmt: skip

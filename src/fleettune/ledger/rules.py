@@ -55,7 +55,7 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
     if isinstance(envelope.record, _COMMANDS) and (why := _admit_command(state, envelope)):
         return Rejected(why)
     match record := envelope.record:
-        case r.Tick():
+        case r.Tick() | r.NightSettings():
             return None
         case r.Enroll():
             state.devices.update({name: Device() for name in record.devices if name not in state.devices})

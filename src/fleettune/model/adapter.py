@@ -16,14 +16,25 @@ ROW_NORM = 1.0
 
 def initial_adapter(config: ModelConfig, rank: int) -> Adapter:
     """Changes nothing yet, and is the same on every machine."""
-    adapter = {}
-    for layer, projection in product(range(config.layers), PROJECTIONS):
-        note_progress()
-        outputs, inputs = config.shape(projection)
-        random = np.random.default_rng([layer, PROJECTIONS.index(projection)])
-        a_RI = random.uniform(-1, 1, (rank, inputs)) * ROW_NORM * np.sqrt(3 / inputs)
-        adapter[layer, projection] = Factors(a_RI.astype(np.float32), np.zeros((rank, outputs), np.float32))
-    return adapter
+    return {key: _initial_factors(config, *key, rank) for key in product(range(config.layers), PROJECTIONS)}
+
+
+def _initial_factors(config: ModelConfig, layer: int, projection: str, rank: int) -> Factors:
+    note_progress()
+    outputs, inputs = config.shape(projection)
+    random = np.random.default_rng([layer, PROJECTIONS.index(projection)])
+    a_RI = random.uniform(-1, 1, (rank, inputs)) * ROW_NORM * np.sqrt(3 / inputs)
+    return Factors(a_RI.astype(np.float32), np.zeros((rank, outputs), np.float32))
+
+
+def widened(adapter: Adapter, config: ModelConfig, rank: int) -> Adapter:
+    """The same adapter with at least that rank. Its new directions are the initial adapter's, and change nothing."""
+    wider = dict(adapter)
+    for key, factors in adapter.items():
+        if (own := len(factors.a_RI)) < rank:
+            pairs = zip(factors, _initial_factors(config, *key, rank), strict=True)
+            wider[key] = Factors(*(np.vstack([old, new[own:]]) for old, new in pairs))
+    return wider
 
 
 def at_rank(adapter: Adapter, config: ModelConfig, rank: int) -> tuple[Adapter, float]:

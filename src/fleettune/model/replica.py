@@ -108,8 +108,12 @@ class Replica:
         return Checkpoint(self._recent_tokens, self._usual_tokens, self._earlier_tokens, self.lead.copy())
 
     def resume(self, checkpoint: Checkpoint) -> None:
-        """Goes on from the replica whose mean this one was made from."""
+        """Goes on from the replica whose mean this one was made from, and whose rank may have been lower."""
         self._recent_tokens, self._usual_tokens, self._earlier_tokens, lead = checkpoint
+        if isinstance(lead, np.ndarray) and 1 < lead.size < self.lead.size:
+            sizes = np.array([factor.size for factors in self._shapes.values() for factor in factors])
+            parts = np.split(lead, (sizes * lead.size // self.lead.size).cumsum()[:-1])
+            lead = np.concatenate([np.pad(x, (0, size - len(x))) for x, size in zip(parts, sizes, strict=True)])
         self.parameters += lead
         self.lead += lead
 

@@ -8,7 +8,9 @@ import pytest
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.model.recipe import Recipe
+from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import rebasing, recovery
+from fleettune.ops.operator.new_deployment import machines
 from fleettune.store import backup
 from fleettune.store.blobs import Blobs
 from fleettune.store.context import Context
@@ -59,7 +61,8 @@ async def test_a_restore_that_is_killed_while_it_checks_the_backup_is_not_served
 @pytest.mark.parametrize("killed_at", [(rebasing, "enact"), (Blobs, "delete")], ids=["its record", "a deletion"])
 async def test_a_killed_rebase_has_not_begun_or_is_not_served(tmp_path, monkeypatch, killed_at):
     monkeypatch.setattr(recovery, "LOST_AFTER_S", 0)
-    deployment = SimpleNamespace(model=other_model(tmp_path / "other"), recipe=Recipe())
+    settings = {"model": other_model(tmp_path / "other"), "machines": machines(["localhost"], 7400, 2)}
+    deployment = Deployment.of(settings, tmp_path, "The test's settings")
     async with running_trio(tmp_path) as trio:
         head = await Night(store := await trio.connect()).new_version()
         await serve(store, OLD)

@@ -1,9 +1,13 @@
 """A change of the base model under a device that keeps running."""
 
+import json
 import shutil
 
+import numpy as np
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.export import import_peft
 from fleettune.ops.operator import session
 from fleettune.ops.operator.recovery import _replay
 from fleettune.store import backup
@@ -61,3 +65,37 @@ def test_devices_stay_enrolled_and_train_their_examples_again_on_the_new_model(t
         site.run("status")
         [old] = _replay(tmp_path / "before", backup.verified(tmp_path / "before")).clusters.values()
         assert backup.blob_in(tmp_path / "before", old.released.weights)
+
+
+def test_a_higher_rank_goes_on_from_the_adapter_and_from_the_devices_place(tmp_path):
+    def night(number):
+        site.write("van/day.jsonl", 200 if number == 1 else 20)
+        site.run("open", "--wait")
+        newest = site.json("versions")[-1]
+        site.run("export", "c1", f"night-{number}", "--version", newest["version"])
+        a_RI, b_RO = import_peft(tmp_path / f"night-{number}", BaseModel(SMALL_MODEL).config)[2, "down"]
+        assert np.linalg.norm(b_RO, axis=1).all() and newest["review"]["losses"]
+        return newest["version"], len(a_RI), b_RO.T @ a_RI
+
+    with running_site(tmp_path, "coordinator.held_back=8", "recipe.version_rank=4") as site:
+        (tmp_path / "van").mkdir()
+        site.device("van")
+        first, rank, learnt = night(1)
+        answer = site.run("ask", "c1", "1 + 1")
+        site.stop("up")
+        site.edit("version_rank = 4", "version_rank = 12")
+        site.up("--only", "store")
+        assert "every adapter is kept" in site.run("rebase", "before")
+        site.stop("up")
+        site.up()
+        assert rank == 4 and site.run("ask", "c1", "1 + 1") == answer
+        for number in 2, 3:
+            _, rank, product = night(number)
+            assert rank == 12 and np.linalg.norm(product - learnt) < np.linalg.norm(learnt) / 2
+            site.run("rollback", "c1", first)
+        site.run("fetch", "--state", "van/.fleettune")
+        assert json.loads((tmp_path / "van/.fleettune/adapter/adapter_config.json").read_text())["r"] == 4
+        assert sum(line["examples"] for line in site.history("van", "sent")) <= 240
+        assert not site.history("van", "refused", "abandoned")
+        shutil.copytree(tmp_path / "van/.fleettune", tmp_path / "devices/van")
+        site.run("audit", "--devices", "devices", "--servers", "servers")

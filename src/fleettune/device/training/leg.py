@@ -8,7 +8,7 @@ from statistics import fmean
 
 import numpy as np
 
-from fleettune.model.adapter import VERSION_CODEC, pack, unpack
+from fleettune.model.adapter import VERSION_CODEC, pack, unpack, widened
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
@@ -109,6 +109,7 @@ class Leg:
         ticket = self.ticket
         with refusing_bad_tensors():
             version = unpack(reply.adapter, self._base.config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
+        version = widened(version, self._base.config, ticket.rank)  # it may be from before the rank was raised
         return DeviceHalf(self._base, version, ticket.cut, ticket.rank, self._codec == Codec.EXACT, seed=ticket.leg)
 
     def step(self, half: DeviceHalf, batch: Batch, before_try: BeforeTry = lambda _: None) -> None:

@@ -14,10 +14,9 @@ from aiohttp.typedefs import Handler
 
 from fleettune.errors import UserError
 from fleettune.ops.console import charts, tables
-from fleettune.ops.console.figures import night_figures
 from fleettune.ops.console.overview import Overview, overview
 from fleettune.ops.console.pages import render
-from fleettune.ops.console.report import write_report
+from fleettune.ops.console.report import write_night
 from fleettune.ops.console.tonight import Tonight
 from fleettune.ops.console.watch import Watch
 from fleettune.ops.status.digest import Digest
@@ -57,16 +56,8 @@ class Dashboard:
         state = self._digest.state
         if not (state.reviewed and self._tonight.is_whole) or self._reported == state.round.number:
             return None
-        self._reported, folder = state.round.number, tables.report_folder(self._reports, state.round.number)
-        read, number = self._tonight.as_nights(state), state.round.number
-
-        def write() -> None:
-            nights = read()
-            write_report(folder, nights, {"name": f"round {number}", "nights": [night_figures(nights, number)]})
-
-        folder.mkdir(parents=True, exist_ok=True)
-        await asyncio.to_thread(write)
-        return folder
+        read, self._reported = self._tonight.as_nights(state), state.round.number
+        return await asyncio.to_thread(lambda: write_night(self._reports, read(), self._reported))
 
     @asynccontextmanager
     async def serving(self, host: str, port: int) -> AsyncIterator[int]:

@@ -56,8 +56,9 @@ def night_figures(nights: Nights, number: int) -> Figures:
     bulk_s = _time_of_bulk(merged, opened_at) - opened_at
     last_normal_s = max((u.t - opened_at for u in merged if u.device in normal), default=0.0)
     line_counts = sum((Counter(night.line_counts) for night in fleet.values()), Counter())
-    return {
+    figures = {
         "night": number,
+        "settings": next((line.settings for line in reversed(ledger.of(lines.Settings))), {}),
         "seconds": round(seconds, 3),
         "examples_merged": sum(update.examples for update in merged),
         "tokens_merged": tokens,
@@ -78,6 +79,20 @@ def night_figures(nights: Nights, number: int) -> Figures:
         "reviews": [_review(review) for review in ledger.of(lines.Review)],
         "devices": {device: _device(night, opened_at) for device, night in fleet.items()},
     }
+    return {"metrics": _metrics(figures, nights.title)} | figures
+
+
+def _metrics(night: Figures, title: Callable[[str], str]) -> dict[str, float]:
+    """The night's chief numbers in one flat table, as an experiment tracker takes them."""
+    names = "seconds", "examples_merged", "tokens_merged", "tokens_per_s", "examples_set_aside"
+    metrics = {name: night[name] for name in names} | {"coverage": night["coverage"]["examples"]}
+    for review in night["reviews"]:
+        losses, score = review["losses"].get("all", {}), dict((review["scores"] or {}).get("new", {}))
+        own = {"version": review["version"], "passed": int(review["outcome"] in ("released", "passed", "overruled"))}
+        own |= {"loss": losses.get("loss"), "loss_before": losses.get("released_loss")}
+        own |= {f"evaluation/{name}": value for name, value in (score.pop("metrics", {}) | score).items()}
+        metrics |= {f"{title(review['cluster'])}/{name}": value for name, value in own.items()}
+    return {name: value for name, value in metrics.items() if value is not None}
 
 
 def _time_of_bulk(updates: list[lines.Update], opened_at: float) -> float:

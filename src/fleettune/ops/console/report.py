@@ -5,9 +5,16 @@ from pathlib import Path
 
 import jinja2
 
-from fleettune.ops.console import charts
-from fleettune.ops.console.figures import Figures, Nights
+from fleettune.ops.console import charts, tables
+from fleettune.ops.console.figures import Figures, Nights, night_figures
 from fleettune.ops.console.pages import render
+
+
+def write_night(reports: Path, nights: Nights, number: int) -> Path:
+    """Writes one night's report into a folder of its own, which it returns."""
+    (folder := tables.report_folder(reports, number)).mkdir(parents=True, exist_ok=True)
+    write_report(folder, nights, {"name": f"round {number}", "nights": [night_figures(nights, number)]})
+    return folder
 
 
 def write_report(folder: Path, nights: Nights, report: Figures, page: str | jinja2.Template = "report.html") -> None:

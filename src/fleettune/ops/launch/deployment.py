@@ -235,6 +235,10 @@ class Deployment(_Section):
     # when you rent machines (journal/one-address-and-the-pool.md).
     pool_network: ipaddress.IPv4Network | None = None
     """Where the proxies may look for the split servers of `fleettune lend`, such as "10.0.8.0/22"."""
+    # Sends each night's settings and metrics to your tracker. Off, since it reads the night's ledger once more, in a
+    # process of its own. Set it if you keep a record of nights (journal/records.md).
+    on_night: str | None = None
+    """A shell command that the first coordinator runs after each night. $FLEETTUNE_REPORT is its report.json."""
     machines: list[Machines]
     store: StoreSettings = StoreSettings()
     coordinator: CoordinatorSettings = CoordinatorSettings()

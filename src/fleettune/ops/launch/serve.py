@@ -22,6 +22,7 @@ from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment, Server
 from fleettune.ops.launch.logs import log_to_stderr
 from fleettune.ops.launch.monitor import Monitor
 from fleettune.ops.launch.pool import publish_settings
+from fleettune.ops.launch.recording import record_settings, report_nights
 from fleettune.ops.launch.vitals import examine_server, examine_store_node
 from fleettune.ops.status.questions import answer_questions
 from fleettune.store.client import Store
@@ -103,7 +104,7 @@ async def _run_role(deployment: Deployment, server: Server, wiring: Wiring, moni
     monitor.examine = partial(examine_server, context)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, context.stopping.set)
     try:
-        duties = _coordinators_duties(context, deployment) if server.role == "coordinator" else []
+        duties = _coordinators_duties(context, deployment, server) if server.role == "coordinator" else []
         if server.role == "aggregator":
             asyncio.get_running_loop().set_default_executor(threads := WatchedThreads())
             duties.append(threads.fail_if_stuck(context.longest_piece_s))
@@ -127,10 +128,16 @@ async def _wait_for_a_ledger(wiring: Wiring, keys: Path) -> None:
         await asyncio.sleep(BEAT_S)
 
 
-def _coordinators_duties(context: Context, deployment: Deployment) -> list[Coroutine[Any, Any, object]]:
+def _coordinators_duties(context: Context, deployment: Deployment, server: Server) -> list[Coroutine[Any, Any, object]]:
     """What a coordinator does for operators and for new servers, beside its work for devices."""
     share = deployment.coordinator.close_at_share
-    return [publish_settings(context.store.bus, deployment), answer_questions(context, share)]
+    reports = deployment.on_night and server == deployment.of_role("coordinator")[0]
+    return [
+        publish_settings(context.store.bus, deployment),
+        answer_questions(context, share),
+        record_settings(context, deployment),
+        *([report_nights(context, deployment, server)] if reports else []),
+    ]
 
 
 def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: Store) -> Context:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from fleettune.errors import UserError
 from fleettune.ledger import records
-from fleettune.ledger.rebasing import rebase
+from fleettune.ledger.rebasing import only_raises_rank, rebase
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
 from fleettune.model import hub
@@ -44,6 +44,9 @@ async def change_model(deployment: Deployment, store: Store, ledger: Ledger, bac
     if why := rebase(copy(ledger.state), record):
         raise UserError(f"Nothing was done, since {why}: {_ADVICE}.")
     await back_up(store, backup_folder)
+    if only_raises_rank(ledger.state.terms, record.terms):
+        await enact(ledger, record, _ADVICE)
+        return f"The rank is now {recipe.version_rank}, and every adapter is kept. To go back, restore {backup_folder}."
     await store.blobs.put(str(Label(REBASING, ledger.state.number)), b"")
     await enact(ledger, record, _ADVICE)
     await _delete_old_blobs(store, ledger.state)

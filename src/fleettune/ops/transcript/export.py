@@ -180,7 +180,9 @@ def _happenings(
             yield lines.Enrolled(devices, **place)
         case records.Revoke(device):
             yield lines.Revoked(device, **place)
-        case records.Rebase(terms):
+        case records.NightSettings(settings):
+            yield lines.Settings(settings, **place)
+        case records.Rebase(terms) if state.answers.rebased_in == state.number:
             yield lines.Rebased(terms.model, state.number, state.answers.examples_before_rebase, **place)
         case records.OpenRound(window_s=window_s):
             yield lines.Opened(window_s, **place)

@@ -45,6 +45,10 @@ class Opened(Line):
     window_s: float
 
 
+class Settings(Line):
+    settings: dict[str, Any]
+
+
 class Closed(Line):
     why: str
 
@@ -253,7 +257,7 @@ class Rejected(Line):
 
 _Tagged = (
     Enrolled | Revoked | Opened | Closed | BacklogReport | Regrouped | Leg | Update | Refusal | Takeover
-    | Version | Rejected | Named | Review | Released | Rebased | Restored | RollCall
+    | Version | Rejected | Named | Review | Released | Rebased | Restored | RollCall | Settings
 )  # fmt: skip
 AnyLine = _Tagged | ReplicaUpdate
 _decoders = msgspec.json.Decoder(_Tagged), msgspec.json.Decoder(ReplicaUpdate)

@@ -20,8 +20,12 @@ _NO_LEAD = np.zeros(1)
 
 def check_run(evidence: Evidence) -> Findings:
     leads: dict[tuple[str, int] | None, np.ndarray] = {None: _NO_LEAD}
+    ranks: dict[tuple[str, int] | None, int] = {}
     for line in evidence.ledger.of(lines.Version):
-        inherited = leads.get(line.origin)
+        inherited, ranks[line.cluster, line.version] = leads.get(line.origin), line.rank
+        if 0 < ranks.get(line.origin, 0) < line.rank:
+            inherited = None
+            yield Unchecked("the lead that was carried to a higher rank: its probe depends on the rank")
         update = next(filter(None, map(evidence.replica_updates.get, line.updates)), None)
         if update:
             yield from _check_trace(evidence, update)

@@ -60,16 +60,16 @@ def restore(folder: Path, deployment_file: Path, as_json: bool) -> None:
 @click.argument("folder", type=PATH)
 @deployment_option
 def rebase(folder: Path, deployment_file: Path) -> None:
-    """Move to the base model, or the privacy.epsilon, that the deployment file now names. Devices stay enrolled.
+    """Move to the base model, rank or privacy.epsilon that the deployment file now names. Devices stay enrolled.
 
-    Adapters start from nothing, and the old ones are first backed up into a new FOLDER. Stop every server, and run
-    `fleettune up --only store` first.
+    It first takes a backup into a new FOLDER. If only recipe.version_rank has risen, the adapters are kept. Otherwise
+    they start from nothing. Stop every server, and run `fleettune up --only store` first.
     """
     from fleettune.ops.operator import rebasing, session
 
     click.echo(session.on_ledger(deployment_file, partial(rebasing.change_model, backup_folder=folder)))
     click.echo(
-        "Next, give every machine the model and the file, stop `fleettune up --only store` and run `fleettune up`."
+        "Next, give every machine the file and any new model, stop `fleettune up --only store` and run `fleettune up`."
     )
 
 
