@@ -75,12 +75,28 @@ With a full reserve, a turn is a quarter of what a device may rehearse, and it t
 With turns, ten thieves that leave cost 0.077, and four honest latecomers on banking77 got 84.0% of the fleet's intents and 83.8% of their own.
 The thief's nights took 76 and 80 s against 68, under uneven load. Turns are also taken at the end of an ordinary night, whose length and loss were not compared.
 
-**The 0.05 is still missed by a late thief that goes on** (`lurking`). It cost 0.122 before and 0.147 with turns; one night of each cannot say whether that is a real rise.
-Its pull was 285 and 299, where a latecomer should count for one median device, or 100. `late_weight` lowers each new leg's weight as the claim grows, but nothing bounds their sum short of the allowance. Try that next.
+### A thief that goes on
 
-`fleettune audit` passes on the honest nights. On a thief's it fails, before and after, only because the thief's program keeps no record of what it sent.
+One that renews its claim (`lurking`) still cost 0.122, and 0.147 with turns. Its pull was 300, where a latecomer should count for 100: each leg's weight was bounded, and their sum was not.
+**The guess that the sum did the harm was wrong.** Added loss on six busy cores, with one worker for each machine, against one night without that device (2.892):
 
-What else remains: a thief that does over half of its claim on time is no latecomer, and nobody rehearses once the fleet has left.
+| | `lurking` | Its pull | `trickling`: passes of one example | `tailgating`: comes at 85% |
+| --- | --- | --- | --- | --- |
+| Before | 0.081 | 312 | | |
+| The sum is bounded once three quarters have finished | 0.085 | 115 | 0.092 | |
+| And rehearsal fades with repeats | 0.029 | 115 | 0.005 | 0.052 |
+| **And the bound begins with the night's last third** | **0.023** | 110 | **0.011** | **0.020** |
+
+- **The harm was rehearsal again.** Light or small passes kept steps going until the reserve had rehearsed 11,000 examples, after a night of 8,800, and each of those steps was whole.
+  A rehearsed example now adds less to a step's length: a quarter as much for each time that its device has been through its own. That holds whatever a latecomer sends. It was not run without the bound.
+- **"Three quarters have finished" comes too late**, since pacing has the last legs end together. Seven of ten thieves that called just then had legs at full weight, and cost 0.367.
+  So the last third of the night, by the median device, has a third of the allowance. That asks nothing of a device's claim or speed, and one that keeps pace keeps its weight. It replaces `late_weight`.
+- A thief that leaves (`ambushing`) now costs 0.010, and one that does half on time (`straggling`) 0.020.
+- **Ten that leave vary too much to rank these designs**: 0.037 before, 0.086 with the first bound, 0.167 with fading too, and 0.069 now. In the worst, the steps had four rehearsed examples for each of theirs, and in the best nearly eight.
+  Whether fading could replace the shorter steps for several latecomers is not known: its one night was the one that cost 0.367.
+- Four honest latecomers on banking77 got 82.0% of the fleet's intents, and 88.8% of their own.
+
+What remains: nobody rehearses once the fleet has left. One that comes after much rehearsal has shorter steps, and what it learns then was not measured.
 An honest device with several times the usual examples can count as late, and then keeps some for the next night.
 Latecomers in a row can use up the rehearsal, and the later ones then wait a night.
 

@@ -405,6 +405,21 @@ def test_the_reserve_is_all_of_a_small_cluster_and_another_few_of_a_large_one_ea
     assert len(drawn(40, 1)) == 40 and 40 < len(drawn(13_000, 1)) < 90 and len(drawn(13_000, 1) & drawn(13_000, 2)) < 5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 412: the reserve is drawn once in a round")
+def test_other_finished_devices_relieve_a_reserve_that_latecomers_have_used_up():
+    (night := Night(200)).finish(*night.names[1:])
+    night.call("d0")
+
+    def able() -> list[str]:
+        counted, devices = night.company, night.state.devices
+        drawn = (name for name in night.names[1:] if company.is_in_reserve(name, counted, night.state.round.secret))
+        return [name for name in drawn if legs.rehearsal_share(devices[name], "c1", allowance=400).most_examples]
+
+    for name in able():
+        night.state.devices[name].rehearsed = 200
+    assert able()
+
+
 @pytest.mark.parametrize(
     ("devices", "each", "least", "most"), [(1000, 900, 12, 16), (13_000, 100, 12, 16), (12, 1000, 4, 12), (1, 1, 1, 1)]
 )
