@@ -1,7 +1,6 @@
 """llama.cpp computes from the GGUF files what transformers and PEFT do from the folders."""
 
 import json
-import shutil
 from pathlib import Path
 
 import numpy as np
@@ -13,28 +12,22 @@ from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from fleettune.errors import UserError
 from fleettune.model import architectures
-from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.base import SMALL_MODEL
 from fleettune.model.export import export_peft
 from fleettune.model.gguf_export import export_base, export_gguf
 from fleettune.model.tokenizer_settings import words_pattern
 from tests.support import llama_cpp
-from tests.support.models import LLAMA_3_ROPE, random_adapter, random_model
+from tests.support.models import GEMMA_2, LLAMA_3_ROPE, PHI_3_5, model_with_a_tokenizer, random_adapter
 
 PROMPT = "The big red crate arrived soaked at the northern depot, and nobody there knew where it should be sent next."
 GEMMA = {"head_dim": 32, "query_pre_attn_scalar": 32, "sliding_window": 7}
 MODELS = {family: {"model_type": family} for family in architectures.ARCHITECTURES}
 MODELS["llama 3"] = {"rope_parameters": LLAMA_3_ROPE | {"rope_theta": 500.0}, "tie_word_embeddings": False}
+MODELS |= {"gemma2": GEMMA_2, "phi 3.5": PHI_3_5}
 MODELS["mistral"] |= {"dtype": "bfloat16"}
 MODELS["qwen3"] |= {"head_dim": 32}
 MODELS["smollm3"] |= {"num_hidden_layers": 4}
 MODELS["gemma3_text"] |= GEMMA | {"num_hidden_layers": 6, "rope_scaling": {"rope_type": "linear", "factor": 8.0}}
-
-
-def model_with_a_tokenizer(folder: Path, **settings) -> BaseModel:
-    random_model(folder, vocab_size=BaseModel(SMALL_MODEL).config.vocab + 8, **settings)
-    shutil.copy(SMALL_MODEL / "tokenizer.json", folder)
-    shutil.copy(SMALL_MODEL / "tokenizer_config.json", folder)
-    return BaseModel(folder)
 
 
 @pytest.mark.parametrize("name", MODELS)
@@ -51,7 +44,13 @@ def test_llama_cpp_agrees_with_peft(tmp_path, name):
 
     ids = torch.tensor([AutoTokenizer.from_pretrained(base.folder).encode(PROMPT)])
     with torch.no_grad():
-        plain = (model := AutoModelForCausalLM.from_pretrained(base.folder, dtype="float32"))(ids).logits[0, -1].numpy()
+        plain = (
+            (model := AutoModelForCausalLM.from_pretrained(base.folder, dtype="float32", attn_implementation="eager"))(
+                ids
+            )
+            .logits[0, -1]
+            .numpy()
+        )
         tuned = PeftModel.from_pretrained(model, tmp_path / "peft")(ids).logits[0, -1].numpy()
     change = np.linalg.norm(tuned - plain)
     assert np.linalg.norm(last_logits() - plain) < 0.02 * change

@@ -13,14 +13,15 @@ from fleettune.model.adapter import initial_adapter, of_layers
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, encode, encode_flat
-from fleettune.model.export import export_peft
+from fleettune.model.export import export_peft, import_peft
 from fleettune.model.halves import DeviceHalf
+from fleettune.model.kernels.portable import soft_cap
 from fleettune.model.muon import unflatten
 from fleettune.model.prediction import decode_prediction
 from fleettune.model.replica import Replica
 from fleettune.model.server_half import Pass, ServerHalf
 from tests.support import models
-from tests.support.models import LLAMA_3_ROPE, WHOLE_BLOCKS, random_adapter, random_examples
+from tests.support.models import GEMMA_2, LLAMA_3_ROPE, PHI_3_5, WHOLE_BLOCKS, random_adapter, random_examples
 from tests.support.passes import error
 from tests.support.reference import Reference, distance, padded, products
 
@@ -31,6 +32,9 @@ FAMILIES = {
     "qwen 2": {"model_type": "qwen2", "max_window_layers": 2} | WINDOW,
     "qwen 3": {"model_type": "qwen3", "head_dim": 32, "max_window_layers": 1} | WINDOW,
     "smollm 3": {"model_type": "smollm3", "no_rope_layer_interval": 2} | WINDOW,
+    "phi 3": {"model_type": "phi3", "sliding_window": 7, "head_dim": 96, "tie_word_embeddings": False},
+    "phi 3.5": PHI_3_5,
+    "gemma 2": GEMMA_2 | {"query_pre_attn_scalar": 24},
     "gemma 3": {
         "model_type": "gemma3_text",
         "head_dim": 32,
@@ -174,7 +178,11 @@ def test_an_exported_adapter_gives_peft_the_same_logits(family, tmp_path):
     batch = Batch.of([(ids, len(ids) - 1)])
     hidden_TD = DeviceHalf(base, version, 2, 4).forward(batch)
     prediction = ServerHalf(base, version, 2).predict(hidden_TD, batch.layout)
-    model = PeftModel.from_pretrained(AutoModelForCausalLM.from_pretrained(folder), tmp_path)
+    model = PeftModel.from_pretrained(
+        AutoModelForCausalLM.from_pretrained(folder, attn_implementation="eager"), tmp_path
+    )
     with torch.no_grad():
         logits = model(**padded([(ids, 1)])).logits[0, :-1].numpy()
-    np.testing.assert_allclose(prediction.hidden_AD @ base.head.values.T, logits, atol=1e-4)
+    ours = soft_cap(prediction.hidden_AD @ base.head.values.T, base.config.logit_cap)
+    np.testing.assert_allclose(ours, logits, atol=1e-4)
+    assert distance(products(import_peft(tmp_path, base.config)), products(version)) < 1e-6

@@ -16,12 +16,13 @@ from tests.support.models import random_adapter
 
 
 @pytest.mark.parametrize(
-    "variant", ["mistral", "qwen 3", "smollm 3", "gemma 3", "all biases", "odd sizes", "llama 3 rope"]
+    "variant",
+    ["mistral", "qwen 3", "smollm 3", "phi 3.5", "gemma 2", "gemma 3", "all biases", "odd sizes", "llama 3 rope"],
 )
 def test_losses_and_written_answers_are_pefts(tmp_path, variant):
     base = BaseModel(folder := random_model(tmp_path / "model", **VARIANTS[variant]))
     export_peft(adapter := random_adapter(base.config, 4), base.config, tmp_path / "adapter")
-    theirs = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
+    theirs = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32, attn_implementation="eager")
     theirs = PeftModel.from_pretrained(theirs, tmp_path / "adapter")
 
     def greedy(ids: list[int], count: int) -> list[int]:

@@ -1,5 +1,7 @@
 """Random models, adapters and examples."""
 
+import shutil
+from copy import deepcopy
 from pathlib import Path
 
 import numpy as np
@@ -7,6 +9,7 @@ import torch
 from transformers import AutoConfig, AutoModelForCausalLM
 
 from fleettune.model.adapter import Adapter, Factors, initial_adapter
+from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.config import ModelConfig
 
 TINY = {
@@ -28,6 +31,25 @@ LLAMA_3_ROPE = {
     "high_freq_factor": 4.0,
     "original_max_position_embeddings": 64,
 }
+PHI_3_5 = {
+    "model_type": "phi3",
+    "hidden_size": 128,
+    "max_position_embeddings": 4096,
+    "original_max_position_embeddings": 256,
+    "rope_parameters": {
+        "rope_type": "longrope",
+        "short_factor": [1 + i / 4 for i in range(16)],
+        "long_factor": [9.0] * 16,
+    },
+}
+GEMMA_2 = {
+    "model_type": "gemma2",
+    "head_dim": 32,
+    "query_pre_attn_scalar": 32,
+    "sliding_window": 7,
+    "attn_logit_softcapping": 2.0,  # so low that both caps bend a random model's values
+    "final_logit_softcapping": 3.0,
+}
 WHOLE_BLOCKS = {"head_dim": 32, "intermediate_size": 128}
 """With these, its sizes suit the native kernels."""
 
@@ -37,13 +59,20 @@ def random_model(
 ) -> Path:
     """Saves a model as transformers would. Gains and biases are random too, so that ignoring one shows."""
     torch.manual_seed(0)
-    model = AutoModelForCausalLM.from_config(AutoConfig.for_model(model_type, **(TINY | settings)))
+    model = AutoModelForCausalLM.from_config(AutoConfig.for_model(model_type, **deepcopy(TINY | settings)))
     with torch.no_grad():
         for name, parameter in model.named_parameters():
             spread = 0.2 if parameter.ndim == 1 else parameter.shape[1] ** -0.5
             parameter.normal_(1.0 if "norm" in name and "gemma" not in model_type else 0.0, spread)
     model.to(getattr(torch, dtype)).save_pretrained(folder, max_shard_size=shard_size)
     return folder
+
+
+def model_with_a_tokenizer(folder: Path, **settings) -> BaseModel:
+    random_model(folder, vocab_size=BaseModel(SMALL_MODEL).config.vocab + 8, **settings)
+    shutil.copy(SMALL_MODEL / "tokenizer.json", folder)
+    shutil.copy(SMALL_MODEL / "tokenizer_config.json", folder)
+    return BaseModel(folder)
 
 
 def random_adapter(config: ModelConfig, rank: int, seed: int = 0) -> Adapter:

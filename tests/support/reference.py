@@ -1,5 +1,6 @@
 """The same training on one machine, by transformers and PEFT: what split legs must equal."""
 
+import re
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -37,14 +38,38 @@ def padded(examples: Examples) -> dict[str, torch.Tensor]:
     return {"input_ids": ids, "attention_mask": mask, "labels": labels}
 
 
+class _Unfused(torch.nn.Module):
+    """One of Phi-3's fused matrices as its projections apart, so that PEFT gives each its own factors."""
+
+    def __init__(self, fused: torch.nn.Linear, **heights: int) -> None:
+        super().__init__()
+        for name, weight in zip(heights, fused.weight.data.split(list(heights.values())), strict=True):
+            self.add_module(name, linear := torch.nn.Linear(*weight.shape[::-1], bias=False))
+            linear.weight.data = weight
+
+    def forward(self, x):
+        return torch.cat([part(x) for part in self.children()], -1)
+
+
+def _unfuse(attention, mlp) -> None:
+    queries, wide = attention.o_proj.in_features, mlp.down_proj.in_features
+    keys = attention.num_key_value_heads * attention.head_dim
+    attention.qkv_proj = _Unfused(attention.qkv_proj, q_proj=queries, k_proj=keys, v_proj=keys)
+    mlp.gate_up_proj = _Unfused(mlp.gate_up_proj, gate_proj=wide, up_proj=wide)
+
+
 class Reference:
     """A PEFT model with a version's factors, and the gradients that split passes must add up to."""
 
     def __init__(self, folder: Path, version: Adapter, cut: int) -> None:
-        model, rank = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32), len(version[0, "q"].a_RI)
-        names = [module_name(*key) for key in version]
+        model = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32, attn_implementation="eager")
+        for layer in model.model.layers if model.config.model_type == "phi3" else ():
+            _unfuse(layer.self_attn, layer.mlp)
+        model.lm_head.register_forward_hook(lambda _, __, logits: setattr(self, "_uncapped", logits))
+        found = {re.sub(r"(qkv|gate_up)_proj\.", "", name): name for name, _ in model.named_modules()}
+        names, rank = [found[module_name(*key)] for key in version], len(version[0, "q"].a_RI)
         self.model = get_peft_model(model, LoraConfig(target_modules=names, r=rank, lora_alpha=rank))
-        self._modules = {key: model.get_submodule(module_name(*key)) for key in version}
+        self._modules = dict(zip(version, map(model.get_submodule, names), strict=True))
         self._lower = {key: factors for key, factors in version.items() if key[0] < cut}
         self.load(version)
 
@@ -59,7 +84,7 @@ class Reference:
         modules = [module for key, module in self._modules.items() if key not in self._lower]
         factors = [side["default"].weight for module in modules for side in (module.lora_A, module.lora_B)]
         output, answers = self.model(**padded(examples)), sum(answer for _, answer in examples)
-        *parts, at_logits = torch.autograd.grad(answers * output.loss, [*frozen, *factors, output.logits])
+        *parts, at_logits = torch.autograd.grad(answers * output.loss, [*frozen, *factors, self._uncapped])
         upper = torch.cat([(x.T if index % 2 else x).flatten() for index, x in enumerate(parts[len(frozen) :])])
         head = self.model.get_output_embeddings().weight.detach()
         length = min(len(examples) ** 0.5, float((at_logits @ head).norm() / head.norm(dim=1).max()))

@@ -10,7 +10,7 @@ from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.batch import Batch, Layout, Tokens
 from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
-from fleettune.model.prediction import prediction_size
+from fleettune.model.prediction import prediction_form, prediction_size
 from fleettune.model.recipe import update_rank
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -146,7 +146,8 @@ def step_bytes(config: ModelConfig, ticket: pb.Ticket, layout: Layout, tries: in
         (layout.positions, config.width),
         (layout.answer_positions, config.width),
     )
-    return tries * (2 * encoded_size(every, codec) + encoded_size(answers, codec) + prediction_size(answers, codec))
+    prediction = prediction_size(answers, *prediction_form(config, codec))
+    return tries * (2 * encoded_size(every, codec) + encoded_size(answers, codec) + prediction)
 
 
 def measuring_bytes(config: ModelConfig, ticket: pb.EvaluationTicket, examples: Sequence[Tokens]) -> int:

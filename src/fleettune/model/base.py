@@ -2,6 +2,7 @@
 
 import filecmp
 import json
+from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
 
@@ -10,6 +11,7 @@ import numpy as np
 from fleettune.errors import UserError
 from fleettune.model.arrays import Floats, Indices
 from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
+from fleettune.model.kernels.portable import soft_cap, times_cap_slope
 from fleettune.model.tokens import DEFAULT_LIMIT, SMALL_MODEL_LIMIT, Encoder
 from fleettune.model.weights import Weight, read_index
 
@@ -66,8 +68,19 @@ class BaseModel:
         """The first layer's input."""
         return self.embedding.rows(ids) * self.config.embedding_scale
 
+    def logits_of(self, labels_A: Indices, hidden_AD: Floats) -> tuple[Floats, Floats]:
+        """Each label's logit, and its gradient at the head's input."""
+        rows_AD, cap = self.head.rows(labels_A), self.config.logit_cap
+        logits_A = soft_cap(np.vecdot(hidden_AD, rows_AD), cap)
+        return logits_A, times_cap_slope(rows_AD, logits_A[:, None], cap)
+
     def matrix(self, layer: int, projection: str) -> Weight:
-        return self._tensor(f"{module_name(layer, projection)}.weight", *self.config.shape(projection))
+        """The same object each time, since it keeps what the kernels make of it."""
+        (name, rows, height), shape = self.config.place(layer, projection), self.config.shape(projection)
+        if (whole := self._tensor(f"{name}.weight", height, shape[1])).shape == shape:
+            return whole
+        offset, size = whole.offset + whole.size // height * rows.start, whole.size // height * shape[0]
+        return whole.derived.setdefault(projection, replace(whole, offset=offset, shape=shape, size=size, derived={}))
 
     def bias(self, layer: int, projection: str) -> Floats | None:
         if projection not in self.config.biased:

@@ -3,19 +3,21 @@
 import json
 import math
 from dataclasses import dataclass, replace
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
 from fleettune.errors import UserError
 from fleettune.model.architectures import ARCHITECTURES, Attention
-from fleettune.model.known_settings import MODEL, Unsupported, check_known
+from fleettune.model.known_settings import MODEL, OF_A_FAMILY, Unsupported, check_known
 
 PROJECTIONS = ("q", "k", "v", "o", "gate", "up", "down")
+FUSED = {"qkv": ("q", "k", "v"), "o": ("o",), "gate_up": ("gate", "up"), "down": ("down",)}
 
 
 def module_name(layer: int, projection: str) -> str:
-    """Where transformers keeps this projection."""
-    block = "mlp" if projection in ("gate", "up", "down") else "self_attn"
+    """Where transformers keeps this one of `ModelConfig.modules`."""
+    block = "mlp" if projection in ("gate", "up", "gate_up", "down") else "self_attn"
     return f"model.layers.{layer}.{block}.{projection}_proj"
 
 
@@ -42,6 +44,23 @@ class ModelConfig:
     query_scale: float | None = None  # None for the usual one
     score_cap: float = 0.0  # the soft caps of attention's scores and of the logits; 0 for none
     logit_cap: float = 0.0
+    fused: bool = False  # whether its matrices are stored as in FUSED
+    most_tokens: int | None = None  # beyond which it is not computed as transformers does
+
+    @property
+    def modules(self) -> dict[str, tuple[str, ...]]:
+        """A layer's stored matrices, each with the projections that it holds, one below another."""
+        return FUSED if self.fused else {name: (name,) for name in PROJECTIONS}
+
+    def place(self, layer: int, projection: str) -> tuple[str, slice, int]:
+        """The name of the stored matrix that holds the projection, its rows there, and that matrix's height."""
+        module, held = next(each for each in self.modules.items() if projection in each[1])
+        ends, index = [0, *accumulate(self.shape(each)[0] for each in held)], held.index(projection)
+        return module_name(layer, module), slice(ends[index], ends[index + 1]), ends[-1]
+
+    def check_token_limit(self, limit: int) -> None:
+        if (most := self.most_tokens) and limit > most:
+            raise UserError(f"token_limit is {limit}, beyond this model's original context: make it at most {most}.")
 
     @property
     def score_scale(self) -> float:
@@ -91,7 +110,7 @@ def _parse(settings: dict[str, Any]) -> ModelConfig:
         raise Unsupported(f"the architecture {settings['model_type']!r}")
     if settings.get("quantization_config"):
         raise Unsupported("quantized weights")
-    check_known(settings, MODEL)
+    check_known(settings, MODEL | OF_A_FAMILY.get(settings["model_type"], set()))
     width, heads = int(settings["hidden_size"]), int(settings["num_attention_heads"])
     eos = settings["eos_token_id"]
     if eos is None:
@@ -114,4 +133,6 @@ def _parse(settings: dict[str, Any]) -> ModelConfig:
         raise Unsupported("fewer than two layers, which cannot be split")
     if config.heads % config.kv_heads or config.head_dim % 2 or not 0 <= config.eos_id < config.vocab:
         raise ValueError("its heads or its end token do not fit its sizes")
+    if (rope := config.attention[0].rope) and len(rope.divisors) not in (0, config.head_dim // 2):
+        raise ValueError("its short_factor does not fit its heads")
     return config

@@ -11,7 +11,7 @@ from safetensors.numpy import save
 
 from fleettune.errors import UserError
 from fleettune.model.adapter import Adapter, Factors
-from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
+from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.weights import read_index
 
 _PLAIN_SETTINGS = {
@@ -19,7 +19,7 @@ _PLAIN_SETTINGS = {
     "r", "rank_pattern", "lora_alpha", "use_rslora", "lora_dropout", "init_lora_weights", "eva_config", "bias",
     "target_modules", "exclude_modules", "layers_to_transform", "layers_pattern", "modules_to_save", "fan_in_fan_out",
     "ensure_weight_tying", "megatron_core", "qalora_group_size", "runtime_config", "merge_weights",
-    "unsloth_training_method",
+    "unsloth_training_method", "alpha_pattern",
 }  # fmt: skip
 """Those that are followed, change nothing, or show in the tensors if they do. Any other must be off."""
 _PLAIN_STARTS = ("true", "false", "gaussian", "eva", "orthogonal")
@@ -30,22 +30,27 @@ def export_peft(
     adapter: Adapter, config: ModelConfig, folder: Path | str, base: str | None = None, dtype: str = "float32"
 ) -> None:
     """With `base`, as `base_settings` takes it, `AutoPeftModelForCausalLM` loads the folder."""
-    tensors = {}
-    for layer in range(config.layers):
-        for projection in PROJECTIONS:
-            a_RI, b_RO = adapter[layer, projection]
-            name = f"base_model.model.{module_name(layer, projection)}"
-            tensors[f"{name}.lora_A.weight"] = np.ascontiguousarray(a_RI, dtype)
-            tensors[f"{name}.lora_B.weight"] = np.ascontiguousarray(b_RO.T, dtype)
+    tensors, rank = {}, len(adapter[0, "q"].a_RI)
+    for layer, held in product(range(config.layers), config.modules.values()):
+        name, _, height = config.place(layer, held[0])
+        a_RI = np.vstack([adapter[layer, each].a_RI for each in held], dtype=dtype)
+        b_OR = np.zeros((height, len(a_RI)), dtype)
+        for each, columns_OR in zip(held, np.hsplit(b_OR, len(held)), strict=True):
+            columns_OR[config.place(layer, each)[1]] = adapter[layer, each].b_RO.T
+        tensors[f"base_model.model.{name}.lora_A.weight"] = np.ascontiguousarray(a_RI)
+        tensors[f"base_model.model.{name}.lora_B.weight"] = b_OR
+    fused_ranks = {f"{module}_proj": rank * len(held) for module, held in config.modules.items() if len(held) > 1}
     settings = {
         "peft_type": "LORA",
         **base_settings(base),
         "task_type": "CAUSAL_LM",
-        "r": len(a_RI),
-        "lora_alpha": len(a_RI),  # a scale of one: ours is already in the factors
+        "r": rank,
+        "lora_alpha": rank,  # a scale of one: ours is already in the factors
+        "rank_pattern": fused_ranks,
+        "alpha_pattern": fused_ranks,
         "lora_dropout": 0.0,
         "bias": "none",
-        "target_modules": [f"{projection}_proj" for projection in PROJECTIONS],
+        "target_modules": [f"{module}_proj" for module in config.modules],
     }
     folder = Path(folder)
     folder.mkdir(parents=True, exist_ok=True)
@@ -66,29 +71,34 @@ def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
         fix = "load it with PEFT, and save it as safetensors with `save_pretrained`"
         raise UserError(f"{folder} has its weights in adapter_model.bin, which is a pickle and is not read: {fix}.")
     scale_at, tensors = _read_scale(folder), read_index(folder / "adapter_model.safetensors")
+    unused = set(tensors)
     for layer, projection in product(range(config.layers), PROJECTIONS):
-        name, (outputs, inputs) = f"base_model.model.{module_name(layer, projection)}", config.shape(projection)
-        a, b = (tensors.pop(f"{name}.lora_{factor}.weight", None) for factor in "AB")
+        module, rows, height = config.place(layer, projection)
+        name, (outputs, inputs) = f"base_model.model.{module}", config.shape(projection)
+        a, b = map(tensors.get, own := [f"{name}.lora_{factor}.weight" for factor in "AB"])
+        unused.difference_update(own)
         if a is None and b is None:
             adapter[layer, projection] = Factors(np.zeros((1, inputs), np.float32), np.zeros((1, outputs), np.float32))
             continue
-        if a is None or b is None or (a.shape[1:], b.shape) != ((inputs,), (outputs, *a.shape[:1])):
+        if a is None or b is None or (a.shape[1:], b.shape) != ((inputs,), (height, *a.shape[:1])):
             raise UserError(f"{folder} is for another base model: its {name} does not fit. Name one for this model.")
-        a_RI, b_OR = a.read(0, a.shape[0]), b.read(0, outputs) * np.float32(scale_at(a.shape[0]))
+        a_RI, b_OR = a.read(0, a.shape[0]), b.read(rows.start, rows.stop) * np.float32(scale_at(module, a.shape[0]))
         adapter[layer, projection] = Factors(a_RI, np.ascontiguousarray(b_OR.T))
-    if tensors:
-        raise UserError(f"{folder} also changes {min(tensors)}: name an adapter of this model's layers' projections.")
+    if unused:
+        raise UserError(f"{folder} also changes {min(unused)}: name an adapter of this model's layers' projections.")
     if not all(np.isfinite(factor).all() for factors in adapter.values() for factor in factors):
         raise UserError(f"{folder} has weights that are not finite: name an adapter that has not diverged.")
     return adapter
 
 
-def _read_scale(folder: Path) -> Callable[[int], float]:
-    """What PEFT multiplies a product of some rank by."""
+def _read_scale(folder: Path) -> Callable[[str, int], float]:
+    """What PEFT multiplies a module's product of some rank by."""
     try:
         settings = json.loads((folder / "adapter_config.json").read_bytes())
         kind, alpha = settings["peft_type"], float(settings.get("lora_alpha", 8))
-    except (OSError, ValueError, KeyError, TypeError):
+        patterns = dict(settings.get("alpha_pattern") or {}).items()
+        alphas = {re.compile(rf"(.*\.)?({pattern})$"): float(value) for pattern, value in patterns}
+    except (OSError, ValueError, KeyError, TypeError, re.error):
         raise UserError(f"{folder} has no sound adapter_config.json: name a folder that PEFT has saved.") from None
     unusual = (
         [name for name in settings if settings[name] and name not in _PLAIN_SETTINGS] if kind == "LORA" else [kind]
@@ -97,4 +107,5 @@ def _read_scale(folder: Path) -> Callable[[int], float]:
         unusual.insert(0, f"init_lora_weights {start!r}")
     if unusual:
         raise UserError(f"{folder} uses {unusual[0]}: name a plain LoRA adapter.")
-    return lambda rank: alpha / (rank**0.5 if settings.get("use_rslora") else rank)
+    power = 0.5 if settings.get("use_rslora") else 1
+    return lambda module, rank: next((alphas[each] for each in alphas if each.match(module)), alpha) / rank**power

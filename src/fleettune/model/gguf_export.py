@@ -27,6 +27,8 @@ ARCHITECTURES = {
     "smollm3": gguf.MODEL_ARCH.SMOLLM3,
     "qwen2": gguf.MODEL_ARCH.QWEN2,
     "qwen3": gguf.MODEL_ARCH.QWEN3,
+    "phi3": gguf.MODEL_ARCH.PHI3,
+    "gemma2": gguf.MODEL_ARCH.GEMMA2,
     "gemma3_text": gguf.MODEL_ARCH.GEMMA3,
 }
 """The names that llama.cpp gives to the families."""
@@ -60,6 +62,9 @@ def export_base(base: BaseModel, path: Path) -> None:
     writer.add_key_length(config.head_dim)
     writer.add_value_length(config.head_dim)
     writer.add_layer_norm_rms_eps(config.norm_epsilon)
+    if config.score_cap or config.logit_cap:
+        writer.add_attn_logit_softcapping(config.score_cap)
+        writer.add_final_logit_softcapping(config.logit_cap)
     near, *_, far = sorted((each for each in 2 * config.attention if each.rope), key=lambda each: not each.window)
     rope, made = far.rope or Rope(), {}
     writer.add_rope_freq_base(rope.theta)
@@ -68,6 +73,11 @@ def export_base(base: BaseModel, path: Path) -> None:
         writer.add_rope_freq_base_swa(near.rope.theta)
     if rope.scaling:
         made["rope_freqs.weight"] = Rope(rope.theta).frequencies(config.head_dim) / rope.frequencies(config.head_dim)
+    elif rope.divisors and config.most_tokens:
+        given = settings.get("rope_scaling") or settings["rope_parameters"]
+        made = {f"rope_factors_{x}.weight": np.array(given[f"{x}_factor"], np.float32) for x in ("short", "long")}
+        writer.add_rope_scaling_orig_ctx_len(config.most_tokens)
+        writer.add_rope_scaling_attn_factors(math.sqrt(config.score_scale * math.sqrt(config.head_dim)))
     elif rope.slowdown != 1:
         writer.add_rope_scaling_type(gguf.RopeScalingType.LINEAR)
         writer.add_rope_scaling_factor(rope.slowdown)

@@ -46,16 +46,23 @@ class DeviceHalf:
 
     def loss(self, prediction: Prediction) -> tuple[float, Floats]:
         """The mean cross-entropy over the batch's scored positions, and its `gradient`."""
-        return float(self.losses(prediction)[self._batch.scored_A].mean()), self.gradient(prediction.mean_row_AD)
+        logits_A, label_rows_AD = self._base.logits_of(self._batch.labels_A, prediction.hidden_AD)
+        loss = float((prediction.log_sum_exp_A - logits_A)[self._batch.scored_A].mean())
+        return loss, self._weighted(prediction.mean_row_AD - label_rows_AD)
 
     def losses(self, prediction: Prediction) -> Floats:
         """The loss at each of the answers' positions, scored or not."""
-        return prediction.log_sum_exp_A - np.vecdot(prediction.hidden_AD, self._base.head.rows(self._batch.labels_A))
+        return prediction.log_sum_exp_A - self._base.logits_of(self._batch.labels_A, prediction.hidden_AD)[0]
 
     def gradient(self, mean_row_AD: Floats) -> Floats:
-        """The gradient at the head's input, of the summed loss over the answer positions' count, known to a server."""
-        weights_A1 = self._batch.scored_A[:, None] / np.float32(len(mean_row_AD))
-        return (mean_row_AD - self._base.head.rows(self._batch.labels_A)) * weights_A1
+        """The gradient at the head's input, of the summed loss over the answer positions' count, known to a server.
+
+        A model with a `logit_cap` needs the hidden state too: use `loss`.
+        """
+        return self._weighted(mean_row_AD - self._base.head.rows(self._batch.labels_A))
+
+    def _weighted(self, errors_AD: Floats) -> Floats:
+        return errors_AD * (self._batch.scored_A[:, None] / np.float32(len(errors_AD)))
 
     def backward(self, gradient_TD: Floats) -> Floats:
         """Adds to the leg's gradient, each token alike, and returns what it added. The weights stay the version's."""

@@ -25,6 +25,11 @@ MODEL = {
     "remove_invalid_values", "max_new_tokens", "min_new_tokens", "bad_words_ids", "suppress_tokens", "prefix",
     "begin_suppress_tokens", "exponential_decay_length_penalty", "task_specific_params",
 }  # fmt: skip
+OF_A_FAMILY = {
+    "phi3": {"original_max_position_embeddings", "resid_pdrop", "embd_pdrop", "auto_map"},
+    "gemma2": {"attn_logit_softcapping", "final_logit_softcapping", "sliding_window_size"},
+}
+LONG_ROPE = {"short_factor", "long_factor", "attention_factor"}
 ROPE = {"rope_type", "type", "rope_theta", "factor", "low_freq_factor", "high_freq_factor"}
 ROPE |= {"original_max_position_embeddings"}
 TOKENIZER = {

@@ -16,7 +16,7 @@ from fleettune.model.arrays import Adapter, Floats, Indices
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.config import PROJECTIONS
-from fleettune.model.kernels.portable import Kernels, Norm
+from fleettune.model.kernels.portable import Kernels, Norm, soft_cap
 from fleettune.model.layer import Graph, Layer
 from fleettune.model.projection import Start
 from fleettune.model.rope import rope_angles
@@ -116,7 +116,7 @@ class _WritingLayer(Layer):
             keys, values, stop = writer.keys[self._index], writer.values[self._index], writer.place + 1
             keys[:, writer.place], values[:, writer.place] = k[row], v[row]
             seen = slice(max(0, stop - (self._attention.window or stop)), stop)
-            weights = q[row] @ keys[:, seen].mT
+            weights = soft_cap(q[row] @ keys[:, seen].mT, config.score_cap)
             weights = np.exp(weights - weights.max(axis=-1, keepdims=True))
             attended[row] = (weights @ values[:, seen] / weights.sum(axis=-1, keepdims=True)).ravel()
         stream_ED = self._add_to_stream(input_ED, "o", "attention_output", self._run.operand(attended), graph)
@@ -161,7 +161,8 @@ class Marker:
             del graph
             yield
         hidden_AD, head = self._run.normalize(hidden_TD, self._norm), self._base.head
-        losses_A = self._run.predict(head, hidden_AD)[1] - np.vecdot(hidden_AD, head.rows(batch.labels_A))
+        _, log_sum_exp_A = self._run.predict(head, hidden_AD, self._base.config.logit_cap)
+        losses_A = log_sum_exp_A - self._base.logits_of(batch.labels_A, hidden_AD)[0]
         losses_A = np.nan_to_num(losses_A, nan=WORST_LOSS, posinf=WORST_LOSS, neginf=WORST_LOSS) * batch.scored_A
         yield
         likeliest_A = self._run.likeliest(head, hidden_AD)

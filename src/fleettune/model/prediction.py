@@ -11,6 +11,7 @@ import numpy as np
 
 from fleettune.model.arrays import Floats
 from fleettune.model.codec import Codec, decode, encode, encode_and_round, encoded_size
+from fleettune.model.config import ModelConfig
 
 _BLOCK_CODECS = (Codec.INT8, Codec.INT4)
 
@@ -27,6 +28,14 @@ class EncodedPrediction(NamedTuple):
     mean_row: bytes
     hidden: bytes
     log_sum_exp: bytes
+
+
+def prediction_form(config: ModelConfig, codec: Codec, with_loss: bool = True) -> tuple[Codec, bool]:
+    """The codec of a pass's prediction, and whether it has the parts for the loss.
+
+    Under a `logit_cap` the gradient depends on the label's logit, so the hidden state always comes, and in 16 bits.
+    """
+    return (Codec.HALF if codec in _BLOCK_CODECS else codec, True) if config.logit_cap else (codec, with_loss)
 
 
 def encode_prediction(prediction: Prediction, codec: Codec, with_loss: bool = True) -> EncodedPrediction:

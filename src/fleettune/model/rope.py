@@ -20,9 +20,10 @@ class Rope(NamedTuple):
     theta: float = 10_000.0
     slowdown: float = 1.0
     scaling: Llama3Scaling | None = None
+    divisors: tuple[float, ...] = ()  # LongRoPE's, one for each frequency
 
     def frequencies(self, head_dim: int) -> Floats:
-        frequencies = self.theta ** -(np.arange(0, head_dim, 2) / head_dim)
+        frequencies = self.theta ** -(np.arange(0, head_dim, 2) / head_dim) / np.array(self.divisors or 1)
         kept = np.zeros_like(frequencies)
         if self.scaling:
             kept = np.interp(self.scaling.original_context * frequencies / (2 * np.pi), self.scaling[1:], [0, 1])

@@ -25,7 +25,7 @@ from fleettune.model.footprint import graph_bytes, server_flops
 from fleettune.model.gradient_sum import GradientSum, Share, pieces
 from fleettune.model.kernels.portable import Norm
 from fleettune.model.layer import Graph, Layer
-from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction
+from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction, prediction_form
 from fleettune.model.projection import Start
 from fleettune.model.recipe import pass_length
 from fleettune.model.stack import Layers, Stack
@@ -167,7 +167,7 @@ class ServerHalf:
                 replies.append(errors.get(index) or BadTensor("the prediction from these activations is not finite"))
             else:
                 own = Prediction(*(part[answers] for part in prediction))
-                replies.append(encode_prediction(own, each.codec, each.with_loss))
+                replies.append(encode_prediction(own, *prediction_form(self._base.config, each.codec, each.with_loss)))
         return replies, Activations(passes, layout, input_TD, output_AD, graphs)
 
     @np.errstate(all="ignore")

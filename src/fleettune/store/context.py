@@ -110,6 +110,7 @@ class Context:
 
     @property
     def terms(self) -> Terms:
+        self.base.config.check_token_limit(self.token_limit)
         self.recipe.check_fits(self.base.config)  # once they are in the ledger, they cannot be corrected
         return Terms(identity_of(self.base), self.recipe.version_rank, self.recipe.cut, *self.guarantee or ())
 

@@ -15,7 +15,7 @@ from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec, decode, encode, encode_activations
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.heap import keep_freed_memory, return_freed_memory
-from fleettune.model.prediction import EncodedPrediction, decode_mean_row, decode_prediction
+from fleettune.model.prediction import EncodedPrediction, decode_mean_row, decode_prediction, prediction_form
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
@@ -174,8 +174,9 @@ class Leg:
         prediction = EncodedPrediction(forward.mean_row, forward.hidden, forward.log_sum_exp)
         with refusing_bad_tensors():
             shape = batch.layout.answer_positions, width
-            if trains:
-                loss, gradient_AD = half.loss(decode_prediction(prediction, shape, self._codec))
+            codec, has_loss = prediction_form(self._base.config, self._codec, trains)
+            if has_loss:
+                loss, gradient_AD = half.loss(decode_prediction(prediction, shape, codec))
             else:
                 loss, gradient_AD = math.nan, half.gradient(decode_mean_row(prediction.mean_row, shape, self._codec))
         backward = self._call(

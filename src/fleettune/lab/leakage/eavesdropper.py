@@ -13,7 +13,6 @@ from fleettune.model.adapter import Adapter, of_layers
 from fleettune.model.arrays import Floats, Indices
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
-from fleettune.model.config import module_name
 
 PROBE_ROWS, PROBE_LENGTH = 512, 48
 CANDIDATES_UP_TO = (24, *range(256, 4097, 256))  # tried in these instalments, likeliest first
@@ -30,7 +29,8 @@ class Eavesdropper:
         self._layers = self._model.get_decoder()
         self._layers.layers, self._layers.norm = self._layers.layers[:cut], torch.nn.Identity()
         for key, (a_RI, b_RO) in of_layers(version, range(cut)).items():
-            self._model.get_submodule(module_name(*key)).weight.add_(torch.from_numpy(b_RO.T @ a_RI))
+            name, rows, _ = base.config.place(*key)
+            self._model.get_submodule(name).weight[rows].add_(torch.from_numpy(b_RO.T @ a_RI))
         self._probe_DV = self._fit_probe()
 
     def rebuild(self, layout: Layout, hidden_TD: Floats, mean_row_AD: Floats, gradient_AD: Floats) -> list[Indices]:

@@ -9,6 +9,7 @@ import transformers
 from peft import PeftModel
 from torch import Tensor
 
+from fleettune.model.config import ModelConfig
 from fleettune.model.tokens import Encoded
 
 POSITIONS_AT_ONCE = 768  # more leave a core's cache
@@ -21,7 +22,8 @@ class Quality(NamedTuple):
 
 def load_model(base: Path, adapter: Path | None = None) -> torch.nn.Module:
     transformers.logging.disable_progress_bar()
-    model = transformers.AutoModelForCausalLM.from_pretrained(base, dtype=torch.float32)
+    attention = "eager" if ModelConfig.load(base).score_cap else None  # the default leaves the cap out
+    model = transformers.AutoModelForCausalLM.from_pretrained(base, dtype=torch.float32, attn_implementation=attention)
     return model if adapter is None else PeftModel.from_pretrained(model, adapter)
 
 

@@ -94,7 +94,8 @@ class WholeModel:
         return total
 
     def _head(self, output_AD: Floats, batch: Batch) -> tuple[float, Floats]:
-        normed_AD, label_rows_AD = self._run.normalize(output_AD, self._norm), self._base.head.rows(batch.labels_A)
-        mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD)
-        losses_A = log_sum_exp_A - np.vecdot(normed_AD, label_rows_AD)
+        normed_AD = self._run.normalize(output_AD, self._norm)
+        logits_A, label_rows_AD = self._base.logits_of(batch.labels_A, normed_AD)
+        mean_row_AD, log_sum_exp_A = self._run.predict(self._base.head, normed_AD, self._base.config.logit_cap)
+        losses_A = log_sum_exp_A - logits_A
         return float(losses_A[batch.scored_A].sum()), (mean_row_AD - label_rows_AD) * batch.scored_A[:, None]

@@ -88,6 +88,7 @@ def is_here(host: str) -> bool:
 def _check_sizes(deployment: Deployment) -> None:
     config, recipe = BaseModel(deployment.model_folder).config, deployment.recipe
     recipe.check_fits(config)
+    config.check_token_limit(deployment.token_limit)
     SlotPool(config, recipe, deployment.split, max_positions(recipe.batch, deployment.token_limit)).check_has_room()
 
 

@@ -14,6 +14,7 @@ from safetensors.numpy import load_file
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
 from fleettune.model.adapter import Factors
+from fleettune.model.config import FUSED, PROJECTIONS
 from fleettune.model.probe import SIZE, probe
 from fleettune.ops.transcript import lines
 
@@ -145,6 +146,10 @@ def _probe_of_export(path: Path) -> np.ndarray:
         for name, a_RI in tensors.items()
         if (match := re.search(r"layers\.(\d+)\.\w+\.(\w+)_proj\.lora_A", name))
     }
+    for layer, module in [key for key in adapter if key[1] not in PROJECTIONS]:
+        (a_RI, b_RO), held, queries = adapter.pop((layer, module)), FUSED[module], adapter[layer, "o"].a_RI.shape[1]
+        outputs = np.hsplit(b_RO, [queries, (queries + b_RO.shape[1]) // 2] if module == "qkv" else 2)
+        adapter |= {(layer, name): Factors(a_RI, own_RO) for name, own_RO in zip(held, outputs, strict=True)}
     return probe(adapter)
 
 
