@@ -42,13 +42,13 @@ async def share_right(servers: Servers, desks: dict[str, str]) -> float:
 @pytest.fixture
 def steps(monkeypatch) -> list[set[str]]:
     """The devices in each step that a replica takes. No device is called slow, however busy the machine is."""
-    taken, move = [], Stepper._move
+    taken, move = [], Stepper._take_step
 
-    async def noting(stepper, step, gathered):
-        taken.append({each.device for each in gathered.assignments})
-        await move(stepper, step, gathered)
+    async def noting(stepper, lane, *rest):
+        taken.append({each.device for each in lane.gathered.assignments})
+        await move(stepper, lane, *rest)
 
-    monkeypatch.setattr(Stepper, "_move", noting)
+    monkeypatch.setattr(Stepper, "_take_step", noting)
     monkeypatch.setattr("fleettune.aggregator.lanes.lane_for", lambda *_: 0)
     return taken
 
@@ -136,14 +136,14 @@ async def test_the_rehearsal_of_a_small_fleet_lasts_for_all_of_a_latecomers_epoc
 
 
 async def test_each_epoch_is_trained_and_an_example_is_acknowledged_and_counted_once(tmp_path, monkeypatch):
-    passed, move = Counter(), Stepper._move
+    passed, move = Counter(), Stepper._take_step
 
-    async def counting(stepper, step, gathered):
-        for _, counted, _ in gathered.passes:
+    async def counting(stepper, lane, *rest):
+        for _, counted, _ in lane.gathered.passes:
             passed.update(examples=counted.examples, repeats=counted.repeats, tokens=counted.tokens)
-        await move(stepper, step, gathered)
+        await move(stepper, lane, *rest)
 
-    monkeypatch.setattr(Stepper, "_move", counting)
+    monkeypatch.setattr(Stepper, "_take_step", counting)
     async with running_servers(tmp_path) as servers:
         servers.recipe = replace(servers.recipe, epochs=2)
         await servers.start_all(discover_tasks=False, codec="exact")
