@@ -19,6 +19,7 @@ spec:
             - --store=hub-0.hub.fleettune.svc.cluster.local:7400
             - --store=hub-1.hub.fleettune.svc.cluster.local:7400
             - --store=hub-2.hub.fleettune.svc.cluster.local:7400
+            # A pod's cores share one copy of the weights, so raise this and the requests until a pod fills a node.
             - --servers=4
           # For a GPU: the image with EXTRAS=gpu, --servers=1, --set=split.gpu=true, and a limit of nvidia.com/gpu: 1.
           resources: { requests: { cpu: "4", memory: 6Gi } }

@@ -11,8 +11,8 @@ class Settings:
     slots: int | None = None
     """A limit on its legs at once. None is needed: a server asks for legs until it is busy, or out of memory."""
     budget_mb: int | None = None
-    """Memory for slots, weights and graphs, beside the model's own. By default 1024, or more for a model that needs
-    it."""
+    """Each core's memory for slots, weights, sums and graphs, beside the model's own. By default 1024, or more for a
+    model that needs it."""
     # Its gain was not measured: only the small model has run on a GPU, and learnt as on a core. With a stand-in for
     # one, its host fed 50,000 to 100,000 tokens a second at 1B. Off for that reason, and since a server that finds no
     # GPU does not start. Turn it on for a model that is too slow on cores, once `make gpu` passes on that machine

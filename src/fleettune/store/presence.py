@@ -72,7 +72,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     used_bytes: int = 0
     busy_s: float = 0.0
     is_stuck: bool = False
-    """Its compute thread has stopped in the middle of a job."""
+    """Its worker has no engine that is ready."""
 
     def accepts(self, sizes: Sizes | None) -> bool:
         """Whether this split server takes all that the devices of a coordinator with these sizes may send."""
