@@ -18,7 +18,7 @@ replica's mean. The price is that a lost owner loses the optimizer's state and a
 
 ## An existing collective first
 
-`benchmarks/speed/collectives.py` sums the small model's gradient over 16 processes, and then pauses one. [Measured](../benchmarks/results/one-replica/collectives.jsonl) once, on a busy machine:
+`benchmarks/speed/collectives.py`, as of 82db1b2, sums the small model's gradient over 16 processes, and then pauses one. [Measured](../benchmarks/results/one-replica/collectives.jsonl) once, on a busy machine:
 
 | | A sum | A worker's memory | After the pause |
 | --- | --- | --- | --- |

@@ -1,0 +1,156 @@
+"""Every benchmark still runs, at a size that is too small to measure anything."""
+
+import json
+import os
+import shlex
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from importlib import import_module
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+from fleettune.model.base import SMALL_MODEL
+from tests.support.emulation import calm_workload
+from tests.support.servers import sums
+
+ROOT, WORDNET = Path(__file__).parents[1], "/usr/share/wordnet"
+FLEET = "--devices=4 --examples=12 --tasks=damage=1 --declare --heldout=8 --no-links --slow=0 --silent=0"
+
+
+class Tiny(NamedTuple):
+    arguments: str = ""
+    """They may name what the fixture `inputs` has, `{model}` and `{out}`."""
+    constants: str = ""
+    """Statements that run in the benchmark's module before it starts."""
+    needs: str = "/"
+
+
+TINY = {
+    "clusters.fleets": Tiny(
+        "--devices=3 --nights=1 --seeds=1 --first-seed=0 --cores=1 '--only=^three tasks$'",
+        "TUNING.update(dict.fromkeys(TUNING, ('damage',)), summaries=('chat',), questions=('route',))",
+    ),
+    "clusters.nights": Tiny(
+        "{out} --data={inputs} --tasks=banking --declare --devices=4 --examples=12 --nights=1 --heldout=4 --cores=1"
+    ),
+    "clusters.trial": Tiny("", "TASKS, TWINS, DEPOTS, EACH = TASKS[:2], {'damage-twin': 'damage'}, 2, 32"),
+    "control_plane.every_device": Tiny("", "measure = lambda _, whole=measure: whole(100)"),
+    "control_plane.flood": Tiny("4 60", "CALM, CALM_LEGS, BARGE_AFTER_S = 4, 1, 0"),
+    "control_plane.status": Tiny("--devices=100 --records-a-second=200"),
+    "control_plane.ten_times": Tiny(
+        "--devices=100 --coordinators=1 --processes=1 --seconds=2", "LINE_S = AFTERWARDS_S = 1"
+    ),
+    "control_plane.thousand_servers": Tiny("2"),
+    "control_plane.year": Tiny("--devices=100 --nights=2 --stored=2 --cycles=1"),
+    "data.chat_templates": Tiny("{inputs}"),
+    "data.device_memory": Tiny("--model={model} --tokens=60 --examples=4"),
+    "data.long_queue": Tiny("100"),
+    "quality.honest_nights": Tiny("{out} --nights=1 --devices=3 --examples=30"),
+    "quality.labelling": Tiny("{out} --devices=2", "EXAMPLES = 20", WORDNET),
+    "quality.morning": Tiny(f"{{out}} {FLEET}"),
+    "quality.real_model": Tiny("{model} --out={out}", f"FLEET, ANSWER_TOKENS = '{FLEET} --examples=40', 2"),
+    "quality.simulation": Tiny("{inputs}/workload damage"),
+    "robustness.fuzz": Tiny("20"),
+    "robustness.holders": Tiny("{out} slow", "HONEST, HOLDERS, SECONDS = 2, 1, 3"),
+    "robustness.hostile": Tiny(
+        f"{{out}} --split-servers=1 -- {FLEET}",
+        "ALLOWED_LOSS, ONE_IN, LEFT_OUT, POISONS = 99, 4, LEFT_OUT[:1], dict([*POISONS.items()][:1])",
+    ),
+    "robustness.large_audit": Tiny("{out} 10"),
+    "robustness.latecomers": Tiny(
+        "{out} --data={inputs} --case=honest --devices=4 --examples=12 --late-s=0", "INTENTS = 3"
+    ),
+    "robustness.thieves": Tiny(
+        f"{{out}} --case=late --one-in=4 -- {FLEET} --examples=40", "ALLOWED_LOSS, LATE_S = 99, 0"
+    ),
+    "speed.answering": Tiny("", "CALLERS, CONNECTIONS, CALLS_OF_SIZE = 2, 4, {100: 8}"),
+    "speed.busy_servers": Tiny(
+        "{inputs}/workload --split-servers=1", "FLEETTUNE = Path(sys.executable).with_name('fleettune')"
+    ),
+    "speed.evaluation_set": Tiny(
+        "{out} {model} {inputs}/pairs.jsonl {inputs}/pairs.jsonl --split=1 --nights=1 --examples=12"
+    ),
+    "speed.fleet_size": Tiny("--devices=4", "EXAMPLES = 12"),
+    "speed.gpu": Tiny("{model} --device=cpu --step=4 --examples=2 --steps=1", "PEFT_BATCH = 4"),
+    "speed.host": Tiny("{model} --devices=4 --device-processes=1 --clusters=1 --examples=1 --seconds=1"),
+    "speed.slowest": Tiny(
+        "--devices=4",
+        "EXAMPLES, WINDOW_S, workloads = 12, 20, lambda *given, whole=workloads: dict([[*whole(*given).items()][1]])",
+    ),
+    "speed.step": Tiny("--step=4 --repeats=1 --profile"),
+    "speed.table": Tiny("real --model={model} --repeats=1", f"REAL_FLEET = {FLEET.split()}"),
+    "speed.timeline": Tiny("{inputs}/workload {out} --by-second --split-servers=1"),
+    "store.blob_speed": Tiny("{out}", "SECONDS, UPDATE_BYTES, VERSION_BYTES = 5, 1000, 1000"),
+    "store.crashes": Tiny("{out} 0 1"),
+    "store.night_bytes": Tiny("{inputs}/workload {out} -- --split-servers=1"),
+    "store.return_as_another_dies": Tiny("{out} 1"),
+    "store.slow_disk": Tiny("{out} follower", "CLIENTS, APPENDERS, BLOB_WRITERS, CALM_S, SLOW_S = 1, 2, 1, 2, 1"),
+    "store.speed": Tiny("{out}", "SECONDS, MB = 0.2, 1000"),
+}
+ONLY_IMPORTED = {
+    "control_plane.callers": "ten_times runs it",
+    "control_plane.crowd": "flood runs it",
+    "deployment.arm": "it installs a whole system, as root",
+    "deployment.image": "it installs a whole system, as root",
+    "deployment.proxy": "it mounts over /etc/hosts, as root",
+    "quality.full_night": "it only draws recorded results, with matplotlib",
+    "quality.learning": "it only draws recorded results, with matplotlib",
+    "quality.ten_nights": "its story takes ten nights",
+    "robustness.faults": "tests/promises runs small seeds of its trials",
+    "speed.flower_baseline": "it needs an environment of its own",
+    "speed.libraries": "it needs the libraries that were turned down",
+    "speed.real_size": "it is about a model of 2.5 GB",
+    "store.power_cuts": "it mounts file systems, as root",
+}
+
+
+@pytest.fixture(scope="module")
+def inputs(tmp_path_factory) -> Path:
+    """A workload, some pairs, a chat template, and made-up questions in the place of banking77's."""
+    folder, pairs = tmp_path_factory.mktemp("inputs"), sums(700)
+    calm_workload(folder / "workload", devices=4, examples=12, nights=1, declare=True)
+    (folder / "pairs.jsonl").write_text(
+        "".join(json.dumps({"prompt": x, "completion": y}) + "\n" for x, y in pairs[:60])
+    )
+    (folder / "plain.jinja").write_text("{% for message in messages %}{{ message.content }}{{ eos_token }}{% endfor %}")
+    (banking := folder / "task-specific-datasets/banking_data").mkdir(parents=True)
+    for part in "train", "test":
+        (banking / f"{part}.csv").write_text("\n".join(map(",".join, [("text", "category"), *pairs])))
+    return folder
+
+
+def test_every_benchmark_has_a_tiny_size_or_a_reason_for_none():
+    scripts = [each for each in (ROOT / "benchmarks").glob("*/*.py") if '"__main__"' in each.read_text()]
+    assert sorted(f"{each.parent.name}.{each.stem}" for each in scripts) == sorted([*TINY, *ONLY_IMPORTED])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", TINY)
+def test_a_benchmark_runs_and_prints_its_figures(name, inputs, tmp_path, capfd):
+    arguments, constants, needs = TINY[name]
+    if not Path(needs).exists():
+        pytest.skip(f"it needs {needs}")
+    words = [word.format(inputs=inputs, out=tmp_path / "out", model=SMALL_MODEL) for word in shlex.split(arguments)]
+    command = [sys.executable, "-m", "tests.support.shrinking", f"benchmarks.{name}", constants, *words]
+    with subprocess.Popen(command, cwd=ROOT, process_group=0) as benchmark:
+        try:
+            benchmark.wait()
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(benchmark.pid, signal.SIGKILL)
+    printed, errors = capfd.readouterr()
+    assert benchmark.returncode == 0 and printed, errors[-3000:] + printed[-1000:]
+
+
+@pytest.mark.parametrize("name", ONLY_IMPORTED)
+def test_a_benchmark_that_cannot_be_run_here_still_imports(name):
+    try:
+        assert import_module(f"benchmarks.{name}").__doc__
+    except ModuleNotFoundError as error:
+        if error.name.partition(".")[0] not in ("matplotlib", "flwr"):
+            raise
+        pytest.skip(f"it needs {error.name}")
