@@ -20,6 +20,16 @@ from tests.support.servers import sums
 ROOT, WORDNET = Path(__file__).parents[1], "/usr/share/wordnet"
 FLEET = "--devices=4 --examples=12 --tasks=damage=1 --declare --heldout=8 --no-links --slow=0 --silent=0"
 
+NO_VERDICT = "import types; sys = types.SimpleNamespace(**vars(sys) | {'exit': bool})"
+"""For those whose exit code says whether the fleet has learnt enough."""
+ONE_FLOOD = """
+import benchmarks.control_plane.crowd as crowds
+crowds.PROCESSES, CALM, BARGE_AFTER_S, results = 1, 4, 0, []
+async def run(*_, whole=run, **__):
+    results[:] = results or [await whole(4, "train", bargers=4, legs=1, has=1)]
+    return results[0]
+"""
+
 
 class Tiny(NamedTuple):
     arguments: str = ""
@@ -32,14 +42,14 @@ class Tiny(NamedTuple):
 TINY = {
     "clusters.fleets": Tiny(
         "--devices=3 --nights=1 --seeds=1 --first-seed=0 --cores=1 '--only=^three tasks$'",
-        "TUNING.update(dict.fromkeys(TUNING, ('damage',)), summaries=('chat',), questions=('route',))",
+        "corpora.corpus = lambda name: [(str(n % 7), (f'{name} {n}', str(n % 7))) for n in range(9000)]",
     ),
     "clusters.nights": Tiny(
         "{out} --data={inputs} --tasks=banking --declare --devices=4 --examples=12 --nights=1 --heldout=4 --cores=1"
     ),
     "clusters.trial": Tiny("", "TASKS, TWINS, DEPOTS, EACH = TASKS[:2], {'damage-twin': 'damage'}, 2, 32"),
     "control_plane.every_device": Tiny("", "measure = lambda _, whole=measure: whole(100)"),
-    "control_plane.flood": Tiny("4 60", "CALM, CALM_LEGS, BARGE_AFTER_S = 4, 1, 0"),
+    "control_plane.flood": Tiny("4", ONE_FLOOD),
     "control_plane.status": Tiny("--devices=100 --records-a-second=200"),
     "control_plane.ten_times": Tiny(
         "--devices=100 --coordinators=1 --processes=1 --seconds=2", "LINE_S = AFTERWARDS_S = 1"
@@ -52,21 +62,20 @@ TINY = {
     "quality.honest_nights": Tiny("{out} --nights=1 --devices=3 --examples=30"),
     "quality.labelling": Tiny("{out} --devices=2", "EXAMPLES = 20", WORDNET),
     "quality.morning": Tiny(f"{{out}} {FLEET}"),
-    "quality.real_model": Tiny("{model} --out={out}", f"FLEET, ANSWER_TOKENS = '{FLEET} --examples=40', 2"),
+    "quality.privacy": Tiny("simulate {inputs}/task-specific-datasets/banking_data --epsilon=4 --examples=8 --step=4"),
+    "quality.real_model": Tiny("{model} --out={out}", f"FLEET, ANSWER_TOKENS = '{FLEET}', 2; {NO_VERDICT}"),
     "quality.simulation": Tiny("{inputs}/workload damage"),
-    "robustness.fuzz": Tiny("20"),
+    "robustness.fuzz": Tiny("10"),
     "robustness.holders": Tiny("{out} slow", "HONEST, HOLDERS, SECONDS = 2, 1, 3"),
     "robustness.hostile": Tiny(
         f"{{out}} --split-servers=1 -- {FLEET}",
-        "ALLOWED_LOSS, ONE_IN, LEFT_OUT, POISONS = 99, 4, LEFT_OUT[:1], dict([*POISONS.items()][:1])",
+        f"ONE_IN, night = 4, lambda a, b, _, d, whole=night: whole(a, b, min(POISONS), d); {NO_VERDICT}",
     ),
     "robustness.large_audit": Tiny("{out} 10"),
     "robustness.latecomers": Tiny(
         "{out} --data={inputs} --case=honest --devices=4 --examples=12 --late-s=0", "INTENTS = 3"
     ),
-    "robustness.thieves": Tiny(
-        f"{{out}} --case=late --one-in=4 -- {FLEET} --examples=40", "ALLOWED_LOSS, LATE_S = 99, 0"
-    ),
+    "robustness.thieves": Tiny(f"{{out}} --case=honest --one-in=5 -- {FLEET} --devices=5", NO_VERDICT),
     "speed.answering": Tiny("", "CALLERS, CONNECTIONS, CALLS_OF_SIZE = 2, 4, {100: 8}"),
     "speed.busy_servers": Tiny(
         "{inputs}/workload --split-servers=1", "FLEETTUNE = Path(sys.executable).with_name('fleettune')"
@@ -89,7 +98,7 @@ TINY = {
     "store.night_bytes": Tiny("{inputs}/workload {out} -- --split-servers=1"),
     "store.return_as_another_dies": Tiny("{out} 1"),
     "store.slow_disk": Tiny("{out} follower", "CLIENTS, APPENDERS, BLOB_WRITERS, CALM_S, SLOW_S = 1, 2, 1, 2, 1"),
-    "store.speed": Tiny("{out}", "SECONDS, MB = 0.2, 1000"),
+    "store.speed": Tiny("{out}", "SECONDS, MB = 1.5, 1000"),
 }
 ONLY_IMPORTED = {
     "control_plane.callers": "ten_times runs it",

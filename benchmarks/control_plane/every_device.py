@@ -40,7 +40,7 @@ def measure(devices: int) -> dict[str, float]:
         "status_on_the_loop": digest.steady_copy,
         "status_on_a_thread": lambda: progress(digest, state.time + 1000, 1.0),
         "regrouping_on_the_loop": lambda: (cache.of_enrolled(state), state.steady_copy()),
-        "regrouping_on_a_thread": lambda: Regrouper().next_record(state, reports),
+        "regrouping_on_a_thread": lambda: Regrouper().next_record(state, reports, state.time),
         "snapshot": lambda: msgspec.msgpack.encode(state),
         "closing": lambda: rules.apply(state, state.sequence + 1, 0, records.Envelope(closing, 0, state.time)),
         "opening": lambda: rules.apply(state, state.sequence + 1, 0, records.Envelope(opening, 0, state.time)),

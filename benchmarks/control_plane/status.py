@@ -50,7 +50,7 @@ async def measure(folder: Path, devices: int, records_a_second: int, commands: t
             await compact(store, ledger.state, None)
 
     async with running_store(folder) as (deployment, store), Ledger.following(store) as ledger:
-        for batch in made_up_nights.enrollment(names):
+        for batch in made_up_nights.enrollment([*names, "absent"]):  # or the coordinator would close the round itself
             await propose_all(ledger, batch)
         await ledger.save_snapshot()
         (server,) = deployment.of_role("coordinator")
@@ -65,6 +65,8 @@ async def measure(folder: Path, devices: int, records_a_second: int, commands: t
                         await propose_all(ledger, batch[at : at + AT_ONCE])
                         due_s = (ledger.state.sequence - first) / records_a_second
                         await asyncio.sleep(started + due_s - time.monotonic())
+                while not all(seconds.values()):
+                    await asyncio.sleep(0.2)
             return {
                 "devices": devices,
                 "records": ledger.state.sequence - first,

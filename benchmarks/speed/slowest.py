@@ -64,7 +64,7 @@ def waits(night: dict[str, Any]) -> Iterator[tuple[str, float]]:
     """Where a server was killed, only from then on."""
     [span] = night["faults"] or [night]
     for name, latency in span["latency_ms"].items():
-        yield from ((f"{name}, {statistic} ms", latency[statistic]) for statistic in ("median", "p99"))
+        yield from ((f"{name}, {statistic} ms", latency[statistic]) for statistic in ("median", "p99") if latency)
 
 
 def measure(folder: Path, seed: int, devices: int = DEVICES) -> dict[str, Figures]:
