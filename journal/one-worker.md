@@ -1,7 +1,5 @@
 # One worker for each machine
 
-The design below is built in commit 4a65f087, and is not in the source: the tests and benchmarks that script a step still speak the old protocol, and no promise check has run on it. Reverting the commit after it brings it back.
-
 ## The problem
 
 SmolLM2-135M, 96 devices with 96 lines of Python each, no link delays, 32 quiet EPYC cores, three runs of each in turn:
@@ -50,10 +48,19 @@ One run each, of the same workload with seed 5, on a machine with three times as
 In the second, a full step took about 600 ms for its passes, 5 ms to collect and 50 ms to apply. The first step took 2.3 s, the first change of legs 1.5 s, and the last tenth of the night had under a third of the devices.
 The audit held there, on SmolLM2 over three workers, and on a small night in which engines and a worker were killed and paused.
 
-## Known gaps in that commit
+## What its tests found
+
+`tests/split/test_worker.py` steps real workers beside a twin in one process that takes PEFT's gradients. With one engine, three, two workers or two holders, the weights' change agrees within 0.1%.
+So it does with an engine killed or paused in any phase of the first step. One lost in a later `Apply` resets that layer's optimizer, so there the twin would differ.
+The first run was 5% off everywhere. Muon was suspected of amplifying rounding, but a gradient that is off by 1e-5 moves a step by only 1e-4: the test had left the int8 kernels on.
+
+- **A draining worker left with unread steps.** Its last split server now waits until the owner has read the layers, or for 40 s after the last step, by when a live owner has. Waiting for the owner's word instead would hang a whole shutdown.
+- **Sums and shards were outside the budget.** Graphs now give way to them. The old server also refused a cluster that did not fit. A holder cannot, since nobody else has its layers, so many clusters on few cores can still pass the budget.
+- **A slow lane's weights stayed** for as long as its cluster trained. The owner now sends `Drop`. A timer would have had to outlast the slowest step.
+- **An idle owner kept its last snapshot**, and a slow lane that stepped first forked before there were holders. Tests from before the worker caught both, once they ran.
+
+## Known gaps
 
 - A GPU engine copies its sum to the host after every product, and runs the optimizer on its one core. It has not run on a GPU.
-- Engines' sums and holders' shards are outside `split.budget_mb`.
 - A cluster's holders are chosen once for each replica, and its legs are not kept to few machines.
 - A snapshot reads the weights and the lead in float32, while no step can be applied.
-- A worker whose last split server drains may leave before the owner has read its layers.

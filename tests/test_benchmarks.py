@@ -65,7 +65,6 @@ TINY = {
     "quality.privacy": Tiny("simulate {inputs}/task-specific-datasets/banking_data --epsilon=4 --examples=8 --step=4"),
     "quality.real_model": Tiny("{model} --out={out}", f"FLEET, ANSWER_TOKENS = '{FLEET}', 2; {NO_VERDICT}"),
     "quality.simulation": Tiny("{inputs}/workload damage"),
-    "robustness.fuzz": Tiny("10"),
     "robustness.holders": Tiny("{out} slow", "HONEST, HOLDERS, SECONDS = 2, 1, 3"),
     "robustness.hostile": Tiny(
         f"{{out}} --split-servers=1 -- {FLEET}",
@@ -110,6 +109,7 @@ ONLY_IMPORTED = {
     "quality.learning": "it only draws recorded results, with matplotlib",
     "quality.ten_nights": "its story takes ten nights",
     "robustness.faults": "tests/promises runs small seeds of its trials",
+    "robustness.fuzz": "tests/security/test_fuzz.py is the same run",
     "speed.flower_baseline": "it needs an environment of its own",
     "speed.libraries": "it needs the libraries that were turned down",
     "speed.real_size": "it is about a model of 2.5 GB",

@@ -149,6 +149,8 @@ async def measure(folder: Path, devices: int, coordinators: int, processes: int,
             stack.callback(lambda client=client: client.returncode is None and client.kill())
         pass_by(state := State(), made_up_nights.enrollment(made_up_nights.device_names(devices)))
         state.invitations = {}
+        for device in state.devices.values():
+            device.keys = ()  # a caller makes a new key for each call
         await snapshots.save(store, state)
         await store.log.trim(state.sequence)
         servers = {each.name: Supervised(deployment, folder / FILE, each) for each in deployment.of_role("coordinator")}
