@@ -1,6 +1,7 @@
 import asyncio
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -111,3 +112,10 @@ def test_a_slow_devices_turn_is_its_computing_and_its_link_times_the_slowdown(mo
     clock.cpu_s += 0.3
     link.call("there", calls.FORWARD, pb.ForwardRequest(hidden=bytes(150_000)), 1)
     assert 0.3 + sum(slept) == pytest.approx(10 * (0.3 + 0.1 + 0.2), rel=1e-3)
+
+
+@pytest.mark.parametrize("rehearses", [False, True])
+def test_only_the_end_of_its_own_work_stops_a_device(rehearses):
+    link = links.Counting(Mock(call=lambda *_: pb.CheckInReply(finished="no more")), setting := Mock())
+    link.call("", calls.CHECK_IN, pb.CheckInRequest(rehearses=rehearses), 1)
+    assert setting.stop_for.called != rehearses

@@ -35,9 +35,9 @@ def test_init_does_not_size_other_machines_by_its_own_cores(tmp_path, monkeypatc
         said = CliRunner().invoke(
             main, ["init", str(tmp_path / name), "--host", socket.gethostname(), "--host=far", *options]
         )
-        hosts = [server.host for server in Deployment.load(tmp_path / name / "cluster.toml").of_role("split")]
-        assert [hosts.count(host) for host in (socket.gethostname(), "far")] == counts
-        assert ("one split server each" in said.output) == (not options)
+        servers = Deployment.load(tmp_path / name / "cluster.toml").of_role("split")
+        assert [sum(x.cores for x in servers if x.host == host) for host in (socket.gethostname(), "far")] == counts
+        assert ("one core each" in said.output) == (not options)
 
 
 @pytest.mark.parametrize(

@@ -77,18 +77,18 @@ class Counting(Wrapper):
     """Keeps the device's row true, counting an example once however often it is tried."""
 
     def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
-        row = self.setting.row
-        if call is CHECK_IN and request.HasField("backlog"):
+        row, is_for_own_work = self.setting.row, call is CHECK_IN and not request.rehearses
+        if is_for_own_work and request.HasField("backlog"):
             left = request.backlog.total - request.backlog.position
             row["examples"] = max(row["examples"], left) if row["trained"] else left
             row["trained"] = row["examples"] - left
         try:
             reply = self.inner.call(address, call, request, timeout_s)
         except Refused:
-            if call is CHECK_IN:
+            if is_for_own_work:
                 self.setting.stop_for()
             raise
-        if call is CHECK_IN and reply.HasField("finished"):
+        if is_for_own_work and reply.HasField("finished"):
             self.setting.stop_for()
         elif call is FORWARD and not request.is_repeat:
             row["trained"] = min(row["examples"], row["trained"] + len(request.lengths))
