@@ -4,6 +4,7 @@ import asyncio
 import json
 from contextlib import suppress
 from dataclasses import replace
+from functools import partialmethod
 from types import SimpleNamespace
 
 import numpy as np
@@ -21,6 +22,7 @@ from fleettune.model.marking import Mark
 from fleettune.model.shapes import parse_example
 from fleettune.model.tokens import Encoder
 from fleettune.ops.status.evaluating import awaited_sets
+from fleettune.split.versions import VersionCache
 from fleettune.store.context import running
 from fleettune.store.marks import JobRunner
 from fleettune.store.presence import Roster
@@ -137,11 +139,11 @@ STORED_BY_0_1_0 = [
 
 @pytest.mark.parametrize("fault", ["none", "one dies", "one falls silent", "all die", "none is up"])
 async def test_split_servers_mark_a_set_and_their_faults_change_no_figure(tmp_path, monkeypatch, fault):
-    ran_on, run, is_struck = list[str](), JobRunner.run, asyncio.Event()
+    ran_on, is_struck = list[str](), asyncio.Event()
 
     victims = {"one dies": ["a"], "one falls silent": ["a"], "all die": ["a", "b"]}.get(fault, [])
 
-    async def noted(runner: JobRunner, job):
+    async def noted(runner: JobRunner | VersionCache, run, *job):
         name = runner._context.name
         if ran_on.count(name) == 1 and name in victims:
             is_struck.set()
@@ -150,7 +152,7 @@ async def test_split_servers_mark_a_set_and_their_faults_change_no_figure(tmp_pa
             servers.tasks[name].cancel()
             await asyncio.Future()
         ran_on.append(name)
-        return await run(runner, job)
+        return await run(runner, *job)
 
     async with running_servers(tmp_path) as servers:
         context, roster = await servers.start("coordinator", "coordinator"), await Roster.of(servers.store, "split")
@@ -174,7 +176,8 @@ async def test_split_servers_mark_a_set_and_their_faults_change_no_figure(tmp_pa
             return judging.result()
 
         wanted = await judged(Roster())
-        monkeypatch.setattr(JobRunner, "run", noted)
+        for kind, method in (JobRunner, "run"), (VersionCache, "compute_under"):
+            monkeypatch.setattr(kind, method, partialmethod(noted, getattr(kind, method)))
         assert await judged(roster) == wanted and wanted.scores.labels["3 kilos"].examples == 29
 
     assert is_struck.is_set() == bool(victims)

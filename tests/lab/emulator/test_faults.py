@@ -117,5 +117,5 @@ def test_a_slow_devices_turn_is_its_computing_and_its_link_times_the_slowdown(mo
 @pytest.mark.parametrize("rehearses", [False, True])
 def test_only_the_end_of_its_own_work_stops_a_device(rehearses):
     link = links.Counting(Mock(call=lambda *_: pb.CheckInReply(finished="no more")), setting := Mock())
-    link.call("", calls.CHECK_IN, pb.CheckInRequest(rehearses=rehearses), 1)
+    link.call("", calls.CHECK_IN, pb.CheckInRequest(rehearses=["c1"] * rehearses), 1)
     assert setting.stop_for.called != rehearses
