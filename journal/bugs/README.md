@@ -326,3 +326,4 @@ The rest were found while those were mended, or were known limits. What is open 
 | 365 | [A task that turned up during a census was joined to the one being founded](365-a-late-stray-joined-two-tasks.md) | mended |
 | 480 | [A full GPU ended the whole worker](480-a-full-gpu-ended-the-worker.md) | mended |
 | 460 | [The emulator closed a night on a device that was still training](460-the-emulator-closed-a-night-on-a-working-device.md) | mended |
+| 461 | [A worker that was starting held up every cluster with a leg there](461-a-starting-worker-held-up-its-clusters.md) | mended |

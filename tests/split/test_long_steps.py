@@ -14,7 +14,7 @@ from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
 from tests.support.light import CONFIG
 from tests.support.mishaps import Mishaps
-from tests.support.servers import Servers, running_servers, sums
+from tests.support.servers import Servers, running_servers, sums, worker_processes
 
 UNLISTED_S = 3.0
 
@@ -66,6 +66,26 @@ async def test_a_cluster_goes_on_after_its_only_engine_has_stuck(tmp_path, monke
             await servers.until(lambda: all(state.devices[name].position == 24 for name in names))
         await servers.until(lambda: not (split.member.is_stuck or mishaps.to_come))
     assert "an engine has ended" in capfd.readouterr().err
+
+
+async def test_a_cluster_goes_on_without_a_holder_that_is_lost_and_whose_successor_sticks(tmp_path, monkeypatch):
+    mishaps = Mishaps(tmp_path, monkeypatch)
+    async with running_servers(tmp_path) as servers:
+        await asyncio.gather(servers.start_all(discover_tasks=False), servers.start("split", "large", "large", cores=2))
+        state, large = servers.ledger.state, servers.contexts["large"].vitals
+        mishaps.plan("applying", "waits")
+        async with training(servers, names := ["a", "b", "c"], 24):
+            await servers.until(lambda: not mishaps.to_come)
+            mishaps.plan("starting", "waits", 600)
+            worker_processes("large")[0].kill()
+            try:
+                await servers.until(lambda: all(state.devices[name].position == 24 for name in names))
+                await servers.until(lambda: large.member.is_stuck and not large.member.slots_taken)
+                assert large.member.wants == 0
+            finally:
+                mishaps.call_off()
+                worker_processes("large")[0].kill()
+        await servers.until(lambda: not large.member.is_stuck)
 
 
 async def test_an_engine_is_not_stuck_in_the_attention_of_a_very_long_example(tmp_path, monkeypatch, capfd):

@@ -104,10 +104,6 @@ class SlotPool:
             facts = {"leg": ticket.leg, "device": ticket.device, "version": ticket.version, "steps": slot.steps}
             log.info("a leg ended", extra=facts | {"outcome": outcome})
 
-    def release_all(self, outcome: str) -> None:
-        for slot in list(self.slots.values()):
-            self.release(slot, outcome)
-
     def tidy(self, now: float, ledger_time: float, is_stopping: bool = False) -> None:
         is_wanted = is_stopping or 2 * len(self.slots) > self.capacity
         for slot in [slot for slot in self.slots.values() if slot.is_abandoned(now, is_wanted, self._crossing_s)]:

@@ -42,10 +42,12 @@ def befall(point, kind, method):
 
 if "fleettune.split.worker" in sys.orig_argv:
     from fleettune import threads
+    from fleettune.model.base import BaseModel
     from fleettune.model.replica import Move
     from fleettune.model.server_half import ServerHalf
 
     threads.STUCK_S = float(os.environ["MISHAPS_STUCK_S"] or threads.STUCK_S)
+    befall("starting", BaseModel, "__init__")
     befall("forward", ServerHalf, "forward")
     befall("backward", ServerHalf, "backward")
     befall("collecting", ServerHalf, "plain")

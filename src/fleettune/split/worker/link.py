@@ -40,8 +40,8 @@ class WorkerLink:
         self._numbers = itertools.count()
 
     async def call(self, method: Callable[Concatenate[Head, P], Awaitable[T]], *given: P.args, **_: P.kwargs) -> T:
-        """Raises `EngineLost` also if the whole worker is."""
-        if not self._writer or self._writer.is_closing():
+        """Raises `EngineLost` also if the whole worker is, or is still starting: no step may wait for that."""
+        if not self._writer or self._writer.is_closing() or not (self.status.boot or method is Head.status):
             raise EngineLost
         reply = self._calls[number := next(self._numbers)] = asyncio.Future[T]()
         self._writer.writelines(framed((number, method, given)))
