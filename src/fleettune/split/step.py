@@ -47,6 +47,7 @@ class ServerStep:
                 for slot in filter(self._is_ready, self._unserved):
                     if slot.waiting and slot.waiting.arrived_at < self._opened_at:
                         slot.waiting.was_left_behind = True
+                await self._excuse_the_rest()
         finally:
             self._hold(-self._held_bytes)
             late = Refused(Reason.LATE_GRADIENT, f"step {self._step.number} has closed: send the activations again")
@@ -62,6 +63,12 @@ class ServerStep:
             if (slot := self._pool.by_leg.get(progress.leg)) and slot.hear(step, progress, self._stirred):
                 slots.append(slot)
         return slots
+
+    async def _excuse_the_rest(self) -> None:
+        own = self._step.callees[0]
+        if absent := len(own.legs) - len(self._taken):
+            with suppress(EngineLost):
+                await self._worker.call(Head.excuse, self._sum, self._step.number, absent, own.expected)
 
     def _is_ready(self, slot: Slot) -> bool:
         """A leg that has proved too slow for lane 0 waits to be named by another."""

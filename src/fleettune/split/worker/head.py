@@ -122,6 +122,11 @@ class Head:
     ) -> EncodedPrediction | BadTensor | None:
         return await own.forward(key, work, expected, patience_s) if (own := self._sum(into)) else None
 
+    async def excuse(self, into: SumKey, step: int, legs: int, expected: int) -> None:
+        """So many of a step's legs will send no pass, so the others need not wait for them."""
+        if own := self._sum(into):
+            own.count_off(step, legs, expected)
+
     async def backward(
         self, into: SumKey, key: PassKey, gradient: Floats | None, weight: float
     ) -> bytes | BadTensor | None:

@@ -104,7 +104,7 @@ class OpenSum:
         self._trips: dict[PassKey, Trip] = {}
         self._undealt: list[Trip] = []
         self._sums: dict[Process, EngineSum] = {}
-        self._arrived: dict[int, int] = defaultdict(int)
+        self._counted_off: dict[int, int] = defaultdict(int)
         self._positions = self._undealt_positions = 0
         self._patience_s = 0.0
         self._timer: asyncio.TimerHandle | None = None
@@ -125,14 +125,20 @@ class OpenSum:
         self._undealt.append(trip)
         self._positions += work.layout.positions
         self._undealt_positions += work.layout.positions
-        self._arrived[key[1]] += 1
         self._patience_s, self.used_at = patience_s, time.monotonic()
-        is_plenty = self._undealt_positions >= len(self.engines.ready) * self.engines.group_positions
-        if self._arrived[key[1]] >= expected or is_plenty:
+        self.count_off(key[1], 1, expected)
+        if self._undealt_positions >= len(self.engines.ready) * self.engines.group_positions:
             self._deal()
-        elif not self._timer:
+        elif self._undealt and not self._timer:
             self._timer = asyncio.get_running_loop().call_later(LINGER_SHARE * self.pace.forward_s, self._deal)
         return await asyncio.shield(trip.prediction)
+
+    def count_off(self, step: int, legs: int, expected: int) -> None:
+        """So many of the legs that a `Step` named have sent their passes, or will send none."""
+        self._counted_off[step] += legs
+        if self._counted_off[step] >= expected and self._undealt:
+            self.pace.positions = self._positions
+            self._deal()
 
     async def backward(self, key: PassKey, gradient: Floats | None, weight: float) -> bytes | BadTensor | None:
         """None if the gradient is in no sum."""
@@ -159,12 +165,16 @@ class OpenSum:
             self.blocks.give_back(process, own.block)
 
     def _deal(self) -> None:
-        """Parts the passes into even groups, for as many engines as are their share."""
+        """Parts the passes into even groups: for their share of all engines, or of the idle ones if that is more."""
         if self._timer:
             self._timer.cancel()
         trips, positions = self._undealt, self._undealt_positions
         self._undealt, self._undealt_positions, self._timer = [], 0, None
-        share = len(self.engines.ready) * positions / max(self.all_positions(), 1)
+        engines, idle = (
+            len(self.engines.ready),
+            0 if self.lane else sum(not each.running for each in self.engines.ready),
+        )
+        share = positions * max(engines / max(self.all_positions(), 1), idle / max(self.positions, 1))
         count = min(len(trips), max(round(share), math.ceil(positions / self.engines.group_positions)))
         sizes, groups = [0] * count, [list[Trip]() for _ in range(count)]
         for trip in sorted(trips, key=lambda trip: -trip.work.layout.positions):
