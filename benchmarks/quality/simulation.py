@@ -80,7 +80,7 @@ class Night:
         for device in waiting[np.argsort(-urgency, kind="stable")[:room]]:
             left, setup = int(self.left[device]), self.setup
             load = pacing.Load(int(self.left.sum()), np.count_nonzero(self.left))
-            batch = pacing.pass_examples(left, left, load, self.cluster.recipe.batch)
+            batch = round(pacing.pass_examples(left, left, load, self.cluster.recipe.batch))
             batch = setup.pass_examples or (min(SLOW_PASSES * batch, FITTING) if setup.is_slow(device) else batch)
             examples = admission.leg_examples(left, batch, setup.workers)
             leg = Leg(int(device), int(np.argmin([len(each) for each in self.quick])), batch, examples)

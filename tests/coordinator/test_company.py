@@ -428,9 +428,9 @@ def test_a_usual_pass(devices, each, least, most):
 
 
 @pytest.mark.parametrize("sizes", [(300, 1200), (300, 300, 3000), (500, 1000, 1500, 2000)])
-def test_devices_of_uneven_sizes_take_about_as_many_passes(sizes):
+def test_devices_of_uneven_sizes_take_as_many_passes(sizes):
     passes = [own / pass_examples(own, own, Load(sum(sizes), len(sizes), max(sizes)), 16) for own in sizes]
-    assert max(passes) < 1.3 * min(passes)
+    assert max(passes) == pytest.approx(min(passes))
 
 
 def test_one_false_claim_makes_a_small_clusters_passes_only_so_small():
@@ -439,12 +439,12 @@ def test_one_false_claim_makes_a_small_clusters_passes_only_so_small():
 
 def test_a_late_device_catches_up_in_no_fewer_than_half_a_nights_passes():
     sizes = [pass_examples(400, 400, Load(10_000, 25, trained=trained), 16) for trained in (0, 3000, 5000, 9600)]
-    assert sizes == [4, 6, 8, 8]
+    assert sizes == pytest.approx([4, 4 / 0.7, 8, 8])
 
 
 def test_a_small_devices_last_leg_ends_within_a_few_steps_of_its_cluster():
     load = Load(8115, 96, trained=6900)
-    assert pass_examples(35, 14, load, 16) == closing_pass_examples(14, 0, load._replace(trained=6000), 16) == 1
+    assert pass_examples(35, 14, load, 16) == 1 > closing_pass_examples(14, 0, load._replace(trained=6000), 16)
     assert closing_pass_examples(14, 900, load, 16) == 3
 
 

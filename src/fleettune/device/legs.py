@@ -9,12 +9,12 @@ from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.recounting import recount
-from fleettune.device.rehearsal import MOST_KEPT, Repertoire, later_epochs
+from fleettune.device.rehearsal import MOST_KEPT, Repertoire, all_epochs
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
 from fleettune.device.training.leg import Leg
 from fleettune.model.base import BaseModel
-from fleettune.model.batch import Batch, in_batches
+from fleettune.model.batch import Batch
 from fleettune.model.config import ModelConfig
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
@@ -55,9 +55,7 @@ class Legs:
         first = position - backlog.first
         stop = len(backlog.examples) if ticket.is_replay else stop_in(first, ticket.cluster)
         examples = backlog.examples.some(first, min(stop, first + ticket.max_examples))
-        batches: Iterator[Batch] = chain(
-            in_batches(examples, ticket.batch, ticket.max_positions), later_epochs(examples, ticket)
-        )
+        batches = all_epochs(examples, ticket)
         batches = self._while_allowed(base.config, next(batches), batches, ticket)
         before_try = partial(self._require_a_try, base.config, ticket)
         if_cut_off = partial(recount, self._link, reply.aggregators, self._limits, closing_bytes(base.config, ticket))

@@ -45,12 +45,13 @@ class Repertoire:
     def batches(self, ticket: pb.Ticket) -> Iterator[Batch]:
         kept = self.kept[ticket.cluster]
         examples = chain.from_iterable(random.sample(kept, len(kept)) for _ in count())
-        drawn = [*islice(examples, ticket.max_examples)]
-        return chain(in_batches(drawn, ticket.batch, ticket.max_positions), later_epochs(drawn, ticket))
+        return all_epochs([*islice(examples, ticket.max_examples)], ticket)
 
 
-def later_epochs(examples: Sequence[Tokens], ticket: pb.Ticket) -> Iterator[Batch]:
-    """The batches that follow a leg's first pass over its examples, each epoch in a new order."""
+def all_epochs(examples: Sequence[Tokens], ticket: pb.Ticket) -> Iterator[Batch]:
+    """A leg's batches: the examples in their order, and then in a new one for each later epoch."""
+    size = ticket.pass_examples or ticket.batch
+    yield from in_batches(examples, size, ticket.max_positions)
     for _ in range(1, ticket.epochs):
-        for batch in in_batches(random.sample(examples, len(examples)), ticket.batch, ticket.max_positions):
+        for batch in in_batches(random.sample(examples, len(examples)), size, ticket.max_positions):
             yield replace(batch, is_repeat=True)

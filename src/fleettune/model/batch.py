@@ -100,14 +100,14 @@ class Batch:
         )
 
 
-def in_batches(examples: Iterable[Tokens], size: int, max_positions: int) -> Iterator[Batch]:
-    """The examples in their order, in batches of at most so many, and so many positions."""
+def in_batches(examples: Iterable[Tokens], size: float, max_positions: int) -> Iterator[Batch]:
+    """The examples in their order, in batches of at most so many positions. `size` is rounded up and down in turn."""
     batch: list[Tokens] = []
-    positions = 0
+    positions, due = 0, size
     for example in examples:
-        if len(batch) == size or positions + len(example[0]) - 1 > max_positions:
+        if len(batch) >= max(due - 0.5, 1) or positions + len(example[0]) - 1 > max_positions:
             yield Batch.as_tree(batch)
-            batch, positions = [], 0
+            batch, positions, due = [], 0, size + min(due - len(batch), 0.5)
         batch.append(example)
         positions += len(example[0]) - 1
     if batch:

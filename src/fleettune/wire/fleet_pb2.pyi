@@ -1660,6 +1660,7 @@ class Ticket(_message.Message):
     CUT_FIELD_NUMBER: _builtins.int
     RANK_FIELD_NUMBER: _builtins.int
     BATCH_FIELD_NUMBER: _builtins.int
+    PASS_EXAMPLES_FIELD_NUMBER: _builtins.int
     MAX_POSITIONS_FIELD_NUMBER: _builtins.int
     CODEC_FIELD_NUMBER: _builtins.int
     SKIPS_FIELD_NUMBER: _builtins.int
@@ -1687,6 +1688,8 @@ class Ticket(_message.Message):
     cut: _builtins.int
     rank: _builtins.int
     batch: _builtins.int
+    pass_examples: _builtins.float
+    """their mean in a pass, so that a cluster's legs end together; 0 is the whole batch"""
     max_positions: _builtins.int
     """in one step"""
     codec: _builtins.int
@@ -1728,6 +1731,7 @@ class Ticket(_message.Message):
         cut: _builtins.int = ...,
         rank: _builtins.int = ...,
         batch: _builtins.int = ...,
+        pass_examples: _builtins.float = ...,
         max_positions: _builtins.int = ...,
         codec: _builtins.int = ...,
         skips: _builtins.int = ...,
@@ -1744,7 +1748,7 @@ class Ticket(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "is_private", b"is_private", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "rank", b"rank", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["batch", b"batch", "cluster", b"cluster", "codec", b"codec", "cut", b"cut", "device", b"device", "epochs", b"epochs", "expires_at", b"expires_at", "is_private", b"is_private", "is_rehearsal", b"is_rehearsal", "is_replay", b"is_replay", "leg", b"leg", "max_examples", b"max_examples", "max_positions", b"max_positions", "pass_examples", b"pass_examples", "rank", b"rank", "replaced_keys", b"replaced_keys", "revocations", b"revocations", "seconds", b"seconds", "server", b"server", "server_address", b"server_address", "server_boot", b"server_boot", "skips", b"skips", "version", b"version", "version_rank", b"version_rank", "weight", b"weight", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -1,6 +1,7 @@
 """Answers a device's `Hello` and `CheckIn`, and holds the check-in in the wait queue until the scheduler has a slot."""
 
 import asyncio
+import math
 import random
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
@@ -274,13 +275,23 @@ class CheckInService:
             examples = min(pass_examples(own, own, load, recipe.batch), most, left)
         elif load.devices > MIXED_DEVICES and 2 * left <= own:
             examples = max(examples, closing_pass_examples(left, company.stored, load, recipe.batch))
-        plan = self._planner.plan(request.memory_bytes, backlog, examples, device.is_slow)
+        plan = self._planner.plan(request.memory_bytes, backlog, math.ceil(examples), device.is_slow)
+        examples = min(plan.batch, examples * max(1, plan.batch // math.ceil(examples)))  # a slow plan joins several
         usual = pass_examples(mean := max(1, int(load.mean)), mean, load._replace(trained=0), recipe.batch)
-        fitting = min(plan.batch, plan.max_positions / backlog.mean_positions)
+        fitting = min(examples, plan.max_positions / backlog.mean_positions)
         believed = 0 if has_had_its_turns(device.legs, census.legs.get(cluster, 0)) else left
         is_first = bool(believed) and not device.pulls.get(cluster or "")
         needs = urgency(believed, fitting / usual, device.is_slow)
-        return WaitingDevice(name, cluster, plan, urgency=needs, request=request, is_first=is_first, is_late=is_late)
+        return WaitingDevice(
+            name,
+            cluster,
+            plan,
+            urgency=needs,
+            request=request,
+            is_first=is_first,
+            is_late=is_late,
+            pass_examples=examples,
+        )
 
     async def _hold(self, waiting: WaitingDevice, hold_s: float = CHECK_IN_HOLD_S) -> pb.CheckInReply:
         self._queue.enter(waiting)

@@ -40,24 +40,24 @@ def passes_a_night(load: Load, batch: int) -> float:
     return max(passes, largest / batch)
 
 
-def pass_examples(own: int, left: int, load: Load, batch: int) -> int:
-    """The examples in a pass of a device that has `left` of its night's `own`.
+def pass_examples(own: int, left: int, load: Load, batch: int) -> float:
+    """The mean examples in a pass of a device that has `left` of its night's `own`.
 
     One that is behind takes larger passes, but never so large that it has under half a night's: it would teach little.
     """
     passes = passes_a_night(load, batch)
     passes_left = passes * max(1 - load.trained / max(load.examples, 1), 0.5)
-    return max(1, min(round(max(own / passes, left / passes_left)), batch, left))
+    return max(1, min(max(own / passes, left / passes_left), batch, left))
 
 
-def closing_pass_examples(left: int, stored: int, load: Load, batch: int) -> int:
+def closing_pass_examples(left: int, stored: int, load: Load, batch: int) -> float:
     """The pass with which a device would finish with its cluster, up to twice a usual one.
 
     `stored` examples are trained and not yet acknowledged. A step for a last few takes nearly as long as a full one.
     """
     passes = passes_a_night(load, batch)
     passes_left = max(passes * (1 - (load.trained + stored) / max(load.examples, 1)), 1)
-    return min(round(left / passes_left), math.ceil(2 * load.mean / passes), batch)
+    return min(left / passes_left, math.ceil(2 * load.mean / passes), batch)
 
 
 def rehearsal_pass_examples(own: int, load: Load, batch: int, for_latecomers: bool = True) -> int:

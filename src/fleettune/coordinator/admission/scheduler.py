@@ -99,6 +99,7 @@ class Scheduler:
         company = self._view.company(waiting.cluster) or Company()
         rehearsers = company.rehearsers_wanted(self._view.slots)
         answer_tokens = min(usual.answer_tokens, self._context.token_limit)
+        size = waiting.pass_examples or waiting.plan.batch
         if request.rehearses:
             answer_tokens *= rehearsal_length(company.ever_late, device.backlog, device.rehearsed)
             share = legs.rehearsal_share(device, waiting.cluster, allowance)
@@ -108,7 +109,7 @@ class Scheduler:
             share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
         else:
             share = legs.device_share(device, waiting.cluster, here, allowance, is_in_last_part=company.is_in_last_part)
-            examples = legs.leg_examples(left, waiting.plan.batch, cores, is_first=not pull, epochs=epochs)
+            examples = legs.leg_examples(left, size, cores, is_first=not pull, epochs=epochs)
         if not share.most_examples:
             return waiting.answer(ASK_AGAIN)
         most_rehearsals = rehearsers, max(1, slots_for_rehearsal(server.slots))
@@ -143,9 +144,9 @@ class Scheduler:
             verdict = await self._ledger.propose(assignment)
             if verdict == BEHIND:
                 await self._ledger.propose(Republish(waiting.cluster, state.clusters[waiting.cluster].head.number))
-        waiting.answer(self._ticket(verdict, server) if isinstance(verdict, Leg) else ASK_AGAIN)
+        waiting.answer(self._ticket(verdict, server, size) if isinstance(verdict, Leg) else ASK_AGAIN)
 
-    def _ticket(self, leg: Leg, server: Member) -> pb.CheckInReply:
+    def _ticket(self, leg: Leg, server: Member, pass_examples: float) -> pb.CheckInReply:
         assignment, plan, state = leg.assignment, leg.assignment.plan, self._ledger.state
         ticket = pb.Ticket(
             leg=leg.number,
@@ -160,6 +161,7 @@ class Scheduler:
             cut=plan.cut,
             rank=plan.rank,
             batch=plan.batch,
+            pass_examples=pass_examples,
             max_positions=plan.max_positions,
             codec=plan.codec,
             skips=plan.skips,

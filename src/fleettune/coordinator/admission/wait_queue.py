@@ -23,6 +23,8 @@ class WaitingDevice:
     """Whether it has yet to teach its cluster anything tonight. Those go first, or a short night would leave out
     every device that has little."""
     is_late: bool = False
+    pass_examples: float = 0.0
+    """The mean of its passes, if they are not all to have the plan's batch."""
     admission: Admission = field(default_factory=Admission)
     reply: asyncio.Future[pb.CheckInReply | None] = field(default_factory=asyncio.Future)
     """None sends the device away, to call again later."""
