@@ -9,6 +9,7 @@ from fleettune.aggregator.stepper import Stepper
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.replica import Replica
 from fleettune.store.context import running
+from fleettune.store.receipts import Wait
 from fleettune.wire.steps import CountedPass, Outcome
 from tests.support.light import CONFIG
 from tests.support.states import Script
@@ -137,3 +138,15 @@ async def test_a_replay_is_no_company_and_goes_on_beside_a_step_that_lacks_it(te
         await cluster.until(lambda: cluster.calls > 5)
         (stored,) = (await cluster.stepper.snapshot()).legs
     assert not cluster.steps and (stored.leg, stored.pull) == (replay.number, 0) and len(stored.steps) > 1
+
+
+async def test_rehearsers_wait_with_the_last_leg_that_has_new_examples():
+    cluster = Cluster("ann", "bob", "cat")
+    for name in "ann", "bob", "cat":
+        cluster.assign(name, is_rehearsal=name != "ann")
+    async with running(cluster.stepper.run()):
+        await cluster.until(lambda: cluster.steps)
+        cluster.silent, calls = {"ann", "bob"}, cluster.calls
+        await cluster.until(lambda: cluster.calls > calls + 2)
+        ann, bob, _ = ({number: Wait(steps=1, since=0.0)} for number in cluster.state.legs)
+        assert [cluster.stepper.count_waiting(asking) for asking in ({}, bob, ann)] == [0, 1, 3]

@@ -151,7 +151,7 @@ class Stepper:
 
     def count_waiting(self, asking: Mapping[int, Wait]) -> int:
         """How many of those a snapshot would free now: they have found no company, or want a receipt and have no pass
-        still on its way. A pass that has not come by the leg's next call is lost."""
+        still on its way. A pass that has not come by the leg's next call is lost. Rehearsal alone makes no step."""
         in_open_steps = {each for lane in self._lanes for each in lane.gathered.legs}
 
         def is_waiting(each: SteppingLeg) -> bool:
@@ -160,7 +160,9 @@ class Stepper:
             wait = asking.get(each.leg.number)
             return bool(wait and (each.counted >= wait.steps or each.called_at > wait.since))
 
-        return len({*filter(is_waiting, self._unstored), *self._unstored.keys() & self._dismissed} - in_open_steps)
+        waiting = {*filter(is_waiting, self._unstored), *self._unstored.keys() & self._dismissed} - in_open_steps
+        is_at_a_stand = waiting and all(each.leg.assignment.is_rehearsal for each in self._unstored.keys() - waiting)
+        return len(self._unstored if is_at_a_stand else waiting)
 
     def settle(self, device: str, through: int) -> bool:
         """Takes no more passes of its legs up to that number. Returns whether the ledger has all that were taken."""
