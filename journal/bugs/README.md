@@ -327,3 +327,6 @@ The rest were found while those were mended, or were known limits. What is open 
 | 480 | [A full GPU ended the whole worker](480-a-full-gpu-ended-the-worker.md) | mended |
 | 460 | [The emulator closed a night on a device that was still training](460-the-emulator-closed-a-night-on-a-working-device.md) | mended |
 | 461 | [A worker that was starting held up every cluster with a leg there](461-a-starting-worker-held-up-its-clusters.md) | mended |
+| 410 | [A late thief drew out the rehearsal until it overfitted](410-a-late-thief-drew-out-the-rehearsal.md) | mended |
+| 411 | [A night with an emulated thief failed its audit](411-a-thiefs-night-failed-its-audit.md) | mended |
+| 412 | [Latecomers use up the reserve, though other devices could rehearse](412-latecomers-use-up-the-reserve.md) | open |
