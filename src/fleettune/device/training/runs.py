@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.wire.fingerprint import SAME_FORM
+from fleettune.wire.fingerprint import SAME_FORM, TELLING
 
 SHORTEST = 8
 """A change must show between so many examples on each side. It may then turn out to lie nearer the end."""
@@ -33,19 +33,43 @@ def runs_of(forms_EF: np.ndarray, tasks: Sequence[str]) -> list[Run]:
 
 
 def _changes(forms_EF: np.ndarray, start: int, stop: int) -> list[int]:
-    """Binary segmentation: cuts where the means of the two sides differ most surely, and again within each side."""
+    """Binary segmentation: cuts where the means of the two sides differ most surely, and again within each side.
+
+    Another task in the middle hardly moves the mean of either side, so the oddest stretch is also tried by itself.
+    """
     cuts, todo = [], [(start, stop)]
     while todo:
         start, stop = todo.pop()
-        some_EF, last = forms_EF[start:stop], stop - start - SHORTEST
-        if before := _change_in(some_EF, np.arange(SHORTEST, last + 1)):
-            nearer_an_end_K = np.arange(
-                1 if before == SHORTEST else before, len(some_EF) if before == last else before + 1
-            )
-            before = _change_in(some_EF, nearer_an_end_K) or before
-            cuts.append(start + before)
-            todo += [(start, start + before), (start + before, stop)]
+        if cut := _cut(forms_EF, start, stop) or _cut_at_the_oddest(forms_EF, start, stop):
+            cuts.append(cut)
+            todo += [(start, cut), (cut, stop)]
     return sorted(cuts)
+
+
+def _cut(forms_EF: np.ndarray, start: int, stop: int) -> int:
+    """Where the surest change between these rows is, or 0 if there is none."""
+    some_EF, last = forms_EF[start:stop], stop - start - SHORTEST
+    if not (before := _change_in(some_EF, np.arange(SHORTEST, last + 1))):
+        return 0
+    nearer_an_end_K = np.arange(1 if before == SHORTEST else before, len(some_EF) if before == last else before + 1)
+    return start + (_change_in(some_EF, nearer_an_end_K) or before)
+
+
+def _cut_at_the_oddest(forms_EF: np.ndarray, start: int, stop: int) -> int:
+    """Where the stretch that is least like the whole begins, or 0. Some stretch is odd by luck, so it must differ from
+    as many examples before it, and from as many after."""
+    first, end = (start + row for row in _oddest(forms_EF[start:stop]))
+    begins = _cut(forms_EF, max(start, 2 * first - end), end)
+    return begins if _cut(forms_EF, first, min(stop, 2 * end - first)) - begins >= TELLING else 0
+
+
+def _oddest(forms_EF: np.ndarray) -> tuple[int, int]:
+    sums_EF, found = np.cumsum(forms_EF - forms_EF.mean(axis=0, dtype=np.float32), axis=0), [(0.0, 0, 0)]
+    for width in (TELLING << power for power in range(((len(forms_EF) - 1) // TELLING).bit_length())):
+        oddness_K = np.square(sums_EF[width:] - sums_EF[:-width]).sum(axis=1) / width
+        first = 1 + int(oddness_K.argmax())
+        found.append((oddness_K.max(), first, first + width))
+    return max(found)[1:]
 
 
 def _change_in(forms_EF: np.ndarray, befores_K: np.ndarray) -> int:
