@@ -32,6 +32,31 @@ Two tasks with many labels, and one whose depots hardly share any, look alike: e
   In most, a centre of one tiny device could be anyone's. Dropping such centres, and narrowing the excuse for a depot's own labels, leaves **9**, of 21 to 67 examples. Making small runs wait at 7 to 1, not 55 to 1, left 8, and was not kept.
   So rows D5 and R10 still fail now and then in small fleets that declare nothing.
 
+## Three faults in the odds and the runs
+
+Bugs [420](bugs/420-two-labelling-tasks-shared-a-cluster.md), [421](bugs/421-a-task-in-mid-queue-was-missed.md) and [422](bugs/422-labels-joined-short-free-answers.md). Tests of one to three seeds hid them: an expected failure for one seed in three failed two in three.
+Each cell counts the draws that went wrong. Small fleets have 6 to 12 devices and three of Kestrel's tasks, and fail if one of two nights misplaces over 16 examples. A kept row builds on those above.
+
+| | Three labels after seven, and the reverse | 60 labels beside free answers | Small fleets | Cost |
+| --- | --- | --- | --- | --- |
+| Before | 14 of 200, 31 of 100 | 21 of 32 | 25 of 160 | |
+| "Try giving a run's few labels all of a centre's weight" | 14, 31 | 8 | | A late depot with 3 of 16 labels is cut off in 51 of 60 |
+| **No label in common is weighed apart** | 1, 0 | 21 | 25 | Depots with two to four of seven labels are cut in 7 of 60, not 4. One with labels twice as long waits in 92 of 100, not 57 |
+| A silent cluster wholly agrees | 2 of 1,000, not 7 | | 25 | CLINC150 is cut in 6 of 32 fleets, not 4 |
+| Repeats weighed in one sum with the form | 1, 0 | 1 | 18 | banking77 by Dirichlet(0.1) is 88% at home, and 26 tests fail |
+| **A centre's blur gives its repeats' error** | 1, 0 | 1 | 20 | Four tasks are 82% at home, not 84 |
+| **Both must be free text, and a stretch in mid-queue is sought** | | 2 | 20 | A first caller's noisy centre goes to another task in 2 of 100, not 0 |
+| **Links are averaged, not added, beside a group's size** | | | 21 | That is 0 again |
+
+My first guess for 420 was a cap on each label's share. Printing each term showed the cause in the centres with one or two favourites. Prompts cannot help: depots of one task are 0.1 to 0.4 apart in them, and so are tasks.
+Seeking a stretch by one of its ends cut 5 to 17% of the queues of one task, so both must show.
+
+**Small fleets stay misplaced.** Their centres are of 40 to 230 examples, and a run's odds for its own task's are near even. Two ways of waiting were tried in the simulation alone, from 20 of 160.
+Keeping out the doubters of a group that the census found too small left 13, and would need that group in the ledger. Training only at better than even odds left 8, but 37 fleets still had examples waiting after two nights, not 7.
+
+**`workload`'s damage and route share a cluster on SmolLM2**, in 16 of 16 draws of 300 devices, and in 3 of 3 on 0.1.0. Their lengths are the same, and their answers 0.19 apart (0.40 on the small model), where one task's depots reach 0.14.
+The odds have no case for another task with the same lengths and other words. That is untried.
+
 ## The gap to pooled LoRA is not in the placing
 
 XQuAD alone, on 13 devices in one cluster for three nights, with the small model: 4,843 draws from about 1,100 questions, and 105 held out.

@@ -323,6 +323,9 @@ The rest were found while those were mended, or were known limits. What is open 
 | 362 | [Strays waited all night for a census that nobody ended](362-a-census-was-never-ended.md) | mended |
 | 363 | [A task that was retired into another kept its old adapter](363-a-retired-name-kept-its-old-adapter.md) | mended |
 | 364 | [A prompt close left a device in its earlier task](364-the-close-left-a-device-in-its-earlier-task.md) | mended |
+| 420 | [A device's second labelling task trained in its first one's cluster](420-two-labelling-tasks-shared-a-cluster.md) | mended but for 0.5% of draws |
+| 421 | [Another task in the middle of a queue trained with its neighbours](421-a-task-in-mid-queue-was-missed.md) | mended |
+| 422 | [A task with dozens of labels joined one with short free answers](422-labels-joined-short-free-answers.md) | mended |
 | 365 | [A task that turned up during a census was joined to the one being founded](365-a-late-stray-joined-two-tasks.md) | mended |
 | 480 | [A full GPU ended the whole worker](480-a-full-gpu-ended-the-worker.md) | mended |
 | 460 | [The emulator closed a night on a device that was still training](460-the-emulator-closed-a-night-on-a-working-device.md) | mended |

@@ -203,6 +203,23 @@ def test_a_devices_second_labelling_task_gets_its_own_cluster_in_99_draws_of_100
     assert parted >= 99
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise of draw 140 hides the difference")
+def test_a_devices_second_labelling_task_gets_its_own_cluster_in_every_draw():
+    for seed in range(130, 150):
+        (fleet := Fleet()).night({f"v{seed}": [("sums", pair) for pair in sums(300)]})
+        assert fleet.night({f"v{seed}": [("desks", pair) for pair in desks(300)]}).trained == {("desks", "c2"): 300}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are hardly further apart than one task's depots")
+def test_two_tasks_of_free_text_with_the_same_lengths_and_mostly_the_same_words_get_two_clusters():
+    rng, forms = Random(0), {"Sort": "the {} {} is at the {} {}", "Find": "the {} {} is on the {} {}"}
+
+    def day(task: str) -> Day:
+        return [(task, (f"{task} box {n}.", forms[task].format(*rng.choices(WORDS.split(), k=4)))) for n in range(100)]
+
+    assert not Fleet().night({f"{task}{row}": day(task) for task in forms for row in range(20)}).misplaced
+
+
 def test_depots_of_a_task_with_so_many_labels_that_they_share_no_favourite_get_one_cluster():
     for seed in range(4):
         rng = Random(seed)
@@ -211,15 +228,45 @@ def test_depots_of_a_task_with_so_many_labels_that_they_share_no_favourite_get_o
         assert Fleet().night(days).trained == {("kind", "c1"): 720}
 
 
-def test_a_depot_whose_labels_are_also_words_of_its_prompts_trains_with_its_task():
+WAITS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="they are as unlike the cluster's as another task's"
+)
+TWICE_AS_LONG = ["wrong rate of exchange for money sent abroad", "change the personal details on an old account"]
+
+
+@pytest.mark.parametrize(
+    "own",
+    [["wrong rate of exchange", "change my old details"], pytest.param(TWICE_AS_LONG, marks=WAITS)],
+    ids=["as long", "twice as long"],
+)
+def test_a_depot_whose_labels_are_also_words_of_its_prompts_trains_with_its_task(own):
     def day(labels: list[str], count: int) -> Day:
-        rng = Random(count)
+        rng = Random(count + seed)
         asked = ((label, rng.sample(label.split(), rng.randrange(4))) for label in rng.choices(labels, k=count))
         return [("kind", (f"Help, {' '.join(words)} {rng.randrange(999)}?", label)) for label, words in asked]
 
-    (fleet := Fleet()).night({"big": day(["card not working now", "cash was not given", "lost my new phone"], 400)})
-    own = ["wrong rate of exchange", "change my old details"]
-    assert fleet.night({"small": day(own, 60)}).trained == {("kind", "c1"): 60}
+    common = ["card not working now", "cash was not given", "lost my new phone"]
+    for seed in range(20):
+        (fleet := Fleet()).night({f"big{seed}": day(common, 400)})
+        assert fleet.night({f"small{seed}": day(own, 60)}).trained == {("kind", "c1"): 60}
+
+
+@pytest.mark.parametrize("counts", [(20, 20, 20), (300, 40, 300), (150, 30, 150, 30, 150)], ids=str)
+def test_another_task_in_the_middle_of_a_queue_trains_in_its_own_cluster(counts):
+    fleet, tasks = Fleet(), ["damage", "route"]
+    for task in tasks:
+        declare(fleet, task, day_of(task, 20, 999))
+    for seed in range(20):
+        day = [each for at, count in enumerate(counts) for each in day_of(tasks[at % 2], count, 10 * seed + at)]
+        trained = fleet.night({"van": day}).trained
+        assert trained["damage", "c1"] + trained["route", "c2"] > len(day) - len(counts)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a centre of 200 examples is mostly noise")
+def test_a_few_dozen_examples_train_in_no_other_tasks_cluster_of_a_small_fleet():
+    for seed in range(20):
+        days = {f"damage{seed}.{row}": day_of("damage", 50, row) for row in range(3)}
+        assert not Fleet().night(days | {f"route{seed}": day_of("route", 24, seed)}).misplaced
 
 
 @pytest.mark.parametrize("are_declared", [False, True])

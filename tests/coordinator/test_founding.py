@@ -1,20 +1,23 @@
 """Noise and lone voices neither found a cluster nor deny one, and what the operator has decided stands."""
 
+from collections import ChainMap
 from random import Random
 
 import numpy as np
 import pytest
 
 from fleettune.coordinator.clusters import founding
+from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.clusters.founding import Sighting, Witness
 from fleettune.coordinator.clusters.proposing import centre_of
+from fleettune.coordinator.clusters.regrouping import HEARING_S
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.choosing import Chooser
 from fleettune.lab.workloads import kestrel
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
-from tests.coordinator.test_clustering import day_of, days, declare, tokens
+from tests.coordinator.test_clustering import LABELS, day_of, days, declare, favouring, tokens
 from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, noised
 
 
@@ -76,24 +79,80 @@ def test_one_device_cannot_add_another_tasks_centre_to_a_cluster():
     assert not judged(fleet, ["damage"], [*honest, witness("damage", 99, 1, 99, 99)]).kept
 
 
-JOINED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="so many labels repeat too seldom to stand out")
+class Dictionary:
+    """Tasks whose prompts and answers are all single made-up words."""
+
+    def __init__(self, seed: int) -> None:
+        self._seed, self._rng = seed, Random(seed)
+        syllables = [one + other for one in "bdfgklmnprstvz" for other in "aeiou"]
+        self.words = ["".join(self._rng.choices(syllables, k=2)) for _ in range(3000)]
+
+    def days(self, task: str, devices: int, answers: list[str], weights: list[float] | None = None) -> dict[str, Day]:
+        def day() -> Day:
+            drawn = self._rng.choices(answers, weights, k=120)
+            return [(task, (f"What is {self._rng.choice(self.words)}?", each)) for each in drawn]
+
+        return {f"{task}{self._seed}.{row}": day() for row in range(devices)}
 
 
-@pytest.mark.parametrize(
-    ("labels", "seed"), [(26, 0), (26, 1), (26, 2), (60, 0), (60, 1), pytest.param(60, 2, marks=JOINED)]
-)
-def test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers(labels, seed):
-    rng, syllables = Random(seed), [one + other for one in "bdfgklmnprstvz" for other in "aeiou"]
-    words = ["".join(rng.choices(syllables, k=2)) for _ in range(3000)]
+@pytest.mark.parametrize("labels", [26, 60])
+def test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers(labels):
+    for source in map(Dictionary, range(10)):
+        free, weights = source.days("free", 30, source.words), [1 / (1 + rank) for rank in range(labels)]
+        night = Fleet().night(free | source.days("label", 10, source.words[:labels], weights))
+        assert night.together == 1 and not night.misplaced
 
-    def day(task: str, answers: list[str], weights: list[float] | None = None) -> Day:
-        return [(task, (f"What is {rng.choice(words)}?", each)) for each in rng.choices(answers, weights, k=120)]
 
-    fleet = {f"free{seed}.{row}": day("free", words) for row in range(30)}
-    weights = [1 / (1 + rank) for rank in range(labels)]
-    fleet |= {f"label{seed}.{row}": day("label", words[:labels], weights) for row in range(10)}
-    night = Fleet().night(fleet)
-    assert night.together == 1 and not night.misplaced
+@pytest.mark.parametrize(("answers", "cluster"), [(3000, "c1"), (20, "c2")])
+def test_labels_and_short_free_answers_of_the_same_form_are_two_tasks(answers, cluster):
+    for source in map(Dictionary, range(10)):
+        (fleet := Fleet()).night(source.days("free", 5, source.words))
+        assert fleet.night(source.days("new", 5, source.words[:answers])).trained == {("new", cluster): 600}
+
+
+def test_a_third_tasks_devices_do_not_join_labels_to_the_free_answers_that_they_are_nearest():
+    """Devices at work are silent, so those that wait may be all that is heard of a centre."""
+    for source in map(Dictionary, range(10)):
+        (fleet := Fleet()).night(source.days("free", 5, source.words))
+        night = fleet.night(source.days("label", 5, source.words[:20]) | favouring(LABELS, 3))
+        assert night.largest("label") != "c1" and night.trained["label", night.largest("label")] == 600
+
+
+@pytest.mark.parametrize("overlap", [True, False])
+def test_labels_that_could_be_a_clusters_found_their_own_only_if_their_depots_overlap(overlap):
+    """Each depot has a favourite. The new ones' rare labels are one another's favourites, or as rare as the rest."""
+    founded = 0
+    for source in map(Dictionary, range(20)):
+        fleet, many, own = Fleet(), source.words[:300], source.words[300:309]
+        for favourites, rare in (many[:9], many), (own, own if overlap else many):
+            depots = (source.days(word, 1, [word, *rare], [4 * len(rare)] + [1] * len(rare)) for word in favourites)
+            before = len(fleet.state.centres)
+            assert not fleet.night(dict(ChainMap(*depots))).unplaced
+        founded += len(fleet.state.centres) > before
+    assert founded >= 18 if overlap else not founded
+
+
+def test_twins_are_not_joined_by_the_labels_that_they_share():
+    for seed in range(4):
+        (fleet := Fleet()).night(days(seed=seed, devices=15, examples=300, tasks={"damage": 1}))
+        for number in 2, 3:
+            night = fleet.night(
+                days(number, seed=seed, devices=30, examples=300, tasks={"damage": 1, "damage-twin": 1})
+            )
+        assert [*map(night.largest, ("damage", "damage-twin"))] == ["c1", "c2"]
+
+
+def test_one_devices_fingerprint_does_not_withdraw_a_proposal_before_its_own_devices_have_called():
+    for seed in range(10):
+        (fleet := Fleet()).night({f"d{seed}.{row}": day_of("damage", 200, row) for row in range(4)})
+        new = {f"chat{seed}.{row}": day_of("chat", 100, row) for row in range(2)}
+        fleet.begin_night(new)
+        for row, (name, day) in enumerate(new.items()):
+            fleet.stray(name, noised(tokens(day), 2 * seed + row))
+        assert fleet.regroup() and fleet.state.proposed
+        fleet.reports[f"d{seed}.0"] = Report(fleet.reports[f"d{seed}.0"].fingerprint, fleet.state.grouping)
+        assert not fleet.regrouper.next_record(fleet.state, fleet.reports, HEARING_S - 1)
+        assert fleet.night(new).trained == {("chat", "c2"): 200}
 
 
 @pytest.mark.parametrize("task", ["repair", "route"])

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import math
+import threading
 from contextlib import asynccontextmanager
 from pathlib import Path
 from random import Random
@@ -57,23 +58,43 @@ def history(folder: Path) -> list[dict]:
     return [json.loads(line) for line in (folder / "history.jsonl").read_text().splitlines()]
 
 
-@pytest.fixture
-def exact_votes(monkeypatch):
-    """The noise is measured in test_voting.py."""
-    monkeypatch.setattr(voting, "EPSILON", math.inf)
+@pytest.fixture(autouse=True)
+def seeded_votes(monkeypatch):
+    """A vote has its full noise, which depends on its examples alone, whichever device's thread comes first."""
+    elect, winner, own = voting.Ballots.elect, voting.winner, threading.local()
+
+    def seeded(self, digests, *others):
+        own.dice = Random(sum(digests))
+        return elect(self, digests, *others)
+
+    monkeypatch.setattr(voting.Ballots, "elect", seeded)
+    monkeypatch.setattr(voting, "winner", lambda votes, clusters, _: winner(votes, clusters, own.dice))
 
 
-async def test_four_examples_train_in_their_tasks_cluster_and_a_quiet_day_moves_no_device(tmp_path, exact_votes):
+def assert_at_home(servers, few: dict) -> int:
+    """The even ones belong in c1, and the odd in c2. Returns how many more are in c1 than belong there.
+
+    Noise misplaces 0.9% of votes, and so two of a dozen one time in 200.
+    """
+    homes = [servers.ledger.state.devices[name].cluster for name in few]
+    assert sum(home != f"c{1 + row % 2}" for row, home in enumerate(homes)) <= 1
+    return homes.count("c1") - len(few) // 2
+
+
+A_DOZEN = {f"few{row}": (sums, chats)[row % 2](4, 100 + 10 * row) for row in range(12)}
+
+
+async def test_four_examples_train_in_their_tasks_cluster_and_a_quiet_day_moves_no_device(tmp_path):
     async with two_tasks(tmp_path) as servers:
-        assert await night(servers, few=sums(4), fewer=chats(3, 300), busy=chats(60)) == {"c1": 4, "c2": 60}
+        trained = await night(servers, few=sums(4), fewer=chats(3, 300), busy=chats(60), **A_DOZEN)
+        moved = 4 * assert_at_home(servers, A_DOZEN)
+        assert trained == {"c1": 28 + moved, "c2": 84 - moved}
         assert servers.ledger.state.devices["fewer"].excuse == "too_few_examples"
-        assert await night(servers, few=sums(5), fewer=chats(4, 300), busy=chats(62)) == {"c1": 1, "c2": 6}
+        assert await night(servers, few=sums(5), fewer=chats(4, 300), busy=chats(62), **A_DOZEN) == {"c1": 1, "c2": 6}
     assert not (tmp_path / "few/fingerprint").exists()
 
 
-async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_followed_within_the_round(
-    tmp_path, exact_votes
-):
+async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_followed_within_the_round(tmp_path):
     def notes(is_twin: bool, count: int, seed: int) -> list[tuple[str, str]]:
         dice, desks = Random(seed), ["red", "blue"][:: -1 if is_twin else 1]
         picks = ((dice.randrange(1000), dice.randrange(2)) for _ in range(count))
@@ -84,11 +105,11 @@ async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_follo
         await declare(servers, "plain", notes(False, 40, 0))
         await declare(servers, "twin", notes(True, 40, 0))
         assert await night(servers, a=notes(False, 600, 1), b=notes(True, 600, 2)) == {"c1": 600, "c2": 600}
-        few = {f"few{row}": notes(row % 2 == 1, 4, 10 + row) for row in range(4)}
+        few = {f"few{row}": notes(row % 2 == 1, 4, 10 + row) for row in range(12)}
         grown = notes(False, 600, 1) + notes(False, 128, 3) + notes(True, 128, 4)
         trained = await night(servers, a=grown, b=[], **few)
-        assert trained == {"c1": 136, "c2": 136}
-        assert [servers.ledger.state.devices[name].cluster for name in ("a", *few)] == ["c2", *["c1", "c2"] * 2]
+        moved = 4 * assert_at_home(servers, few)
+        assert trained == {"c1": 152 + moved, "c2": 152 - moved} and servers.ledger.state.devices["a"].cluster == "c2"
     for row, name in enumerate(few):
         (losses,) = (line["losses"] for line in history(tmp_path / name) if line["event"] == "compared")
         assert min(losses, key=losses.get) == f"c{1 + row % 2}"
@@ -114,7 +135,7 @@ async def test_a_device_ends_in_the_cluster_of_its_latest_work_though_earlier_wo
         assert servers.ledger.state.devices["van"].cluster == "c1"
 
 
-async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path, monkeypatch, exact_votes):
+async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path, monkeypatch):
     def unreachable(*_, **__):
         failures.append(TryAgain("no split server answers"))
         raise failures[-1]
@@ -125,7 +146,9 @@ async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path
         monkeypatch.setattr(choosing, "DOUBT", math.inf)
         monkeypatch.setattr(placing, "TRIES", 2)
         monkeypatch.setattr(placing, "losses_under", unreachable)
-        assert await night(servers, van=sums(4, 100), desk=chats(5, 100)) == {"c1": 4, "c2": 5} and failures
+        trained = await night(servers, van=sums(40), desk=chats(40), **A_DOZEN)
+        moved = 4 * assert_at_home(servers, A_DOZEN)
+        assert trained == {"c1": 24 + moved, "c2": 24 - moved} and failures
 
 
 @pytest.mark.parametrize("count", [1, 3, 8])

@@ -1,6 +1,7 @@
 """Declaring, naming and retiring tasks, through the real commands."""
 
 import json
+import os
 from collections import Counter
 from random import Random
 
@@ -10,6 +11,22 @@ from tests.support.servers import sums
 from tests.support.site import Site, running_site
 
 QUESTION = "Parcel 9003 weighs 3 kilos. How heavy is it?"
+SEEDED_NOISE = """
+from random import Random
+
+from fleettune.device.training import fingerprint
+
+latest, dice = fingerprint.Fingerprints.latest, {}
+
+def seeded(self, *arguments):
+    name = self._path.parent.name
+    fingerprint.SystemRandom = lambda: dice.setdefault(name, Random(name))
+    self._path.with_name("seeded").touch()
+    return latest(self, *arguments)
+
+fingerprint.Fingerprints.latest = seeded
+"""
+"""Each device's process draws the same noise in every run. test_census.py has more draws of that fleet."""
 
 
 def chats(count: int, seed: int) -> list[tuple[str, str]]:
@@ -52,7 +69,9 @@ def test_tasks_are_declared_named_retired_and_begun_from_an_adapter(tmp_path):
         site.run("audit")
 
 
-def test_a_workload_declares_tasks_and_its_devices_have_two_files(tmp_path):
+def test_a_workload_declares_tasks_and_its_devices_have_two_files(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(SEEDED_NOISE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     workload = calm_workload(tmp_path / "workload", devices=6, examples=120, heldout=20, tasks={"damage": 1, "chat": 1})
     (workload / "tasks").mkdir()
     (workload / "tasks/chat.jsonl").write_text((workload / "heldout/chat.jsonl").read_text())
@@ -62,6 +81,7 @@ def test_a_workload_declares_tasks_and_its_devices_have_two_files(tmp_path):
         (folder / "night-1.route.jsonl").write_text("".join(lines))
     succeed(start("emulate", workload, "--out", run := tmp_path / "run", "--split-servers=1"))
     succeed(start("audit", run))
+    assert len([*run.glob("devices/*/seeded")]) == 6
     devices = json.loads((run / "report.json").read_text())["nights"][0]["devices"].values()
     (route,) = {each["cluster"] for each in devices}
     for each in devices:

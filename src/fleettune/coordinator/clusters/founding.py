@@ -98,7 +98,7 @@ def _groups(state: State, witnesses: Mapping[str, Witness], quorum: int) -> list
         links_GG = np.where(np.tri(len(groups), k=-1), said_GG + said_GG.T, -np.inf)[clusters:]
         if links_GG.max() <= -wire.SURE:
             break
-        likeliest = np.where(links_GG > -wire.SURE, links_GG + np.log(counts_G1[clusters:]), -np.inf).argmax()
+        likeliest = np.where(links_GG > -wire.SURE, links_GG / 2 + np.log(counts_G1[clusters:]), -np.inf).argmax()
         later, earlier = np.unravel_index(likeliest, links_GG.shape)
         if earlier < clusters and links_GG[later, earlier] < 0:
             doubtful += groups[clusters + later]

@@ -9,7 +9,7 @@ and a centre may lie as far from that as a mean of its few favourites would. jou
 
 import numpy as np
 
-from fleettune.device.training.gradient import label_directions, repeats
+from fleettune.device.training.gradient import HAND, label_directions, repeats
 from fleettune.wire import fingerprint as wire
 
 FAVOURITES_K = np.array([1, 2, 4, 9, 25, 300])
@@ -24,11 +24,15 @@ ONE_ANSWER = (0.5, 0.28, 0.03)
 """How far one answer is from its task's mean. It counts as `PRIOR_ANSWERS` of the run's own."""
 PRIOR_ANSWERS = 8
 ALIKE = (2.0, 0.02)
-"""The odds that another task's answers look just like its own, if they are labels and if they are free text."""
+"""The odds that another task's answers look just like its own, if either's are labels and if both are free text."""
 OWN_LABELS = (0.01, 0.4)
 """How often a depot has hardly a label in common with another of its task: without rare ones, and with many."""
 UNLIKE_REPEATS = (0.05, 0.001)
 """How often one depot of a task repeats its answers, and another does not."""
+LEVELS_R = 0.13 - 0.13 * np.cos(np.linspace(0, np.pi, 12))
+"""The repeats that a task may have. Most are near none, or near the most."""
+DECLARED_REPEATS = 0.05
+"""How far a declared centre's repeats are from its task's. Any other centre's blur says that."""
 
 
 def evidence(forms_EF: np.ndarray, labels_E: np.ndarray, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
@@ -42,11 +46,13 @@ def evidence(forms_EF: np.ndarray, labels_E: np.ndarray, centres_CD: np.ndarray,
         _by_form(forms_EF[firsts_L].astype(np.float32), centres_CD[:, wire.OWN_FORM], noise_C1, distances)
         for distances in (SAME_TASK, OTHER_TASK)
     )
-    alike_K = np.where(REPEATS_K > wire.LABELLED, *ALIKE)
+    rest_E = labels_E[~np.isin(labels_E, labels_L[counts_L.argsort()[-2:]])]
+    own, least = repeats(labels_E) / len(labels_E), repeats(rest_E) / max(1, len(rest_E))
+    alike_K = np.where(REPEATS_K.clip(least) > wire.LABELLED, *ALIKE)
     other_CK = np.logaddexp(same_CK + np.log(alike_K), other_CK)
     same_CK = same_CK + _by_labels(labels_L, counts_L, favoured_CH, noise_C1 / variances_CK)
     odds_C = np.logaddexp.reduce(weights_CK + same_CK, axis=1) - np.logaddexp.reduce(weights_CK + other_CK, axis=1)
-    return odds_C + _by_repeats(labels_E, labels_L[counts_L.argsort()[-2:]], by_repeats_CK)
+    return odds_C + _by_repeats(own, least, len(labels_E), centres_CD[:, wire.REPEATS], noise_C1)
 
 
 def _by_form(forms_LF: np.ndarray, centres_CF: np.ndarray, noise_C1: np.ndarray, distances: tuple) -> np.ndarray:
@@ -92,16 +98,14 @@ def _by_labels(labels_L: np.ndarray, counts_L: np.ndarray, favoured_CH: np.ndarr
     return np.log((1 - own) * (unseen_K + (1 - unseen_K) * some_CK) + own * np.exp(own_CK))
 
 
-def _by_repeats(labels_E: np.ndarray, favourites_2: np.ndarray, likelihoods_CK: np.ndarray) -> np.ndarray:
-    """C: the log-odds from how often a centre's answers repeat, which is no less than all but a depot's own do."""
-    rest_E = labels_E[~np.isin(labels_E, favourites_2)]
-    own, least = repeats(labels_E) / len(labels_E), repeats(rest_E) / max(1, len(rest_E))
-    levels_K, likelihoods_CK = REPEATS_K[-3:], likelihoods_CK[:, -3:]
-    same_K = np.exp(-(((levels_K - own) / 0.06) ** 2)) + np.where(
-        (levels_K > least - 0.04) & (levels_K < own), *UNLIKE_REPEATS
-    )
-    same_C = np.logaddexp.reduce(likelihoods_CK + np.log(same_K / same_K.mean()), axis=1)
-    return same_C - np.logaddexp.reduce(likelihoods_CK, axis=1)
+def _by_repeats(own: float, least: float, count: int, repeats_C1: np.ndarray, noise_C1: np.ndarray) -> np.ndarray:
+    """C: the log-odds from a centre's repeats, given the run's `own`, and the `least`, without its two favourites."""
+    likelihoods_CR = -((repeats_C1 - LEVELS_R) ** 2) / np.where(noise_C1, noise_C1, DECLARED_REPEATS**2) / 2
+    is_between_R = (least - 0.04 < LEVELS_R) & (own > LEVELS_R)
+    width = 0.06 * max(1, HAND / count) ** 2  # under a hand of examples have so many fewer pairs to repeat in
+    same_R = np.exp(-(((LEVELS_R - own) / width) ** 2)) + np.where(is_between_R, *UNLIKE_REPEATS)
+    same_C = np.logaddexp.reduce(likelihoods_CR + np.log(same_R / same_R.mean()), axis=1)
+    return same_C - np.logaddexp.reduce(likelihoods_CR, axis=1)
 
 
 def _log_normal(values: np.ndarray, variances: np.ndarray) -> np.ndarray:
