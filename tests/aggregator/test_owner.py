@@ -61,7 +61,9 @@ class Bench:
         self.intake = Intake(Mock(), Mock(state=self.state), Mock(), slots=4)
 
     def new_owner(self) -> owner.Owner:
-        context = Mock(recipe=Recipe(version_rank=4), base=Mock(config=CONFIG), store=SimpleNamespace(blobs=self))
+        context = Mock(
+            recipe=Recipe(version_rank=4), guarantee=None, base=Mock(config=CONFIG), store=SimpleNamespace(blobs=self)
+        )
         context.guarantee = None
         ledger = Mock(state=self.state, propose=self.propose, now=lambda: 1.0)
         return owner.Owner(context, ledger, self.cache, self.intake, self.workers.reached, "c1", 0, Cadence(2e6), {})
