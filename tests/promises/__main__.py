@@ -32,7 +32,7 @@ def main() -> None:
 @click.option("--seed", default=1, show_default=True, help="It fixes the data and the faults, but not their timing.")
 @click.option("--nights", "kinds", default="storm,closed,early,operator,single,damage", show_default=True)
 @click.option("--devices", default=30, show_default=True)
-@click.option("--examples", "usual", default=200, show_default=True, help="Of a usual device, in a night.")
+@click.option("--examples", default=200, show_default=True, help="Of a usual device, in a night.")
 @click.option("--model", help="A Hugging Face folder, or its name on the hub.  [default: the small model]")
 @click.option(
     "--old-python", type=click.Path(exists=True), help="An earlier release's, for the nights before `upgrade`."
@@ -42,9 +42,12 @@ def main() -> None:
 @click.option(
     "--blobs", type=click.Choice(list(stores.KINDS)), default="nodes", help="A bucket needs SeaweedFS's `weed`."
 )
+@click.option("--cores", default=2, show_default=True, help="Of each machine. All but one have a split server.")
+@click.option("--computing", default=4, type=click.IntRange(1, 4), show_default=True, help="Machines that have any.")
+@click.option("--witness", "has_a_witness", is_flag=True, help="Record each engine's sums and weights, for U22 and G1.")
 @click.option("--links/--no-links", "has_links", default=True, help="Delay devices' calls, and make 15% of them slow.")
 @click.option("--judge/--no-judge", "is_judged", default=True)
-def run(folder, seed, kinds, devices, usual, model, old_python, settings, feeds, blobs, has_links, is_judged) -> None:
+def run(folder, kinds, model, old_python, feeds, is_judged, **others) -> None:
     """Take a real deployment through nights of seeded faults in a new FOLDER, and judge what its devices saw."""
     kinds = tuple(kinds.split(","))
     if unknown := set(kinds) - nights.KINDS.keys():
@@ -54,16 +57,11 @@ def run(folder, seed, kinds, devices, usual, model, old_python, settings, feeds,
     if folder.exists():
         raise click.BadParameter(f"{folder} exists: give a new folder.")
     options = Options(
-        seed=seed,
         nights=kinds,
-        devices=devices,
-        examples=usual,
         model=model and _model_folder(model),
         old_python=old_python and Path(old_python).absolute(),
         feeds=("files",) if old_python else tuple(feeds.split(",")),
-        has_links=has_links,
-        blobs=blobs,
-        settings=settings,
+        **others,
     )
     network.isolate()
     folder.mkdir(parents=True)
@@ -115,6 +113,7 @@ def _judge_rig(folder: Path) -> None:
     print("Losses:", ", ".join(f"{each.name} {each.loss}" for each in adapters.releases(run)))
     waits = sorted(stalls.stalls(run), key=lambda each: each.seconds)
     print("Longest waits, by faults near:", {min(each.faults, 2): round(each.seconds, 1) for each in waits})
+    print("Longest waits under one fault:", {each.cause: round(each.seconds, 1) for each in waits if each.cause})
     print("P2: beyond the brief's three, these left devices:", ", ".join(examples.fields_beyond_the_brief(run)))
     _conclude(judge(run), folder)
 

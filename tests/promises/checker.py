@@ -4,7 +4,18 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
-from tests.promises.calls import adapters, commands, examples, gradients, guards, releases, stalls, updates, versions
+from tests.promises.calls import (
+    adapters,
+    commands,
+    engines,
+    examples,
+    gradients,
+    guards,
+    releases,
+    stalls,
+    updates,
+    versions,
+)
 from tests.promises.calls.run import Cases, Run
 from tests.promises.histories import lineages, liveness, merges, passes, safety
 from tests.promises.record import Record
@@ -70,6 +81,7 @@ OF_THE_RIG: Checks = {
     "U19": [updates.recounts_are_true],
     "U20": [examples.repeats_are_as_ordered],
     "U21": [gradients.nobody_trains_alone, examples.replayed_were_taught],
+    "U22": [engines.steps_hold_their_passes],
     "V1": [versions.numbers_rise],
     "V2": [versions.tickets_never_go_back],
     "V3": [versions.offers_are_not_older],
@@ -79,12 +91,13 @@ OF_THE_RIG: Checks = {
     "V7": [versions.tickets_never_go_back_after_a_restore],
     "V8": [versions.one_chain],
     "V10": [versions.tickets_are_not_older_than_offers],
-    "G1": [gradients.meet_their_predictions],
+    "G1": [gradients.meet_their_predictions, engines.passes_meet_their_weights],
     "G2": [gradients.stale_are_refused],
     "G3": [gradients.repeats_get_the_same_reply],
     "G4": [gradients.no_step_is_skipped],
     "G5": [gradients.poisons_are_refused],
     "G6": [gradients.pulls_are_within_the_allowance],
+    "G8": [engines.passes_are_bounded],
     "P1": [examples.none_is_sent],
     "P3": [examples.none_is_stored],
     "P4": [examples.in_one_fingerprint],
@@ -164,6 +177,8 @@ def judge(record: Record, left_out: Collection[str] = ()) -> Verdict:
                 verdict.cases[row] += table is not OF_THE_RIG
     if is_of_the_rig and "R8" not in left_out:
         verdict.add("R8", commands.audit_agrees(record, verdict.broken))
+    for each in record.noted("rig_error") if is_of_the_rig else ():  # or a run whose faults never came would pass
+        verdict.broken["the rig"].append(each["rig_error"])
     return verdict
 
 

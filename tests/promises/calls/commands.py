@@ -83,7 +83,8 @@ def fresh_tokens_work(run: Run) -> Cases:
             joins = [c for c in run.calls[call["device"]] if c["call"] == "Join" and "got" in c]
             keys = [c["sent"]["public_key"] for c in joins if c["t"] < call["t"]]
             is_replaced = call["sent"].get("public_key") in set(keys) - set(keys[-1:])
-            is_in = "got" in call or (is_replaced and any(c["sent"]["secret"] == call["sent"]["secret"] for c in joins))
+            later = [c["sent"]["secret"] for c in joins if c["t"] > call["t"] and c["sent"]["public_key"] not in keys]
+            is_in = "got" in call or (is_replaced and call["sent"]["secret"] in later)
             yield unless(is_in, f"{call['device']}'s new token got {call.get('why')} at {call['t']:.0f}")
 
 

@@ -34,9 +34,13 @@ def grouped(lines: Iterable, key: Callable) -> defaultdict:
 
 
 def describe(fault: Line) -> str:
-    details = " ".join(str(fault[key]) for key in ("role", "drops", "disk") if key in fault)
+    details = " ".join(str(fault[key]) for key in ("role", "phase", "drops", "disk") if key in fault)
     where = f"{','.join(fault['on'])} {details}"
     return f"{fault['fault']} {where} at {fault['t0']:.0f} for {fault['t'] - fault['t0']:.0f} s"
+
+
+def kind_of(fault: Line) -> str:
+    return f"{fault['fault']}_{fault['role']}" if fault["fault"] in ("kill", "pause") else fault["fault"]
 
 
 class Files(NamedTuple):
@@ -87,7 +91,7 @@ class Run(Record):
         [fleet] = self.noted("devices")
         self.settings = dict(each.split("=", 1) for each in fleet.get("settings", ()))
         self.held_back = int(self.settings.get("coordinator.held_back", 8))
-        self.model = Path(fleet["model"])
+        self.model, self.has_a_witness = Path(fleet["model"]), (folder / "witness").exists()
         self.devices = {name: {"slowdown": 10 if name in fleet["slow"] else 1} for name in fleet["devices"]}
         self.histories = {name: self._surviving(name, files.histories[name]) for name in self.devices}
         self.faults = [_as_emulated(each) for each in self.strikes if each["on"][0] not in self.devices]
@@ -110,6 +114,9 @@ class Run(Record):
 
     def disks_lost(self, device: str, first: float = 0, last: float = float("inf")) -> int:
         return sum(each.get("disk") in ("old", "empty") for each in self.during(first, last, device))
+
+    def has_a_twin(self, device: str, t: float) -> bool:
+        return any(each["cloned"] == device and each["t"] < t for each in self.noted("cloned"))
 
     def passes(self, leg: int, steps: int) -> list[Line | None]:
         """For each of a leg's first steps, the last Forward that got a prediction."""
@@ -220,10 +227,6 @@ class Run(Record):
         }
 
     @cached_property
-    def cloned(self) -> set[str]:
-        return {each["cloned"] for each in self.noted("cloned")}
-
-    @cached_property
     def capped(self) -> set[tuple[str, int]]:
         """Each device that had a byte cap, with the night."""
         return {(device, each["night"]) for each in self.noted("caps") for device in each["caps"]}
@@ -238,6 +241,11 @@ class Run(Record):
         logs = {p.name.removesuffix(".server.log"): p.read_bytes() for p in self.run.glob("logs/*split*.server.log")}
         near = self.happenings[0]["t"]
         return {name: [e | {"t": true_time(e["t"], near)} for e in json_lines(log)] for name, log in logs.items()}
+
+    @cached_property
+    def witnessed(self) -> list[list[Line]]:
+        """What each worker's engines wrote down."""
+        return [json_lines(path.read_bytes()) for path in self.run.glob("witness/*.jsonl")]
 
     @cached_property
     def _first_sent(self) -> dict[int, float]:

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.promises.calls.run import Cases, Run, describe, grouped, unless
+from tests.promises.calls.run import Cases, Run, describe, grouped, kind_of, unless
 from tests.promises.histories import liveness
 
 PAUSE_S, STALL_S, VERSION_S, BUDGET_S = 60, 30, 15, 45
@@ -15,10 +15,10 @@ OWN_FAULT_S, SERVER_FAULT_S = 62, 20
 """For how long after its end a fault counts as near."""
 SILENCE_S = 10
 NO_COMPANY = ("no_company", "too_late")
-TOGETHER = ("calm", "single", "marooned", "rolling", "examined", "census", "machines", "clock")
+TOGETHER = ("calm", "single", "marooned", "rolling", "examined", "census", "machines", "clock", "engines")
 """The nights in which all devices are on from the start, and servers fail only one at a time."""
 TOO_OLD = "another release"
-IN_TURN = ("machines", "clock")
+IN_TURN = ("machines", "clock", "engines")
 """The nights whose faults come one at a time, and so excuse nothing."""
 TRACEBACK = re.compile(
     r"Traceback \(most recent call last\):.*?(?:\n|\\n)([\w.]+(?:Error|Exception|Group)\b[^\n\\]{0,90})", re.S
@@ -31,6 +31,8 @@ class Stall(NamedTuple):
     faults: int
     """Of servers, near it. One that strikes several machines counts as two."""
     what: str
+    cause: str
+    """The kind of fault, if only one was near."""
 
 
 def stalls(run: Run) -> Iterator[Stall]:
@@ -46,7 +48,8 @@ def stalls(run: Run) -> Iterator[Stall]:
             faults = run.during(start - SERVER_FAULT_S, end)
             what = f"{device} waited {end - start:.0f} s from {start:.0f}, with {list(map(describe, faults))}"
             count = len(faults) + any(len(fault["on"]) > 1 for fault in faults)
-            yield Stall(start=start, seconds=end - start, faults=count, what=what)
+            cause = kind_of(faults[0]) if len(faults) == 1 else ""
+            yield Stall(start=start, seconds=end - start, faults=count, what=what, cause=cause)
 
 
 def one_fault_pauses_briefly(run: Run) -> Cases:
@@ -122,7 +125,7 @@ def restarts_lose_no_leg(run: Run) -> Cases:
     poisoned = {
         c["sent"]["stamp"][0] for c in run.every("Backward") if c.get("refused") == "not_finite" and "probe" in c
     }
-    for fault in (each for each in run.strikes if each["fault"] in ("restart", "grow", "shrink")):
+    for fault in (each for each in run.strikes if each["fault"] in ("restart", "grow", "shrink", "give_back")):
         for leg, ticket in run.tickets.items():
             is_under_way = ticket["t"] < fault["t"] and any(fault["t0"] < call["t"] for call in run.legs[leg])
             is_under_way &= not run.is_rehearsal(leg)
@@ -132,11 +135,11 @@ def restarts_lose_no_leg(run: Run) -> Cases:
 
 
 def rounds_close_when_all_are_done(run: Run) -> Cases:
-    """F13. Twins are one device, which is done when either is."""
+    """F13. Of twins, each that has called in the round must be done or refused."""
     for close, device, saved in _at_each_close(run):
         said = [call for call in run.last_check_ins(device, close["t"]) if call["sent"]["round"] == close["night"]]
-        is_kept = any(saved >= call["sent"].get("backlog", {}).get("total", 0) or "refused" in call for call in said)
-        yield unless(is_kept, f"night {close['night']} closed before {device} was done or refused")
+        is_kept = all(saved >= call["sent"].get("backlog", {}).get("total", 0) or "refused" in call for call in said)
+        yield unless(said and is_kept, f"night {close['night']} closed before {device} was done or refused")
 
 
 def devices_are_merged_in_full(run: Run) -> Cases:
@@ -145,7 +148,7 @@ def devices_are_merged_in_full(run: Run) -> Cases:
     written = grouped(run.written.values(), lambda each: each.device)
     for close, device, saved in _at_each_close(run):
         night, disks_lost = close["night"], run.disks_lost(device, last=close["t"])
-        if device in run.cloned or (device, night) in run.capped:  # faults of its own, which D2 judges
+        if run.has_a_twin(device, close["t"]) or (device, night) in run.capped:  # its own faults, which D2 judges
             continue
         if not disks_lost or all(run.nights[each] in IN_TURN for each in range(1, night + 1)):
             had = sum(each.night <= night for each in written[device])

@@ -142,11 +142,11 @@ def pull_is_bounded(record: Record) -> Breaches:
 
 
 def steps_have_company(record: Record) -> Breaches:
-    """U21. A step may take several turns. One that is short of its quorum counts the slow step that follows it.
+    """U21. A step may take several turns. One that is short of its quorum counts the slow steps that follow it.
 
     What a slow step counts, no record shows. A replay is no company.
     """
-    legs, replays, short = record.by("leg", "leg"), record.replays(), {}
+    legs, replays, latest = record.by("leg", "leg"), record.replays(), {}
     for update in record.replica_updates():
         turns, slow = defaultdict(list), {each["step"] for each in update.get("slow_steps", [])}
         for part in update["legs"]:
@@ -155,15 +155,13 @@ def steps_have_company(record: Record) -> Breaches:
         for step in update.get("turns", []):
             its, replica = [leg for turn in step for leg in turns[turn]], (update["cluster"], update["replica"])
             devices, quorum = {leg["device"] for leg in its}, max((leg.get("quorum", 1) for leg in its), default=0)
+            name, company, needed = latest.get(replica, ("", set(), 0))
             if slow.isdisjoint(step):
-                if replica in short:
-                    yield short.pop(replica)
-                if len(devices) < quorum:
-                    short[replica] = (
-                        f"step {step} of {update['update']} has {sorted(devices)}, for a quorum of {quorum}"
-                    )
+                if len(company) < needed:
+                    yield f"{name} has {sorted(company)}, for a quorum of {needed}"
+                latest[replica] = f"step {step} of {update['update']}", devices, quorum
             else:
-                short.pop(replica, None)
+                company |= devices
 
 
 def stamps(record: Record) -> Breaches:

@@ -1,6 +1,5 @@
 """Wrong wall clocks for a machine's servers, the store's included."""
 
-import os
 import sysconfig
 from pathlib import Path
 
@@ -11,15 +10,14 @@ _GO_EPOCH = b"\xbe" + (2_682_288_000).to_bytes(4, "little")
 
 
 def environment(skew_s: int) -> dict[str, str]:
-    """For processes whose clock is to be wrong by so much."""
+    """For processes whose clock is to be wrong by so much, and that have `hooks/` on their path."""
     if not skew_s:
         return {}
     nats = Path(f"nats-server{skew_s:+}").resolve()
     if not nats.exists():
         nats.write_bytes(_skewed_nats(skew_s))
         nats.chmod(0o755)
-    path = os.pathsep.join(filter(None, [str(Path(__file__).with_name("wrong_clock")), os.getenv("PYTHONPATH")]))
-    return {"CLOCK_SKEW_S": str(skew_s), "SKEWED_NATS": str(nats), "PYTHONPATH": path}
+    return {"CLOCK_SKEW_S": str(skew_s), "SKEWED_NATS": str(nats)}
 
 
 def true_time(clock: float, near: float) -> float:

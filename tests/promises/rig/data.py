@@ -83,11 +83,12 @@ class Data:
                 file = f"{task}.jsonl" if dice.random() < 0.5 else f"{task}-{night}.jsonl"
                 self.feeds[name].give(lines, file, random.Random(file + name))
 
-    def write_even(self, names: list[str], finished: list[str]) -> None:
+    def write_even(self, names: list[str], finished: list[str], times: int = 1) -> None:
         """With a broken line, and by any of an application's habits. Only a `finished` device's lines are erased."""
         for name in names:
             dice = random.Random(f"{self._options.seed} {name} {self._operator.night}")
-            lines = self._lines(name, self._task[name], round(self._options.examples * self._share_of(name)), dice)
+            count = round(times * self._options.examples * self._share_of(name))
+            lines = self._lines(name, self._task[name], count, dice)
             habit = dice.choice(habits.KEEPING + habits.ERASING * (name in finished))
             if type(feed := self.feeds[name]) is feeds.Files:
                 habit(feed.folder, BROKEN_LINE + lines)

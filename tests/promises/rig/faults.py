@@ -28,13 +28,14 @@ class Blow:
 
 
 Fault = Callable[[Fleet, Blow], dict | None]
+"""One that found nothing to strike returns a "fault" of None."""
 
 
 def strike(fleet: Fleet, fault: Fault, seed: float, seconds: float = 0, host: str = "", role: str = "") -> None:
     """Draws whatever is not given, and notes the fault once it is over. A target that is being restarted is spared."""
     dice = random.Random(seed)
     role = role or dice.choice(disks.ROLES)
-    host = host or dice.choice(HOSTS if role == "split" else HUBS)
+    host = host or dice.choice(fleet.computing if role == "split" else HUBS)
     target = dice.choice(fleet.enrolled) if fault in OF_ONE_DEVICE else host
     needs = [fleet.store.node(host)[0]] if fault is store_disk else [target] * (fault in (*OF_ONE_DEVICE, power))
     needs += ["a store disk"] * (fault in OF_A_STORE_DISK)
@@ -44,7 +45,8 @@ def strike(fleet: Fleet, fault: Fault, seed: float, seconds: float = 0, host: st
         if is_free:
             began, on = time.time(), HUBS if has_the_store else [target]
             facts = fault(fleet, Blow(target=target, role=role, seconds=seconds or dice.choice(LENGTHS_S), dice=dice))
-            fleet.operator.note(**{"fault": fault.__name__, "on": on, "t0": began} | (facts or {}))
+            if (line := {"fault": fault.__name__, "on": on, "t0": began} | (facts or {}))["fault"]:
+                fleet.operator.note(**line)
 
 
 def kill(fleet: Fleet, blow: Blow) -> dict:

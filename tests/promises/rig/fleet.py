@@ -1,6 +1,7 @@
 """A real deployment in the current folder: four machines that run `fleettune up`, and tapped devices in depots."""
 
 import json
+import os
 import random
 import shutil
 import sys
@@ -22,6 +23,8 @@ from tests.promises.rig.shell import Operator, wait
 
 TAP = Path(__file__).with_name("tap.py")
 TAP_DIED = 77
+HOOKS = Path(__file__).with_name("hooks")
+TRIPWIRES, WITNESS = Path("tripwires"), Path("witness")
 SMALL_MODEL = Path(str(files("fleettune") / "model" / "small"))
 MEMORY_MB = (160, 160, 160, 320, 640)
 REAL_MODEL_MB = 400
@@ -40,6 +43,7 @@ class Fleet:
         self.cloned: set[str] = set()
         self._caps: dict[str, int] = {}
         self.skews_s = dict.fromkeys(HOSTS, 0)
+        self.computing = HOSTS[-options.computing :]
         self.deck: list = []
         """The faults that `in_turn` has yet to deal."""
         self.used_token = ""
@@ -48,6 +52,10 @@ class Fleet:
         self._replaced_keys: dict[str, set[bytes | None]] = defaultdict(lambda: {None})
         self._starts, self._is_over = 0, False
         for folder in ("logs", "records", "histories", "moments", "adapters", disks.OLD):
+            Path(folder).mkdir()
+        hooks = {TRIPWIRES: {"engines", "workers"} & set(options.nights), WITNESS: options.has_a_witness}
+        self._hooks = {folder.name.upper(): str(folder.resolve()) for folder, is_on in hooks.items() if is_on}
+        for folder in self._hooks.values():
             Path(folder).mkdir()
         self.lan, self.operator = Lan(), Operator(options.old_python)
         self.processes = Processes(self.lan)
@@ -77,7 +85,13 @@ class Fleet:
     def power_on(self, host: str, *options: str) -> None:
         slowable = [sys.executable, "-m", "fleettune.lab.emulator.faults.slow_disk", self.sync_file(host)]
         command = [*slowable * ("machines" in self.options.nights), *self.operator.fleettune, "up", "--machine", host]
-        self.processes.start(host, host, [*command, *options], clocks.environment(self.skews_s[host]))
+        self.processes.start(host, host, [*command, *options], self.environment(host))
+
+    def environment(self, host: str) -> dict[str, str]:
+        """For that machine's servers."""
+        if hooks := self._hooks | clocks.environment(self.skews_s.get(host, 0)):
+            hooks["PYTHONPATH"] = os.pathsep.join(filter(None, [str(HOOKS), os.getenv("PYTHONPATH")]))
+        return hooks | {"RIG_HOST": host}
 
     def server(self, host: str, role: str) -> list[psutil.Process]:
         """All the processes of one server."""
@@ -197,7 +211,11 @@ class Fleet:
         settings = (*self.store.settings, *self.options.settings)
         words = [*(f"--host={host}" for host in HOSTS), *(f"--set={each}" for each in settings)]
         words += [f"--model={self.options.model}"] if self.options.model else []
-        assert self.operator.run("init", *words, "--port", FIRST_PORT, "--cores", 2), "see events.jsonl"
+        assert self.operator.run("init", *words, "--port", FIRST_PORT, "--cores", self.options.cores), (
+            "see events.jsonl"
+        )
+        for host in HOSTS[: -self.options.computing]:
+            stores.set_count(host, "split", 0)
         self.store.prepare()
         assert self.operator.run("keys") is not None, "see events.jsonl"
         for disk in [*(d for host in HOSTS for d in self.disks_of(host)), *map(disks.of_device, self.names)]:

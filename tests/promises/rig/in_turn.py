@@ -6,10 +6,12 @@ from pathlib import Path
 
 from fleettune.lab.emulator.faults.store_health import StoreHealth
 from fleettune.ops.launch.deployment import Deployment
+from tests.promises.calls.stalls import SERVER_FAULT_S, STALL_S
 from tests.promises.rig import disks, faults
 from tests.promises.rig.faults import Fault
 from tests.promises.rig.network import HUBS
 from tests.promises.rig.night import Night
+from tests.promises.rig.shell import wait
 
 LENGTHS_S = {
     faults.slow_disk: (70, 70),  # longer than any pause may last, so that waiting it out is not enough
@@ -46,6 +48,16 @@ def strike_until_the_close(night: Night, kinds: Collection[Fault]) -> None:
         host = leader if role == "store" else dice.choice(HUBS)
         night.strike(fault, dice.uniform(*LENGTHS_S[fault]), host=host, role=role)
         struck += 1
+
+
+def strike_apart(night: Night, kinds: Collection[Fault]) -> None:
+    """Each kind once, so far apart that a stall has one cause. A run's next such night goes on where this one ended."""
+    fleet = night.fleet
+    fleet.deck = [each for each in fleet.deck if each in kinds] or night.dice.sample(list(kinds), len(kinds))
+    quick, calm_s = set(fleet.enrolled) - fleet.slow, 5
+    while fleet.deck and not wait(lambda: fleet.has_finished(*quick), calm_s):
+        night.strike(fleet.deck.pop(), STALL_S + 5)
+        calm_s = SERVER_FAULT_S + 5
 
 
 async def _store_leader() -> str:

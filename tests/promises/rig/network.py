@@ -10,7 +10,7 @@ HOSTS = [f"198.18.0.{n}" for n in (1, 2, 3, 4)]
 HUBS = HOSTS[:3]
 """These run every role. The fourth has only a split server."""
 DEPOTS = [f"198.18.0.{n}" for n in (11, 12, 13)]
-BUCKET_HOST, OPERATOR = "198.18.0.20", "198.18.0.100"
+BUCKET_HOST, LENT_HOST, OPERATOR = "198.18.0.20", "198.18.0.21", "198.18.0.100"
 FIRST_PORT = 10400
 PORTS = {
     "store": "10400-10429",
@@ -53,7 +53,7 @@ class Lan:
         for line in ("link set lo up", "link add name lan up type bridge", f"addr add {OPERATOR}/24 dev lan"):
             sh("ip", *line.split())
         self._holders = {}
-        for n, address in enumerate([*HOSTS, *DEPOTS, BUCKET_HOST]):
+        for n, address in enumerate([*HOSTS, *DEPOTS, BUCKET_HOST, LENT_HOST]):
             self._holders[address] = holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
             while os.readlink(f"/proc/{holder}/ns/net") == os.readlink("/proc/self/ns/net"):  # noqa: PTH115
                 time.sleep(0.01)

@@ -1,16 +1,18 @@
 """The kinds of night. Each function takes one from its data until only the morning is left."""
 
 import json
+import threading
 import time
 from pathlib import Path
+from traceback import format_exception
 
 from tests.promises.calls.examples import task_of_each_cluster
 from tests.promises.calls.releases import SHUFFLED
 from tests.promises.calls.run import Files, Run
-from tests.promises.rig import blob_faults, faults, feeds, in_turn, morning
+from tests.promises.rig import blob_faults, faults, feeds, in_turn, morning, worker_faults
 from tests.promises.rig.fleet import Fleet
 from tests.promises.rig.flood import hoard
-from tests.promises.rig.network import HOSTS, HUBS, address_set
+from tests.promises.rig.network import HOSTS, HUBS, LENT_HOST, address_set
 from tests.promises.rig.night import OF_A_STORM, Night
 from tests.promises.rig.options import Options
 from tests.promises.rig.runbook import rekey, reload, reorder, restore, retrain, thieves, trial
@@ -21,6 +23,7 @@ from tests.promises.rig.upgrade import upgrade_in_mid_round
 def live_through(options: Options) -> None:
     """A whole run, in the current folder."""
     fleet = Fleet(options)
+    threading.excepthook = lambda end: fleet.operator.note(rig_error="".join(format_exception(end.exc_value)))
     fleet.switch_on()
     for kind in (*options.nights, "last"):
         print(time.strftime("%T"), f"night {fleet.operator.night + 1}, {kind}: {KINDS[kind].__doc__}", flush=True)
@@ -237,6 +240,33 @@ def clock(night: Night) -> None:
     in_turn.strike_until_the_close(night, [faults.wrong_clock])
 
 
+def engines(night: Night) -> None:
+    """One fault at a time, of 35 s, in a phase of a step: of an engine, a head, a split server or a whole worker."""
+    fleet = night.fleet
+    fleet.data.write_even(fleet.enrolled, night.finished_before, times=20)
+    night.open()
+    has_others = len(fleet.computing) > 1
+    in_turn.strike_apart(night, worker_faults.WITHIN_A_WORKER + worker_faults.OF_A_WHOLE_WORKER * has_others)
+
+
+def workers(night: Night) -> None:
+    """A storm of those faults, which overlap."""
+    night.write_data(times=6)
+    night.open_in_a_storm(decks=[worker_faults.WITHIN_A_WORKER + worker_faults.OF_A_WHOLE_WORKER, worker_faults.BRIEF])
+
+
+def lent(night: Night) -> None:
+    """A lent machine holds the replicas, and is given back in mid-round. It is lent again, and vanishes."""
+    night.fleet.data.write_even(night.fleet.enrolled, night.finished_before, times=20)
+    worker_faults.lend(night.fleet)
+    night.open()
+    night.sleep(10, 20)
+    night.strike(worker_faults.give_back, host=LENT_HOST)
+    worker_faults.lend(night.fleet)
+    night.sleep(25, 35)
+    night.strike(worker_faults.vanish, host=LENT_HOST)
+
+
 def upgrade(night: Night) -> None:
     """In mid-round the release of --old-python is upgraded to this one. The first try is killed."""
     night.write_data(times=3)
@@ -263,6 +293,7 @@ def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
 
 WITHOUT_FAULTS = (calm, early, last)
 STORMS = (storm, closed, window, retire, operator, wrong, damage, blobs, late, epochs, devices, clones, capped)
+OF_WORKERS = (engines, workers, lent)
 DIRECTED = (single, census, examined, marooned, blackout, overlap, rolling, machines, clock, flood)
 OF_THE_MANUAL = (retrain, reorder, trial, reload, thieves, restore, rekey, upgrade)
-KINDS = {kind.__name__: kind for kind in (*WITHOUT_FAULTS, *STORMS, *DIRECTED, *OF_THE_MANUAL)}
+KINDS = {kind.__name__: kind for kind in (*WITHOUT_FAULTS, *STORMS, *DIRECTED, *OF_WORKERS, *OF_THE_MANUAL)}

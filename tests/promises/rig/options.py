@@ -22,5 +22,11 @@ class Options:
     """Whether calls to split servers are delayed, and some devices' ten times as much."""
     blobs: str
     """Of `stores.KINDS`."""
+    cores: int
+    """Of each machine, as `fleettune init` is told. All but one compute."""
+    computing: int
+    """How many of the four machines have split servers: the last ones."""
+    has_a_witness: bool
+    """Whether engines write down what they compute with."""
     settings: tuple[str, ...]
     """For `fleettune init --set`."""

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.promises.rig.network import Lan
+from tests.promises.rig.network import HOSTS, Lan
 
 
 def send(processes: Sequence[psutil.Process], number: int) -> None:
@@ -57,6 +57,10 @@ class Processes:
                 with suppress(psutil.Error):
                     if not server or process.cmdline()[-1:] == [server]:
                         found += [process, *process.children(recursive=True)]
+        for orphan in psutil.Process(1).children() if name in HOSTS and not server else ():
+            with suppress(psutil.Error):  # a worker outlives the split server that started it
+                if orphan.environ().get("RIG_HOST") == name:
+                    found += [orphan, *orphan.children(recursive=True)]
         return found
 
     def kill(self, name: str) -> None:
