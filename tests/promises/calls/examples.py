@@ -57,9 +57,10 @@ def orders_are_carried_out(run: Run) -> Cases:
 def taught_once(run: Run) -> Cases:
     """U17, by the very examples of each stored pass. A disk that is lost, old or cloned cannot tell which they were."""
     for ticket, examples, taught in _lessons(run):
-        if not ticket.get("is_replay") and not run.has_a_twin(device := ticket["device"], ticket["t"]):
+        device, t = ticket["device"], ticket["t"]
+        if t > run.old_until and not ticket.get("is_replay") and not run.has_a_twin(device, t):
             earlier = (taught[one] for one in examples if one in taught and one not in run.ordered_again)
-            twice = Counter(each["leg"] for each in earlier if not run.disks_lost(device, each["t"], ticket["t"]))
+            twice = Counter(each["leg"] for each in earlier if not run.disks_lost(device, each["t"], t))
             yield unless(not twice, f"leg {ticket['leg']} of {device} taught again {dict(twice)} (leg: examples)")
 
 

@@ -85,6 +85,8 @@ class Run(Record):
         self.nights = {each["night"]: each["begins"] for each in self.noted("begins")}
         self.gaps = [(each["backup"]["last_time"], each["t0"]) for each in self.strikes if each["fault"] == "restore"]
         """What a restore lost: from its backup's last record until it began."""
+        self.old_until = min((each["t0"] for each in self.strikes if each["fault"] == "upgrade"), default=0)
+        """Until then only an earlier release ran. What it saved is judged, but not its waits, refusals or repeats."""
         self.whole_ledger = files.ledger
         self.ledger = _in_one_sequence([line for line in files.ledger if not self.is_lost(line["t"])])
         self.calls = {name: [c | {"device": name} for c in its if "call" in c] for name, its in files.records.items()}

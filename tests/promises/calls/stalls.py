@@ -42,7 +42,7 @@ def stalls(run: Run) -> Iterator[Stall]:
         steps = [c for c in steps if c["call"] == "HandIn" or not run.is_rehearsal(c["sent"]["stamp"][0])]
         check_ins = (call for call in calls if call["call"] == "CheckIn")
         rests = [c["t"] for c in check_ins if "finished" in c.get("got", {}) or "pause" in c["sent"]]
-        for start, end in pairwise(call["t"] for call in steps):
+        for start, end in (pair for pair in pairwise(call["t"] for call in steps) if pair[1] > run.old_until):
             if end - start < 1 or any(start < t < end for t in rests) or run.during(start - OWN_FAULT_S, end, device):
                 continue
             faults = run.during(start - SERVER_FAULT_S, end)
@@ -149,6 +149,8 @@ def devices_are_merged_in_full(run: Run) -> Cases:
     for close, device, saved in _at_each_close(run):
         night, disks_lost = close["night"], run.disks_lost(device, last=close["t"])
         if run.has_a_twin(device, close["t"]) or (device, night) in run.capped:  # its own faults, which D2 judges
+            continue
+        if close["t"] < run.old_until:
             continue
         if not disks_lost or all(run.nights[each] in IN_TURN for each in range(1, night + 1)):
             had = sum(each.night <= night for each in written[device])

@@ -119,11 +119,7 @@ def late_are_carried_or_refused(run: Run) -> Cases:
         is_kept = is_late == is_carried and (is_merged_later or not is_late)
         yield unless(is_kept, f"{each.name}: late {is_late}, carried {is_carried}")
     for leg, call in _refusals(run):
-        is_of_old_keys = any(run.tickets[leg]["t"] < each["t"] < call["t"] for each in run.commands["rekey"])
-        yield unless(
-            call["refused"] in (*REASONS, *["forged"] * is_of_old_keys) and call["why"],
-            f"u{leg} was refused without a reason",
-        )
+        yield unless(call["refused"] in REASONS and call["why"], f"u{leg} was refused without a reason")
 
 
 def sent_until_answered(run: Run) -> Cases:

@@ -34,6 +34,7 @@ def isolate() -> None:
     """Starts this program again in namespaces of its own, and returns only there."""
     if not is_isolated():
         os.environ |= {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "TOKENIZERS_PARALLELISM": "false"}
+        os.environ["no_proxy"] = "*"
         os.execvp("unshare", [*UNSHARE, sys.executable, *sys.orig_argv[1:]])
     if child := os.fork():  # the namespace's first process only buries orphans
         while (ended := os.wait())[0] != child:
