@@ -14,7 +14,7 @@ from fleettune.ops.launch.deployment import Deployment, Server
 from tests.promises.rig import faults
 from tests.promises.rig.faults import Blow, Fault
 from tests.promises.rig.fleet import TRIPWIRES, Fleet
-from tests.promises.rig.network import FIRST_PORT, HOSTS, HUBS, LENT_HOST, PORTS, address_set
+from tests.promises.rig.network import DEPOTS, FIRST_PORT, HOSTS, HUBS, LENT_HOST, PORTS, address_set
 from tests.promises.rig.processes import beside, paused, send
 from tests.promises.rig.shell import wait
 
@@ -107,6 +107,11 @@ def _part_machines(fleet: Fleet, blow: Blow, worker: Worker) -> dict:
     return {"on": ours, "drops": rules}
 
 
+def _hide_machine(fleet: Fleet, blow: Blow, worker: Worker) -> dict:
+    """From the devices only, so that it looks sound to the coordinators, and idle."""
+    return fleet.lan.drop(worker.host, blow.seconds, f"ip saddr {address_set(DEPOTS)}")
+
+
 def _of_the_machine(fault: Fault) -> Fault:
     def hurt(fleet: Fleet, blow: Blow, _: Worker) -> dict | None:
         with fleet.processes.claim(blow.target) as is_free:
@@ -175,4 +180,5 @@ OF_A_WHOLE_WORKER = (
     pausing("worker"),
     *map(_of_the_machine, (faults.power, faults.freeze, faults.cut)),
     in_a_phase("part_machines", _part_machines),
+    in_a_phase("hide_machine", _hide_machine),
 )
