@@ -85,7 +85,7 @@ Each was read beside the one that it replaced, and not run.
 
 ## What nothing here checks
 
-- Only their authors' tests check: that a replica's update holds just the steps that it names; that padding adds no weight; the scaling of a pass; who may call a step;
+- Only their authors' tests check: that a replica's update holds no step that it does not name; that padding adds no weight; who may call a step;
   that a fingerprint hides its text; a retry's answer beyond a run's rounds; one vote for each device; that each outcome's reason is true; that a step equals PEFT's; and tokens' expiry.
 - Only benchmarks check: colluding devices' cost; stalls on separate machines at peak; slow devices' delay to others; coverage at 40,000 devices; and data efficiency.
 - Nothing checks that split servers store no activations: P3 looks for text and token ids.
@@ -231,3 +231,73 @@ Trials, floods, reloads, secrets, caps, clones, `retrain` and `rekey` last ran b
 9. S4 flagged the refusal that mends bug 403. It is allowed only for a key that the record shows was replaced, and only if the same token then lets a new key in.
 
 A second reader, also a model, read 4 and the first changes for replays. It has not read 2, 5 to 9, the change to D6, or those to V9 and G7.
+
+## One worker for each machine
+
+The rig had one split server and one engine on each machine, and killed them together. It took the ledger's word for what a step held, which is what [the worker](one-worker.md) put at risk.
+
+| The design's promise | Rows | How it is checked |
+| --- | --- | --- |
+| A gradient meets only the weights that made it | G1, G2, G7 | With `--witness`, each layer's weights are traced from its holder to every pass, before and after |
+| A dead engine costs its passes and no more | U22, G4, U17 | The passes in the engines' sums must be those that the ledger names, by the hashes that devices sent |
+| Each pass is bounded | G8 | The length of each engine's sum |
+| Two parted machines are never one replica | V8, V9, G1 | `part_machines`, with the checks above |
+| A failure in any phase costs only time | all; F3, F17 | An engine stands for 0.5 s before or after one of six jobs, and the rig strikes. `engines` has one fault at a time, `workers` a storm |
+| `lend` and the pool work | F12, F11 | The night `lent` |
+| The flood is bounded | F14 | Not here |
+
+Stamps alone do not do. In a copy of the source, three mistakes were planted: sums with unheard passes were kept, a worker skipped a layer of every tenth share, and passes weighed double.
+**Every older check held, and so did `fleettune audit`** (seeds 806 and 809). The witness found them in 1, 20 and 227 cases.
+
+Up to five runs shared five cores of an overloaded host, so times are high, and SmolLM2's most.
+
+| Commit | Seed | Devices | Workers × split servers | Nights | Faults | Acknowledged | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| b8d3a7c2 | 801 | 9 | 4 × 1 | storm, machines | 37 | 34 | Held. With 80 examples, `machines` ends after one fault |
+| b8d3a7c2 | 802 | 9 | 1 × 3 | workers | 6 | 30 | Void: the new faults raised errors in their threads. Such an error now fails a run |
+| b8d3a7c2 | 803 | 9 | 2 × 2 | engines, three times | 18 | 159 | Held. Finding 470 |
+| b8d3a7c2 | 804 | 9 | 1 × 3 | workers, twice | 70 | 77 | Held |
+| b8d3a7c2 | 805 | 9 | 1 × 2, and one lent | lent | 2 | 49 | Held |
+| b8d3a7c2 | 807 | 6 | 2 × 2 | on SmolLM2-135M: workers, engines, engines | 55 | 57 | **F3**: 472, and one pass of 31 s. **F17**: 473, and twice nothing was saved for over 80 s. The unnumbered ones were not traced |
+| a43dbf19 | 808 | 9 | 2 × 2, on one machine | workers, twice | 84 | 79 | Held. Under overlapping faults one device waited 94 s |
+| 6987efea | 810 | 9 | 1 × 3 | engines, twice | 18 | 170 | Held |
+| b8d3a7c2 | 702 | 9 | 4 × 1 | calm, upgrade | 1 | 43 | Held |
+| b8d3a7c2 | 702 | 9 | 4 × 1 | storm, upgrade | 41 | 50 | **U17**: [471](bugs/471-a-leg-cut-off-before-an-upgrade-is-taught-again.md) |
+
+- **470.** A paused head was not killed: after 15 s the split server that had started it killed itself. A socket's peer is whoever last listened on it.
+- **472.** A device that could not reach a machine was sent to its split servers in turn, since it avoids only the last one.
+- **473.** Saved updates waited 64 and 104 s for a version, since each new replica starts the 40 s afresh.
+
+The longest stall of a working device, in seconds. Each is of one fault; pauses and cuts last 35 s.
+
+| | One worker (810) | Two (803) | Two, SmolLM2 (807) |
+| --- | --- | --- | --- |
+| No fault | 3.8 | 2.9 | 29.5, for a cluster |
+| An engine killed; paused | 4.8; 9.3 | –; 2.3 | 8.9; 30.7 |
+| All engines killed; paused | 1.9; 4.9 | –; 2.1 | 10.2; 11.6 |
+| The head killed; paused | 4.8; 21.0 | 1.6; 17.1 | 24.3; – |
+| A split server killed; paused; cut off | 5.1; 10.0; 9.5 | 4.1; –; 18.9 | 11.6; 6.9; – |
+| All of a worker's split servers killed | 8.5 | 5.2 | 17.5 |
+| The whole worker killed; paused | 8.9; – | 9.1; – | 13.9; 23.7 |
+| Its machine off; frozen; cut off | | 4.5; 8.7; 16.5 | 14.9; 17.1; 30.6 |
+| The machines parted | | 22.2 | 18.1 |
+| An aggregator killed; paused | 2.2; 8.4 | | 11.8; – |
+
+A split server that is cut off from its owner holds a `Forward` for 15 s after its last roll call. One whose own ports are cut is still heard in the store, and is sent more devices.
+
+### A third reading
+
+A model that wrote none of them read every change to the checks since the first corrections.
+
+| Check | Finding |
+| --- | --- |
+| F13 took either twin's word | **It excused bug 404.** Each twin that has called must now be done |
+| U8 allowed `forged` after a `rekey` | **It excused a false reason**, which has been mended. Taken out |
+| F4 and U17 passed over a cloned device | Also in the nights before it was cloned. No longer |
+| S4 let a replaced key be refused if its token had worked | Also if that was earlier. A new key must now get in afterwards |
+| U21 let any slow step make up a quorum | Its devices are now counted. A replica's last step is still not judged |
+| P4 judges twins apart, and forgets with a disk | A real breach, and a known issue. The list now says so |
+| G4, G6, G7, V2, V9, U2, U5, D6, D7, F15, P3, R3 | Sound. U5's room for one pass is closed by U10 and U19 in the rig |
+
+An upgrade's run had failed on F2, F3 and F4 in the night that 0.1.0 ran. That did not recur in two runs of its seed, but U17 was flagged three times there.
+The rig was wrong to hold the old release to these rows, which nothing can now mend. They are judged from the upgrade's start, and every other row throughout. No second reader has read this change.
