@@ -261,6 +261,10 @@ Up to five runs shared five cores of an overloaded host, so times are high, and 
 | b8d3a7c2 | 807 | 6 | 2 × 2 | on SmolLM2-135M: workers, engines, engines | 55 | 57 | **F3**: 472, and one pass of 31 s. **F17**: 473, and twice nothing was saved for over 80 s. The unnumbered ones were not traced |
 | a43dbf19 | 808 | 9 | 2 × 2, on one machine | workers, twice | 84 | 79 | Held. Under overlapping faults one device waited 94 s |
 | 6987efea | 810 | 9 | 1 × 3 | engines, twice | 18 | 170 | Held |
+| d551248e | 811 | 72 | 2 × 2 | late | 43 | 101 | **F3**: a device waited 34 s for company, with no fault near. No cluster had over 27 devices, too few for rehearsers to give way |
+| d551248e | 812 | 8 | 4 × 1 | clones, rekey | 47 | 41 | **F13**: after the restore, the round closed on one twin's word, while the other had been shut out for three minutes. Its examples waited a night |
+| d551248e | 813 | 4 | 4 × 2 | machines | 7 | 14 | **R7**: at a load of 700, one split server was killed as it started, and the other never came up. Probably 470 |
+| d551248e | 13 | 4 | 4 × 1 | clock, clock, of CI | | | At that load, **R7** called an aggregator down. **F11**: a traceback of a step's call that had passed its deadline, on a clock five hours behind |
 | b8d3a7c2 | 702 | 9 | 4 × 1 | calm, upgrade | 1 | 43 | Held |
 | b8d3a7c2 | 702 | 9 | 4 × 1 | storm, upgrade | 41 | 50 | **U17**: [471](bugs/471-a-leg-cut-off-before-an-upgrade-is-taught-again.md) |
 
