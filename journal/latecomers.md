@@ -94,7 +94,10 @@ One that renews its claim (`lurking`) still cost 0.122, and 0.147 with turns. It
 - A thief that leaves (`ambushing`) now costs 0.010, and one that does half on time (`straggling`) 0.020.
 - **Ten that leave vary too much to rank these designs**: 0.037 before, 0.086 with the first bound, 0.167 with fading too, and 0.069 now. In the worst, the steps had four rehearsed examples for each of theirs, and in the best nearly eight.
   Whether fading could replace the shorter steps for several latecomers is not known: its one night was the one that cost 0.367.
-- Four honest latecomers on banking77 got 82.0% of the fleet's intents, and 88.8% of their own.
+- Four honest latecomers on banking77 got 82.0% of the fleet's intents, and 88.8% of their own. A small device got 64 of 64 in ten nights of ten: early, on time and late.
+- On free text one thief that trains all night (`greedy`) cost 0.049, which is no margin. `dawdling` cost 0.000, and `creeping` -0.012.
+- **On 320 honest devices the bound may cost 0.01**, since slow devices now weigh less. With links, 10% slow and 5% silent, under very uneven load, 0.1.0 gave 2.749, 2.762 and 2.762.
+  Just before these changes it was 2.751 and 2.761, and after them 2.769, 2.755 and 2.782. Nights with more steps did better, so this needs quiet cores.
 
 What remains: nobody rehearses once the fleet has left. One that comes after much rehearsal has shorter steps, and what it learns then was not measured.
 An honest device with several times the usual examples can count as late, and then keeps some for the next night.
