@@ -34,7 +34,7 @@ def cpu_as_gpu(monkeypatch):
 
 def begin_with(monkeypatch, *addresses):
     monkeypatch.setattr(claim, "_bus_addresses", lambda: list(addresses))
-    Engine(Setup(model=str(SMALL_MODEL), rank=32, cut=1, gpu=True, graphs_bytes=None, longest_piece_s=1)).begin()
+    Engine(Setup(model=str(SMALL_MODEL), rank=32, cut=1, gpu=True, graphs_bytes=None, longest_piece_s=1)).begin(True)
 
 
 @pytest.mark.parametrize("addresses", [(), (None,)], ids=["none", "too old"])

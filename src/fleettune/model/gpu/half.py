@@ -21,12 +21,12 @@ from fleettune.model.gpu.codec import Blocks, decode_rows, encode_rows
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.layer import of_any_size, positions
 from fleettune.model.gpu.packing import Packing
+from fleettune.model.gpu.plain import PlainHalf
 from fleettune.model.gradient_sum import SHORTEST
-from fleettune.model.kernels import PORTABLE
 from fleettune.model.kernels.portable import BLOCK
 from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction
 from fleettune.model.recipe import pass_length
-from fleettune.model.server_half import Pass, ServerHalf, with_rows
+from fleettune.model.server_half import Pass, with_rows
 
 MOST_PASSES = 64
 """The most passes in one product. For a moment, each takes as much memory as the weights."""
@@ -69,13 +69,12 @@ def _in_parts_that_fit(work: Callable[[range], list[T | BadTensor]], passes: ran
     return _in_parts_that_fit(work, passes[:middle]) + _in_parts_that_fit(work, passes[middle:])
 
 
-class GpuHalf(ServerHalf):
+class GpuHalf(PlainHalf):
     def __init__(self, gpu: Gpu, version: Adapter, cut: int, exact: bool = True) -> None:
         """The products are in the GPU's type, whether or not the weights travel `exact`."""
         gpu.make_current()  # a half is made on the thread that computes with it
         super().__init__(gpu.base, version, cut, exact)
         self._gpu, self._layers, self.group_positions = gpu, range(cut, gpu.config.layers), 8192
-        self._run = PORTABLE  # whose prepared weights are plain float32
         self._write(self._own_stack.parameters)
         self._sum_LN: Tensor | None = None
         del self._own_stack
@@ -96,9 +95,6 @@ class GpuHalf(ServerHalf):
         super().begin_sum(total)
         total.fill(0)
         self._sum_LN = None
-
-    def plain(self, total: Floats) -> Floats:
-        return total
 
     def take_sum(self) -> Floats | None:
         taken, self._sum_LN = self._sum_LN, None

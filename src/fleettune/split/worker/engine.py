@@ -19,6 +19,7 @@ from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.codec import BadTensor, decode_flat, encode_flat
 from fleettune.model.gpu.claim import claim_gpu
+from fleettune.model.gpu.plain import PlainHalf
 from fleettune.model.marking import InPieces, Mark, Marker, Question
 from fleettune.model.muon import Muon, flatten
 from fleettune.model.prediction import EncodedPrediction, Prediction
@@ -88,7 +89,8 @@ class Engine:
         self.optimizer = Muon(
             of_layers(blank_adapter(config := self.base.config, setup.rank), range(setup.cut, config.layers))
         )
-        self._new_half: Callable[[Adapter, int, bool], ServerHalf] = partial(ServerHalf, self.base)
+        self._new_half: Callable[[Adapter, int, bool], ServerHalf]
+        self._new_half, self._has_gpu = partial(PlainHalf if setup.gpu else ServerHalf, self.base), False
         self._room_bytes = setup.graphs_bytes or 0
         self._like = cache(lambda form: self._new_half(blank_adapter(config, form.rank), form.cut, form.exact))
         self._halves: dict[Block, tuple[ServerHalf, int]] = {}
@@ -104,16 +106,17 @@ class Engine:
         while job := read(jobs):
             outcome = thread.submit(job[0], self, *job[1])
             while not wait([outcome], LOOK_EVERY_S).done:
-                if thread.stuck_s(LOOK_EVERY_S, self.setup.gpu, self.setup.longest_piece_s):
+                if thread.stuck_s(LOOK_EVERY_S, self._has_gpu, self.setup.longest_piece_s):
                     head.shutdown(socket.SHUT_RDWR)
             head.sendall(
                 b"".join(framed((error, None) if (error := outcome.exception()) else (None, outcome.result())))
             )
         os._exit(os.EX_OK)
 
-    def begin(self) -> int:
+    def begin(self, takes_gpu: bool) -> int:
         """Takes a GPU if it is to have one. Returns the most positions that one product should have."""
-        if self.setup.gpu:
+        self._has_gpu = takes_gpu
+        if takes_gpu:
             device = claim_gpu()
             try:
                 from fleettune.model.gpu.engine import Gpu

@@ -28,6 +28,8 @@ RANK_S = 5.0
 """A job goes before those of a rank lower that come this much later, so that none waits for ever."""
 REPLACING_S = 0.5
 MOST_TRIES = 3
+CORES_A_GPU = 4
+"""The engines beside each GPU's, which keep the optimizer and marking off it."""
 
 
 class EngineLost(Exception):
@@ -63,8 +65,10 @@ class Process:
 
 
 class Engines:
-    def __init__(self, engine: Engine, tasks: asyncio.TaskGroup) -> None:
-        self.memory = engine.memory
+    def __init__(self, engine: Engine, tasks: asyncio.TaskGroup, on_gpus: bool) -> None:
+        self.memory, self.on_gpus = engine.memory, on_gpus
+        self.cores = Engines(engine, tasks, on_gpus=False) if on_gpus else self
+        """Those that do every job but a pass or a prediction."""
         self.ready: list[Process] = []
         self.group_positions = 1
         self.trouble: UserError | None = None
@@ -90,6 +94,8 @@ class Engines:
         while len(self._keepers) > count:
             self._keepers.pop().cancel()
         self._keepers += [self._tasks.create_task(self._keep_one()) for _ in range(count - len(self._keepers))]
+        if self.on_gpus:
+            self.cores.resize(CORES_A_GPU * count)
 
     def submit(
         self, on: Process | None, rank: int, job: Callable[Concatenate[Engine, P], T], *given: P.args, **_: P.kwargs
@@ -106,10 +112,10 @@ class Engines:
         return queued.result
 
     async def run(self, job: Callable[Concatenate[Engine, P], T], *given: P.args, **named: P.kwargs) -> T:
-        """Has an urgent job done, which must be harmless to repeat."""
+        """Has a core do an urgent job, which must be harmless to repeat."""
         for _ in range(MOST_TRIES):
             with suppress(EngineLost):
-                return (await self.submit(None, -1, job, *given, **named))[1]
+                return (await self.cores.submit(None, -1, job, *given, **named))[1]
         raise EngineLost
 
     def forget(self, process: Process, *blocks: Block, number: int = 0) -> None:
@@ -118,12 +124,13 @@ class Engines:
     def free(self, *blocks: Block) -> None:
         for block in blocks:
             self.memory.free(block)
-        for process in self.ready if blocks else ():
-            self.forget(process, *blocks)
+        for engines in {self, self.cores} if blocks else ():
+            for process in engines.ready:
+                engines.forget(process, *blocks)
 
     def end_the_stopped(self) -> None:
         """A paused engine could wake in the middle of a write, so it is not waited for."""
-        for each in self.ready:
+        for each in {*self.ready, *self.cores.ready}:
             with suppress(ChildProcessError):  # it has ended
                 if os.waitid(os.P_PID, each.pid, os.WSTOPPED | os.WNOHANG):
                     os.kill(each.pid, signal.SIGKILL)
@@ -153,7 +160,7 @@ class Engines:
                 os.waitpid(pid, os.WNOHANG)
 
     async def _follow(self, process: Process, reader: asyncio.StreamReader) -> None:
-        process.writer.writelines(framed((Engine.begin, ())))
+        process.writer.writelines(framed((Engine.begin, (self.on_gpus,))))
         self.trouble, positions = await receive(reader)
         if self.trouble:
             return

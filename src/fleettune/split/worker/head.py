@@ -75,7 +75,7 @@ class FixedVersion:
 class Head:
     def __init__(self, engine: Engine, tasks: asyncio.TaskGroup) -> None:
         self._engine, self._tasks, self._boot = engine, tasks, secrets.randbits(63)
-        self._engines, self._longest_head_row = Engines(engine, tasks), longest_row(engine.base.head)
+        self._engines, self._longest_head_row = Engines(engine, tasks, engine.setup.gpu), longest_row(engine.base.head)
         self._layers = engine.base.config.layers
         self._blocks = SumBlocks(self._engines, self._layers - engine.setup.cut, engine.optimizer.layer_floats)
         self._replicas: dict[str, ReplicaHere] = defaultdict(lambda: ReplicaHere(engine, self._engines, self._new_sum))
@@ -146,7 +146,7 @@ class Head:
             return (await self._engines.submit(None, 1, Engine.predict, await version.prepared, hidden_TD, layout))[1]
 
     async def mark(self, weights: str, questions: list[Question], end_ids: Collection[int]) -> list[Mark]:
-        number, submit = new_number(), self._engines.submit
+        number, submit = new_number(), self._engines.cores.submit
         with self._using(weights) as version:
             given = number, version.stored, version.rank, questions, end_ids
             process, _ = await submit(None, MARKING_RANK, Engine.begin_marking, *given)
@@ -158,7 +158,7 @@ class Head:
                         return marks
             finally:
                 process.claims -= 1
-                self._engines.forget(process, number=number)
+                self._engines.cores.forget(process, number=number)
 
     async def _hear(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """A call goes on if its caller dies, since another split server may repeat it."""

@@ -187,9 +187,8 @@ class ReplicaHere:
             """A lost engine may have half changed that layer's optimizer, which then begins again."""
             for _ in range(MOST_TRIES):
                 try:
-                    return (await self._engines.submit(None, -1, Engine.step, weights, stepping, gradient, order.move))[
-                        1
-                    ]
+                    job = self._engines.cores.submit(None, -1, Engine.step, weights, stepping, gradient, order.move)
+                    return (await job)[1]
                 except EngineLost:
                     await self._engines.run(Engine.reset, shard, gradient.layer)
             raise EngineLost
