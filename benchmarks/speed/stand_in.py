@@ -56,6 +56,9 @@ class StandIn(GpuHalf):
     def refresh(self) -> None:
         self._prepared_LP.copy()
 
+    def write_sum(self) -> None:
+        self._sum[:] = self._noise
+
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
         time.sleep(self._gpu_s(layout) / 2)
         zeros_AD = np.zeros((layout.answer_positions, self.width), np.float32)
@@ -91,7 +94,7 @@ class StandIn(GpuHalf):
         ready_at = time.monotonic() + self._gpu_s(whole) / (2 if has_graph else 1)
         self._narrow.backward(issued, [np.ones((2, self._narrow.width), np.float32)], [1.0])
         time.sleep(max(0.0, ready_at - time.monotonic()))
-        self._sum[:], wanted = self._noise, any(each.with_loss for each in passes)
+        wanted = any(each.with_loss for each in passes)
         blocks = self._download(whole.positions * wanted, passes[0].codec)
         return [
             None if gradient is None else blocks.bytes_of(rows) if each.with_loss else b""

@@ -130,6 +130,9 @@ class ServerHalf:
         """
         self._sum, self._adding = total, None
 
+    def write_sum(self) -> None:
+        """Brings the sum's memory up to date. Only a GPU needs this, since it adds in memory of its own."""
+
     def plain(self, total: Floats) -> Floats:
         """Turns whole layers of a sum, or of several added up, into the weights' own layout. It may work in place."""
         return self._run.rotate_back(total)

@@ -93,8 +93,10 @@ class GpuHalf(PlainHalf):
 
     def begin_sum(self, total: Floats) -> None:
         super().begin_sum(total)
-        total.fill(0)
         self._sum_LN = None
+
+    def write_sum(self) -> None:
+        torch.from_numpy(self._sum).copy_(torch.zeros(()) if self._sum_LN is None else self._sum_LN.flatten())
 
     def take_sum(self) -> Floats | None:
         taken, self._sum_LN = self._sum_LN, None
@@ -153,8 +155,6 @@ class GpuHalf(PlainHalf):
                 own = _in_parts_that_fit(partial(self._backward, product, gradients, weights), range(len(given)))
                 for index, gradient, reply in zip(product.indices, given, own, strict=True):
                     replies[index] = None if gradient is None else reply
-        if self._sum is not None and self._sum_LN is not None:
-            torch.from_numpy(self._sum).copy_(self._sum_LN.flatten())
         return replies
 
     def _backward(

@@ -159,6 +159,9 @@ class Engine:
             half.begin_sum(self.memory[new_sum].ravel())
         return half.backward(activations, gradients, weights)
 
+    def write_sum(self, weights: Block) -> None:
+        self._halves[weights][0].write_sum()
+
     def predict(self, weights: Weights, hidden_TD: Floats, layout: Layout) -> Prediction:
         return self._half(weights).predict(hidden_TD, layout)
 

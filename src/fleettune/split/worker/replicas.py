@@ -158,7 +158,7 @@ class ReplicaHere:
         """A worker that had no part in the step adds nothing of its own."""
         _require(lane.weights is not None and (lane.sum is None or lane.sum.id <= order.sum))
         assert lane.weights
-        sums = lane.sum.seal({*order.callees[0].passes}) if lane.sum and lane.sum.id == order.sum else []
+        sums = await lane.sum.collect({*order.callees[0].passes}) if lane.sum and lane.sum.id == order.sum else []
         outcome = Outcome(
             summed=[leg for each in sums for leg, _ in each.passes],
             has_gradient=any(each.has_gradient for each in sums),

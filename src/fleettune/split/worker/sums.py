@@ -67,6 +67,8 @@ class EngineSum:
     unfinished: int = 0
     """The backward jobs that have not answered. If their engine is lost, they never do."""
     has_gradient: bool = False
+    is_on_gpu: bool = False
+    """Whether it has yet to be written to its block."""
 
 
 class SumBlocks:
@@ -157,6 +159,16 @@ class OpenSum:
                 trip.give_up()
         return [each for each in self.sealed if each.passes.issubset(heard)]
 
+    async def collect(self, heard: Collection[PassKey]) -> list[EngineSum]:
+        """As `seal`, with every sum in its block. One that is lost with its GPU's engine is left out."""
+        wanted, submit = self.seal(heard), self.engines.submit
+        unwritten = {process: own for process, own in self._sums.items() if own.is_on_gpu and own in wanted}
+        for process, job in [(each, submit(each, -1, Engine.write_sum, self.weights.block)) for each in unwritten]:
+            with suppress(EngineLost):
+                await job
+                unwritten[process].is_on_gpu = False
+        return [own for own in wanted if not own.is_on_gpu]
+
     def release(self) -> None:
         self.seal(())
         self.sealed = []
@@ -210,7 +222,7 @@ class OpenSum:
     async def _backward(self, process: Process, number: int, group: list[Trip]) -> None:
         """A pass of weight zero adds nothing, so the owner need not name it."""
         new = None if process in self._sums else self.blocks.take(process)
-        own = self._sums[process] = EngineSum(new) if new else self._sums[process]
+        own = self._sums[process] = EngineSum(new, is_on_gpu=self.engines.on_gpus) if new else self._sums[process]
         gradients, weights = [trip.gradient.result() for trip in group], [trip.weight for trip in group]
         own.unfinished += 1
         _, results = await self.engines.submit(process, 1 + self.lane, Engine.backward, number, gradients, weights, new)
