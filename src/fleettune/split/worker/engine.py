@@ -4,9 +4,11 @@ import gc
 import os
 import socket
 import time
+import traceback
 from collections.abc import Callable, Collection, Sequence
-from concurrent.futures import wait
+from concurrent.futures import Future
 from functools import cache, partial
+from threading import Thread
 from typing import NamedTuple, NoReturn
 
 import msgspec
@@ -80,6 +82,17 @@ class Gradient(NamedTuple):
     encoded: Sequence[bytes]
 
 
+def _answer(head: socket.socket, job: Future[object]) -> None:
+    """Replies are matched to jobs by their order, so none may follow one that could not be sent."""
+    try:
+        head.sendall(b"".join(framed((error, None) if (error := job.exception()) else (None, job.result()))))
+    except ConnectionError:
+        os._exit(os.EX_OK)
+    except Exception:
+        traceback.print_exc()
+        os._exit(os.EX_SOFTWARE)
+
+
 class Engine:
     """The head makes one, and each fork of it serves. Its other public methods are the jobs."""
 
@@ -101,16 +114,15 @@ class Engine:
             warm_up(self._like(self.usual))
 
     def serve(self, head: socket.socket) -> NoReturn:
-        """Hangs up if a job is stuck, as on a GPU or a disk that no longer answers. The head then ends it."""
-        jobs, thread = head.makefile("rb"), WatchedThreads(1, partial(np.seterr, all="ignore"))
+        """Does jobs in their order, while it reads the next and answers the last."""
+        jobs, doing, answering = (
+            head.makefile("rb"),
+            WatchedThreads(1, partial(np.seterr, all="ignore")),
+            WatchedThreads(1),
+        )
+        Thread(target=self._watch, args=(head, doing, answering)).start()
         while job := read(jobs):
-            outcome = thread.submit(job[0], self, *job[1])
-            while not wait([outcome], LOOK_EVERY_S).done:
-                if thread.stuck_s(LOOK_EVERY_S, self._has_gpu, self.setup.longest_piece_s):
-                    head.shutdown(socket.SHUT_RDWR)
-            head.sendall(
-                b"".join(framed((error, None) if (error := outcome.exception()) else (None, outcome.result())))
-            )
+            doing.submit(job[0], self, *job[1]).add_done_callback(partial(answering.submit, _answer, head))
         os._exit(os.EX_OK)
 
     def begin(self, takes_gpu: bool) -> int:
@@ -222,6 +234,12 @@ class Engine:
         except StopIteration as end:
             return end.value
         return None
+
+    def _watch(self, head: socket.socket, *threads: WatchedThreads) -> None:
+        """Hangs up if a job is stuck, as on a GPU or a disk that no longer answers. The head then ends it."""
+        while not any(each.stuck_s(LOOK_EVERY_S, self._has_gpu, self.setup.longest_piece_s) for each in threads):
+            time.sleep(LOOK_EVERY_S)
+        head.shutdown(socket.SHUT_RDWR)
 
     def _half(self, weights: Weights) -> ServerHalf:
         block = weights.block

@@ -1,4 +1,4 @@
-"""The head's engines: it forks them, gives each a job at a time, and replaces any that dies, stops or sticks."""
+"""The head's engines: it forks them, gives them jobs, and replaces any that dies, stops or sticks."""
 
 import asyncio
 import itertools
@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -28,6 +29,8 @@ RANK_S = 5.0
 """A job goes before those of a rank lower that come this much later, so that none waits for ever."""
 REPLACING_S = 0.5
 MOST_TRIES = 3
+GPU_DEPTH = 3
+"""A GPU's engine has so many jobs at a time: one on its way there, one being issued, and one being answered."""
 CORES_A_GPU = 4
 """The engines beside each GPU's, which keep the optimizer and marking off it."""
 
@@ -55,8 +58,9 @@ class Process:
     writer: asyncio.StreamWriter
     jobs: list[Job] = field(default_factory=list)
     """A heap of those that only it can do."""
-    running: Job | None = None
+    running: deque[Job] = field(default_factory=deque)
     since: float = 0.0
+    """When it began the first of those."""
     took_s: float = 0.0
     """Its last job's time."""
     claims: int = 0
@@ -73,7 +77,7 @@ class Engines:
         self.group_positions = 1
         self.trouble: UserError | None = None
         """Why the last engine to try could not begin."""
-        self._engine, self._tasks = engine, tasks
+        self._engine, self._tasks, self._depth = engine, tasks, GPU_DEPTH if on_gpus else 1
         self._keepers: list[asyncio.Task[NoReturn]] = []
         self._jobs: list[Job] = []
         self._order = itertools.count()
@@ -106,8 +110,8 @@ class Engines:
             queued.result.set_exception(EngineLost())
             return queued.result
         heappush(on.jobs if on else self._jobs, queued)
-        idle = (each for each in ([on] if on else self.ready) if not each.running)
-        if process := min(idle, key=lambda each: each.claims, default=None):
+        idle = (each for each in ([on] if on else self.ready) if len(each.running) < self._depth)
+        if process := min(idle, key=lambda each: (len(each.running), each.claims), default=None):
             self._feed(process)
         return queued.result
 
@@ -137,10 +141,11 @@ class Engines:
 
     def _feed(self, process: Process) -> None:
         queues = [process.jobs, self._jobs] if process in self.ready else [process.jobs]
-        while not process.running and any(queues):
+        while len(process.running) < self._depth and any(queues):
             job = heappop(min(filter(None, queues), key=lambda queue: queue[0]))
             if not job.result.cancelled():
-                process.running, process.since = job, time.monotonic()
+                process.since = process.since if process.running else time.monotonic()
+                process.running.append(job)
                 if not process.writer.is_closing():
                     process.writer.writelines(framed(job.call))
 
@@ -169,7 +174,8 @@ class Engines:
         while True:
             self._feed(process)
             error, result = await receive(reader)
-            job, process.running, process.took_s = process.running, None, time.monotonic() - process.since
+            job, process.took_s = process.running.popleft(), time.monotonic() - process.since
+            process.since += process.took_s
             self._finished_s += process.took_s / len(self._keepers)
             if job and not job.result.cancelled():
                 job.result.set_exception(error) if error else job.result.set_result((process, result))
@@ -178,7 +184,7 @@ class Engines:
         os.kill(process.pid, signal.SIGKILL)
         process.writer.close()
         process.is_gone, self.ready = True, [each for each in self.ready if each is not process]
-        for job in filter(None, [process.running, *process.jobs]):
+        for job in [*process.running, *process.jobs]:
             if not job.result.done():
                 job.result.set_exception(EngineLost())
 
