@@ -333,3 +333,4 @@ The rest were found while those were mended, or were known limits. What is open 
 | 410 | [A late thief drew out the rehearsal until it overfitted](410-a-late-thief-drew-out-the-rehearsal.md) | mended |
 | 411 | [A night with an emulated thief failed its audit](411-a-thiefs-night-failed-its-audit.md) | mended |
 | 412 | [Latecomers use up the reserve, though other devices could rehearse](412-latecomers-use-up-the-reserve.md) | open |
+| 481 | [A GPU's engine had 15 s to begin, and calls waited for it](481-a-gpu-that-was-beginning.md) | mended |

@@ -1,10 +1,12 @@
-"""With this folder on its path, a worker takes PyTorch's CPU device for a GPU.
+"""With this folder on its path, a worker takes PyTorch's CPU device for a GPU, and computes there in float32.
 
-Memory runs out in the head for as long as the file NO_MEMORY exists.
+Memory runs out in the head for as long as the file NO_MEMORY exists. `Mishaps` befall it as they do any worker.
 """
 
 import os
+import runpy
 import sys
+from functools import partialmethod
 from pathlib import Path
 
 
@@ -12,6 +14,7 @@ def claim_cpu():
     import torch
 
     from fleettune.model.gpu.engine import Gpu
+    from fleettune.model.gpu.half import GpuHalf
 
     def predict(gpu, hidden_AD, sound=Gpu.predict):
         if Path(os.environ.get("NO_MEMORY", "")).is_file():
@@ -19,10 +22,15 @@ def claim_cpu():
         return sound(gpu, hidden_AD)
 
     Gpu.predict, Gpu.spare_bytes = predict, lambda _: 1 << 30
+    Gpu.__init__ = partialmethod(Gpu.__init__, dtype=torch.float32)
+    for method in "forward", "backward", "predict", "write_sum":
+        befall(method, GpuHalf, method)
+    befall("beginning", Gpu, "spare_bytes")
     return "cpu"
 
 
 if "fleettune.split.worker" in sys.orig_argv:
     import fleettune.split.worker.engine
 
+    befall = runpy.run_path(Path(__file__).parents[1] / "mishaps/sitecustomize.py")["befall"]
     fleettune.split.worker.engine.claim_gpu = claim_cpu

@@ -33,6 +33,8 @@ from fleettune.split.worker.memory import Block, SharedMemory
 from fleettune.threads import WatchedThreads
 
 LOOK_EVERY_S = 0.5
+GPU_BEGIN_S = 900.0
+"""How long loading and compiling may take, before they are watched as any job is."""
 
 
 class Setup(msgspec.Struct, frozen=True):
@@ -104,7 +106,7 @@ class Engine:
         )
         self._new_half: Callable[[Adapter, int, bool], ServerHalf]
         self._new_half, self._has_gpu = partial(PlainHalf if setup.gpu else ServerHalf, self.base), False
-        self._room_bytes = setup.graphs_bytes or 0
+        self._room_bytes, self._unwatched_until = setup.graphs_bytes or 0, 0.0
         self._like = cache(lambda form: self._new_half(blank_adapter(config, form.rank), form.cut, form.exact))
         self._halves: dict[Block, tuple[ServerHalf, int]] = {}
         self._graphs: dict[int, tuple[ServerHalf, Activations, int]] = {}
@@ -127,9 +129,8 @@ class Engine:
 
     def begin(self, takes_gpu: bool) -> int:
         """Takes a GPU if it is to have one. Returns the most positions that one product should have."""
-        self._has_gpu = takes_gpu
         if takes_gpu:
-            device = claim_gpu()
+            self._has_gpu, self._unwatched_until, device = True, time.monotonic() + GPU_BEGIN_S, claim_gpu()
             try:
                 from fleettune.model.gpu.engine import Gpu
                 from fleettune.model.gpu.half import GpuHalf
@@ -140,6 +141,7 @@ class Engine:
             gc.freeze()  # or each full collection would walk all of PyTorch
             self._new_half, self._room_bytes = partial(GpuHalf, gpu), self._room_bytes or gpu.spare_bytes()
             warm_up(self._like(self.usual))
+            self._unwatched_until = 0.0
         return self._like(self.usual).group_positions
 
     def forget(self, blocks: Sequence[Block], number: int = 0) -> None:
@@ -237,7 +239,9 @@ class Engine:
 
     def _watch(self, head: socket.socket, *threads: WatchedThreads) -> None:
         """Hangs up if a job is stuck, as on a GPU or a disk that no longer answers. The head then ends it."""
-        while not any(each.stuck_s(LOOK_EVERY_S, self._has_gpu, self.setup.longest_piece_s) for each in threads):
+        while time.monotonic() < self._unwatched_until or not any(
+            each.stuck_s(LOOK_EVERY_S, self._has_gpu, self.setup.longest_piece_s) for each in threads
+        ):
             time.sleep(LOOK_EVERY_S)
         head.shutdown(socket.SHUT_RDWR)
 

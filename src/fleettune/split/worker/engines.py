@@ -106,7 +106,7 @@ class Engines:
     ) -> asyncio.Future[tuple[Process, T]]:
         """Queues a job for that engine, or for any. The result names the one that did it, or is `EngineLost`."""
         queued = Job(time.monotonic() + rank * RANK_S, next(self._order), (job, given), asyncio.Future())
-        if on and on.is_gone:
+        if on.is_gone if on else self.on_gpus and not self.ready:
             queued.result.set_exception(EngineLost())
             return queued.result
         heappush(on.jobs if on else self._jobs, queued)
@@ -183,7 +183,10 @@ class Engines:
     def _end(self, process: Process) -> None:
         os.kill(process.pid, signal.SIGKILL)
         process.writer.close()
+        is_long_without = self.on_gpus or process not in self.ready  # a GPU's engine takes a minute to begin
         process.is_gone, self.ready = True, [each for each in self.ready if each is not process]
+        if is_long_without and not self.ready:
+            process.jobs, self._jobs = process.jobs + self._jobs, []
         for job in [*process.running, *process.jobs]:
             if not job.result.done():
                 job.result.set_exception(EngineLost())
