@@ -3,13 +3,16 @@
 The host's own work is done at full size: joining and slicing the wire's bytes, packing, the weights and the sum, and a
 copy of all that would cross the bus. The issuing is the real `GpuHalf`'s, on a model of as many layers that
 is as narrow as can be. Its arithmetic takes the place of the kernels' launches. The GPU's time is a sleep.
+
+With STAND_IN_OVERLAPS set, it stands for an engine that issues its next job while the GPU does the last.
 """
 
 import os
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import torch
@@ -24,11 +27,20 @@ from fleettune.model.footprint import server_flops
 from fleettune.model.gpu.codec import Blocks
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
-from fleettune.model.gpu.packing import Packing
 from fleettune.model.prediction import EncodedPrediction, Prediction
 from fleettune.model.server_half import Pass, with_rows
 
 NARROW = {"hidden_size": 64, "intermediate_size": 64, "num_attention_heads": 2, "num_key_value_heads": 1}
+
+
+class _Later:
+    """Pickles as the list that it then makes."""
+
+    def __init__(self, make: Callable[[], list]) -> None:
+        self._make = make
+
+    def __reduce__(self) -> tuple:
+        return list, (self._make(),)
 
 
 class SleepingGpu(Gpu):
@@ -36,6 +48,7 @@ class SleepingGpu(Gpu):
 
     def __init__(self, base: BaseModel, device: str) -> None:
         self.base, self.config, self.device, self.dtype = base, base.config, torch.device(device), torch.bfloat16
+        self.free_bytes, self._free_at = self.spare_bytes() / 0.8, 0.0
         settings = CONFIG | NARROW | {"num_hidden_layers": base.config.layers, "vocab_size": 64, "eos_token_id": 0}
         with tempfile.TemporaryDirectory() as folder:
             narrow = BaseModel(write_weights(Path(folder), settings))
@@ -44,6 +57,19 @@ class SleepingGpu(Gpu):
     def spare_bytes(self) -> int:
         return int(float(os.environ.get("STAND_IN_GB", 115)) * 1e9)
 
+    def busy_for(self, seconds: float) -> Callable[[Callable[[], list]], Any]:
+        """Queues so much work. Returns a decorator, which makes the replies once that is done."""
+        ready_at = self._free_at = max(time.monotonic(), self._free_at) + seconds
+
+        def then(make: Callable[[], list]) -> Any:
+            def wait_and_make() -> list:
+                time.sleep(max(0.0, ready_at - time.monotonic()))
+                return make()
+
+            return _Later(wait_and_make) if os.environ.get("STAND_IN_OVERLAPS") else wait_and_make()
+
+        return then
+
 
 class StandIn(GpuHalf):
     """Every prediction is the same, and so is every sum."""
@@ -51,7 +77,7 @@ class StandIn(GpuHalf):
     def __init__(self, gpu: SleepingGpu, version: Adapter, cut: int, exact: bool) -> None:
         super().__init__(gpu, version, cut, exact)
         self._narrow, self._gpu_flops_per_s = gpu.narrow, float(os.environ.get("STAND_IN_TFLOPS", "inf")) * 1e12
-        self._noise = np.random.default_rng(0).standard_normal(self._weights_LN.numel(), np.float32)
+        self._noise = np.random.default_rng(0).standard_normal(len(self._layers) * self.prepared_floats, np.float32)
 
     def refresh(self) -> None:
         self._prepared_LP.copy()
@@ -68,19 +94,23 @@ class StandIn(GpuHalf):
         codec, whole = passes[0].codec, Layout.joined([each.layout for each in passes])
         columns = [decode(each.columns, (2, self.width), Codec.HALF) for each in passes if each.columns]
         blocks = Blocks.join([each.hidden for each in passes], self.width, codec)
-        for uploaded in *blocks, *columns, *Packing.of([each.layout for each in passes]):
+        for uploaded in *blocks, *columns:
             uploaded.copy()
-        ready_at = time.monotonic() + self._gpu_s(whole) / 2
+        when_done = self._gpu.busy_for(self._gpu_s(whole) / 2)
         small = Pass(Layout((8,), (2,)), bytes(encoded_size((8, self._narrow.width), codec)), b"", codec, True)
         _, issued = self._narrow.forward([small], keep_graph)
-        time.sleep(max(0.0, ready_at - time.monotonic()))
-        coarse, fine, hidden = (self._download(whole.answer_positions, x) for x in (Codec.INT8, Codec.INT4, Codec.INT4))
-        replies = []
-        for each, _, rows in with_rows(passes):
-            for_loss = (
-                (hidden.bytes_of(rows), bytes(4 * each.layout.answer_positions)) if each.with_loss else (b"", b"")
-            )
-            replies.append(EncodedPrediction(coarse.bytes_of(rows) + fine.bytes_of(rows), *for_loss))
+
+        @when_done
+        def replies() -> list[EncodedPrediction]:
+            coarse, fine = (self._download(whole.answer_positions, x) for x in (Codec.INT8, Codec.INT4))
+            return [
+                EncodedPrediction(
+                    coarse.bytes_of(rows) + fine.bytes_of(rows),
+                    *((fine.bytes_of(rows), bytes(4 * each.layout.answer_positions)) if each.with_loss else (b"", b"")),
+                )
+                for each, _, rows in with_rows(passes)
+            ]
+
         return replies, (passes, whole, issued, keep_graph)
 
     def backward(
@@ -91,15 +121,18 @@ class StandIn(GpuHalf):
         for (_, _, answers), gradient in zip(with_rows(passes), gradients, strict=True):
             gradient_AD[answers] = 0 if gradient is None else gradient
         gradient_AD.copy()
-        ready_at = time.monotonic() + self._gpu_s(whole) / (2 if has_graph else 1)
+        when_done = self._gpu.busy_for(self._gpu_s(whole) / (2 if has_graph else 1))
         self._narrow.backward(issued, [np.ones((2, self._narrow.width), np.float32)], [1.0])
-        time.sleep(max(0.0, ready_at - time.monotonic()))
-        wanted = any(each.with_loss for each in passes)
-        blocks = self._download(whole.positions * wanted, passes[0].codec)
-        return [
-            None if gradient is None else blocks.bytes_of(rows) if each.with_loss else b""
-            for (each, rows, _), gradient in zip(with_rows(passes), gradients, strict=True)
-        ]
+
+        @when_done
+        def replies() -> list[bytes | None]:
+            blocks = self._download(whole.positions * any(each.with_loss for each in passes), passes[0].codec)
+            return [
+                None if gradient is None else blocks.bytes_of(rows) if each.with_loss else b""
+                for (each, rows, _), gradient in zip(with_rows(passes), gradients, strict=True)
+            ]
+
+        return replies
 
     def _gpu_s(self, layout: Layout) -> float:
         flops = server_flops(self._gpu.config, self._cut, self._rank, layout.answer_positions / layout.positions)
