@@ -109,7 +109,9 @@ class Scheduler:
             share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
         else:
             share = legs.device_share(device, waiting.cluster, here, allowance, is_in_last_part=company.is_in_last_part)
-            examples = legs.leg_examples(left, size, cores, is_first=not pull, epochs=epochs)
+            examples = legs.leg_examples(
+                left, size, cores, is_first=not pull, epochs=epochs, others_wait=bool(self._queue.devices)
+            )
         if not share.most_examples:
             return waiting.answer(ASK_AGAIN)
         most_rehearsals = rehearsers, max(1, slots_for_rehearsal(server.slots))
