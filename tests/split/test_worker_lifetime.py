@@ -19,6 +19,15 @@ def named_shared_memory(process: psutil.Process) -> list[str]:
     return [path for path in shared if not path.startswith(("/memfd:", "/dev/zero", "anon_inode:"))]
 
 
+async def test_a_paused_worker_is_replaced_and_its_split_servers_go_on(tmp_path):
+    async with running_rig(tmp_path, {"split": 2}) as rig:
+        await rig.until(lambda: len(worker_under(rig)) == 3)
+        head, servers = worker_under(rig)[0], [psutil.Process(each.child.pid) for each in rig.servers.values()]
+        head.suspend()
+        await rig.until(lambda: not is_alive(head) and len(worker_under(rig)) == 3, 60)
+        assert all(map(is_alive, servers))
+
+
 @pytest.mark.parametrize("ending", ["stopped", "killed"])
 async def test_no_process_or_shared_memory_of_a_worker_outlives_its_split_servers(tmp_path, ending):
     async with running_rig(tmp_path, {"split": 2}) as rig:

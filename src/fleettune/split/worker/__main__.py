@@ -16,6 +16,7 @@ from fleettune.split.worker.head import Head
 
 
 async def work(setup: Setup, listener: socket.socket) -> None:
+    listener.listen(socket.SOMAXCONN)
     engine = Engine(setup)
     gc.freeze()  # or collections in the forks would copy every page of objects
     return_freed_memory()

@@ -85,10 +85,10 @@ class Head:
         self._callers = 0
 
     async def serve(self, listener: socket.socket) -> None:
-        """Returns once no split server is left."""
+        """Returns once no split server is left, or if none comes."""
         with closing(await asyncio.start_unix_server(self._hear, sock=listener, limit=BUFFER_BYTES)):
-            await asyncio.sleep(TIDY_S)
-            while self._callers:
+            give_up_at = time.monotonic() + KEEP_S
+            while self._callers or not (self._cores or time.monotonic() > give_up_at):
                 self._tidy(time.monotonic())
                 await asyncio.sleep(TIDY_S)
 

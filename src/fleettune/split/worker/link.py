@@ -37,6 +37,7 @@ class WorkerLink:
         """Of the code too, so that servers which restart on a new release get a new worker."""
         self._writer: asyncio.StreamWriter | None = None
         self._calls: dict[int, asyncio.Future[Any]] = {}
+        self._started: psutil.Popen | None = None
         self._numbers = itertools.count()
 
     async def call(self, method: Callable[Concatenate[Head, P], Awaitable[T]], *given: P.args, **_: P.kwargs) -> T:
@@ -89,14 +90,18 @@ class WorkerLink:
             worker.kill()
 
     def _start_if_there_is_none(self) -> None:
-        """Only one server can bind the socket. The worker inherits it, so the name is free as soon as that ends."""
+        """Only one server can bind the socket. The worker inherits it, so the name is free as soon as that ends.
+
+        The worker itself listens, since callers are given the id of the process that did.
+        """
+        if self._started and self._started.poll() is None and self._started.status() == psutil.STATUS_STOPPED:
+            self._started.kill()
         with socket.socket(socket.AF_UNIX) as listener:
             try:
                 listener.bind(self._address)
             except OSError:
                 return
-            listener.listen(socket.SOMAXCONN)
-            self._started = subprocess.Popen(
+            self._started = psutil.Popen(
                 [sys.executable, "-m", __package__, self._setup, str(listener.fileno())],
                 env=os.environ | {"FLEETTUNE_MACHINE": self._context.machine, "OPENBLAS_NUM_THREADS": "1"},
                 stdin=subprocess.DEVNULL,
