@@ -72,15 +72,22 @@ async def test_servers_get_as_many_legs_as_they_want_and_the_most_urgent_go_firs
     for each in (devices := [waiting(f"d{index}", index) for index in range(CAPACITY + 1)]):
         queue.enter(each)
     assert [each.name for each in devices if each.reply.done()] == ["d0"]
-    placed = list(place([waiting("new", cluster=None), *queue.in_order], Counter(s0=3, s1=1), servers=3))
+    placed = list(
+        place([waiting("new", cluster=None), *queue.in_order], Counter(s0=3, s1=1), {"s0": 1, "s1": 1, "s2": 1})
+    )
     assert [each for each, _ in placed] == devices[:-5:-1]
     assert Counter(name for _, name in placed) == {"s0": 3, "s1": 1}
 
 
 async def test_a_device_is_kept_from_the_server_that_failed_it_unless_there_is_no_other():
     devices = [waiting("hurt", avoid="s0"), waiting("other")]
-    assert [each.name for each, _ in place(devices, Counter(s0=1), servers=2)] == ["other"]
-    assert [each.name for each, _ in place(devices, Counter(s0=1), servers=1)] == ["hurt"]
+    assert [each.name for each, _ in place(devices, Counter(s0=1), {"s0": 1, "s1": 1})] == ["other"]
+    assert [each.name for each, _ in place(devices, Counter(s0=1), {"s0": 1})] == ["hurt"]
+
+
+async def test_a_device_is_kept_from_the_whole_machine_that_failed_it():
+    placed = place([waiting("hurt", avoid="s0")], Counter(s0=9, s1=8, s2=1), {"s0": 1, "s1": 1, "s2": 2})
+    assert [server for _, server in placed] == ["s2"]
 
 
 def test_updates_go_to_the_owner_unless_most_aggregators_own_nothing():
@@ -130,9 +137,9 @@ def test_devices_that_take_their_first_tickets_and_never_come_leave_a_place_for_
 
 def test_devices_that_claim_the_most_and_never_come_do_not_each_take_a_turn_at_a_servers_one_place():
     queue = [Mock(is_honest=place_in_queue >= 21) for place_in_queue in range(61)]
-    drawn = [device for _ in range(100) for device, _ in place(queue, Counter(s0=1), 1, unreached=["s0"])]
+    drawn = [device for _ in range(100) for device, _ in place(queue, Counter(s0=1), {"s0": 1}, unreached=["s0"])]
     assert len(drawn) == 100 and any(device.is_honest for device in drawn)
-    assert [device for device, _ in place(queue, Counter(s0=1), 1)] == queue[:1]
+    assert [device for device, _ in place(queue, Counter(s0=1), {"s0": 1})] == queue[:1]
 
 
 def test_like_legs_end_together_leave_no_scraps_and_lengthen_with_the_servers():

@@ -84,6 +84,7 @@ class _Connection:
                 self.pieces_heard += 1
 
         reading, heard, silent_beats = asyncio.create_task(read()), self.pieces_heard, 0
+        reading.add_done_callback(lambda task: task.cancelled() or task.exception())  # it may fail as this is cancelled
         self.calls += 1
         try:
             while not (await asyncio.wait([reading], timeout=BEAT_S))[0]:

@@ -5,7 +5,7 @@ import random
 import time
 from bisect import insort
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import NoReturn
 
@@ -33,22 +33,25 @@ ASK_AGAIN = pb.CheckInReply(call_again_s=0.05)
 
 
 def place(
-    waiting: Sequence[WaitingDevice], room: Counter[str], servers: int, unreached: Collection[str] = ()
+    waiting: Sequence[WaitingDevice], room: Counter[str], workers: Mapping[str, int], unreached: Collection[str] = ()
 ) -> Iterator[tuple[WaitingDevice, str]]:
-    """Each device, in order, goes to the server with the most room, unless its last leg failed there and there is
-    another.
+    """Each device, in order, goes to the server with the most room. `workers` has each server's.
+
+    One whose last leg failed is kept from that worker if there is another, and else from that server likewise.
 
     Where nobody has been arriving, devices are drawn by lot: those that claim the most may be the ones that never come.
     """
     if room and all(name in unreached for name in room):
         waiting = random.sample(waiting, len(waiting))
     roomiest_last = sorted((free, random.random(), name) for name, free in room.items() if free > 0)
+    homes: Mapping[str, object] = workers if len({*workers.values()}) > 1 else {name: name for name in workers}
     for device in waiting:
         if not roomiest_last:
             return
-        choice = 2 if servers > 1 and roomiest_last[-1][2] == device.request.avoid else 1
-        if device.cluster and choice <= len(roomiest_last):
-            free, lot, name = roomiest_last.pop(-choice)
+        failed = device.request.avoid
+        others = (at for at in reversed(range(len(roomiest_last))) if homes[roomiest_last[at][2]] != homes.get(failed))
+        if device.cluster and (at := next(others, None) if len(workers) > 1 else -1) is not None:
+            free, lot, name = roomiest_last.pop(at)
             if free > 1:
                 insort(roomiest_last, (free - 1, lot, name))
             yield device, name
@@ -73,7 +76,8 @@ class Scheduler:
                     waiting.answer(pb.CheckInReply(finished="the round has closed") if is_over else ASK_AGAIN)
             servers = {server.name: server for server in self._view.fit_servers()}
             room = self.vacancies.count(state, list(servers.values()), now)
-            placements = list(place(self._queue.in_order, room, len(servers), self.vacancies.unreached))
+            workers = {name: server.worker for name, server in servers.items()}
+            placements = list(place(self._queue.in_order, room, workers, self.vacancies.unreached))
             for waiting, _ in placements:
                 self._queue.leave(waiting)
             resting = asyncio.sleep(max(EVERY_S, 30 * (time.perf_counter() - started)))
