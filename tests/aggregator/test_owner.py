@@ -234,6 +234,18 @@ async def test_an_update_that_no_step_follows_moves_the_devices_layers_by_its_ow
     assert np.std(flatten(draft.merge.version) - before) > 0.05 * rate * 48 * 4
 
 
+@pytest.mark.parametrize("is_new_owner", [False, True], ids=["a lost holder", "a lost owner"])
+async def test_an_update_that_outlives_a_replica_is_merged_as_soon_as_the_next_begins(monkeypatch, is_new_owner):
+    monkeypatch.setattr(owner, "time", Mock(monotonic=lambda: 0.0))
+    draft = await (keeper := (bench := Bench()).new_owner())._load()
+    await bench.train(draft, 3)
+    assert await keeper._publish(draft, await draft.stepper.snapshot())
+    bench.script.write(bench.script.update(*bench.state.legs.values(), 48))
+    assert not keeper._is_due(draft, True, await keeper._stack_pending(draft)) and draft.weights
+    draft = await (keeper := bench.new_owner() if is_new_owner else keeper)._load()
+    assert keeper._is_due(draft, True, await keeper._stack_pending(draft))
+
+
 async def test_a_backlog_of_updates_holds_up_neither_versions_nor_intake(monkeypatch):
     bench, clock = Bench(*(names := [f"d{number}" for number in range(2 * MAX_WAITING)])), Mock(now=0.0)
     draft = await (keeper := bench.new_owner())._load()

@@ -71,6 +71,8 @@ class Draft:
     upper_probe: np.ndarray
     """The probe of the parent's layers above the cut."""
     night: saved_replica.Night
+    inherited: set[int]
+    """The updates that were saved before its replica began. They may have waited long already."""
     weights: dict[int, float] = field(default_factory=dict)
     """The weight of each update stacked so far."""
 
@@ -147,7 +149,7 @@ class Owner:
         """The weights always come from the store, so that no step outlives a version that was not published."""
         context, head, state = self._context, self._cluster.head, self._ledger.state
         config, recipe, number = context.base.config, context.recipe, state.number
-        night = saved_replica.Night(self._name, state.round.number)
+        night, inherited = saved_replica.Night(self._name, state.round.number), {*self._cluster.pending}
         version = await read_version(context.store, config, recipe, head)
         version = await asyncio.to_thread(widened, version, config, recipe.version_rank)
         kind = partial(PrivateReplica, deviation=context.guarantee.deviation) if context.guarantee else Replica
@@ -160,7 +162,7 @@ class Owner:
         def prepare() -> Draft:
             stepper = Stepper(state, self._name, number, replica, self._workers)
             upper_probe = probe(of_layers(version, self._upper))
-            return Draft(head.generation, merge, replica, stepper, upper_probe, night)
+            return Draft(head.generation, merge, replica, stepper, upper_probe, night, inherited)
 
         self._cadence.begin(time.monotonic(), replica.parameters.nbytes)  # weights and lead have half as many bits
         return await asyncio.to_thread(prepare)
@@ -172,6 +174,8 @@ class Owner:
             return False
         if not is_training:
             return has_stacked_all or self._cadence.is_overdue(now)
+        if not draft.inherited.isdisjoint(draft.weights):
+            return True
         waiting, steps = stepper.count_waiting(self._waiting), stepper.unstored_steps
         return self._cadence.is_due(now, stepped=stepper.unstored_legs, waiting=waiting, steps=steps)
 
