@@ -169,6 +169,8 @@ async def measure(trial: Trial, servers: list[Member], processes: list[psutil.Pr
             heading = holders.heading()
             step = Step(**heading, sum=heading["number"], window_s=window_s, patience_s=PATIENCE_S)
             total = combined(await tree.gather(step, [callee(*each) for each in enumerate(servers)]))
+            if not total.done:  # the holder could not be reached yet
+                continue
             collected = await holders.collect(0, step.sum, {worker: [(x.leg, step.number) for x in total.passes]})
             if total.unreached or len(collected.legs) != len(total.passes):
                 raise click.ClickException("a step lost passes")

@@ -1,28 +1,24 @@
 """A stand-in for a GPU's server half at Llama 3.2 1B's widths, which costs its host what the real one would.
 
 The host's own work is done at full size: joining and slicing the wire's bytes, packing, the weights and the sum, and a
-copy of all that would cross the bus. The issuing is the real `GpuHalf`'s, on a model of as many layers that
-is as narrow as can be. Its arithmetic takes the place of the kernels' launches. The GPU's time is a sleep.
+copy of all that would cross the bus. The GPU's time is a sleep. Issuing is small PyTorch calls for STAND_IN_ISSUE_MS
+a product, both ways: by default the 20 that the compiled engine takes on a very narrow model (journal/gpu.md).
 
 With STAND_IN_OVERLAPS set, it stands for an engine that issues its next job while the GPU does the last.
 """
 
 import os
-import tempfile
 import time
 from collections.abc import Callable, Sequence
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 import torch
 
-from benchmarks.speed.llama_shape import CONFIG, write_weights
-from fleettune.model.adapter import initial_adapter
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
-from fleettune.model.codec import Codec, decode, encoded_size
+from fleettune.model.codec import Codec, decode
 from fleettune.model.footprint import server_flops
 from fleettune.model.gpu.codec import Blocks
 from fleettune.model.gpu.engine import Gpu
@@ -30,7 +26,11 @@ from fleettune.model.gpu.half import GpuHalf
 from fleettune.model.prediction import EncodedPrediction, Prediction
 from fleettune.model.server_half import Pass, with_rows
 
-NARROW = {"hidden_size": 64, "intermediate_size": 64, "num_attention_heads": 2, "num_key_value_heads": 1}
+
+def _issue(share: float) -> None:
+    until, x = time.thread_time() + share * float(os.environ.get("STAND_IN_ISSUE_MS", 20)) / 1e3, torch.zeros(1)
+    while time.thread_time() < until:
+        x.add_(sum(range(1000)))  # some Python, and then a call that lets go of the interpreter's lock
 
 
 class _Later:
@@ -49,10 +49,6 @@ class SleepingGpu(Gpu):
     def __init__(self, base: BaseModel, device: str) -> None:
         self.base, self.config, self.device, self.dtype = base, base.config, torch.device(device), torch.bfloat16
         self.free_bytes, self._free_at = self.spare_bytes() / 0.8, 0.0
-        settings = CONFIG | NARROW | {"num_hidden_layers": base.config.layers, "vocab_size": 64, "eos_token_id": 0}
-        with tempfile.TemporaryDirectory() as folder:
-            narrow = BaseModel(write_weights(Path(folder), settings))
-            self.narrow = GpuHalf(Gpu(narrow, device, torch.float32), initial_adapter(narrow.config, 4), cut=1)
 
     def spare_bytes(self) -> int:
         return int(float(os.environ.get("STAND_IN_GB", 115)) * 1e9)
@@ -76,7 +72,7 @@ class StandIn(GpuHalf):
 
     def __init__(self, gpu: SleepingGpu, version: Adapter, cut: int, exact: bool) -> None:
         super().__init__(gpu, version, cut, exact)
-        self._narrow, self._gpu_flops_per_s = gpu.narrow, float(os.environ.get("STAND_IN_TFLOPS", "inf")) * 1e12
+        self._gpu_flops_per_s = float(os.environ.get("STAND_IN_TFLOPS", "inf")) * 1e12
         self._noise = np.random.default_rng(0).standard_normal(len(self._layers) * self.prepared_floats, np.float32)
 
     def refresh(self) -> None:
@@ -97,8 +93,7 @@ class StandIn(GpuHalf):
         for uploaded in *blocks, *columns:
             uploaded.copy()
         when_done = self._gpu.busy_for(self._gpu_s(whole) / 2)
-        small = Pass(Layout((8,), (2,)), bytes(encoded_size((8, self._narrow.width), codec)), b"", codec, True)
-        _, issued = self._narrow.forward([small], keep_graph)
+        _issue(0.5)
 
         @when_done
         def replies() -> list[EncodedPrediction]:
@@ -111,18 +106,18 @@ class StandIn(GpuHalf):
                 for each, _, rows in with_rows(passes)
             ]
 
-        return replies, (passes, whole, issued, keep_graph)
+        return replies, (passes, whole, keep_graph)
 
     def backward(
         self, activations: tuple, gradients: Sequence[Floats | None], _: Sequence[float]
     ) -> list[bytes | None]:
-        passes, whole, issued, has_graph = activations
+        passes, whole, has_graph = activations
         gradient_AD = np.zeros((whole.answer_positions, self.width), np.float32)
         for (_, _, answers), gradient in zip(with_rows(passes), gradients, strict=True):
             gradient_AD[answers] = 0 if gradient is None else gradient
         gradient_AD.copy()
         when_done = self._gpu.busy_for(self._gpu_s(whole) / (2 if has_graph else 1))
-        self._narrow.backward(issued, [np.ones((2, self._narrow.width), np.float32)], [1.0])
+        _issue(0.5 if has_graph else 1.0)
 
         @when_done
         def replies() -> list[bytes | None]:
