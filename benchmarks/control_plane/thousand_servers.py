@@ -17,9 +17,7 @@ import msgspec
 
 from benchmarks.control_plane import made_up_nights
 from benchmarks.control_plane.year import pass_by
-from fleettune.aggregator.holders import Workers
 from fleettune.aggregator.merge import Merge
-from fleettune.aggregator.stepper import Stepper
 from fleettune.coordinator.admission.scheduler import place
 from fleettune.coordinator.admission.vacancies import Vacancies
 from fleettune.coordinator.admission.wait_queue import CAPACITY, WaitingDevice
@@ -28,7 +26,6 @@ from fleettune.ledger.state import State
 from fleettune.ledger.versioning import with_version
 from fleettune.model.adapter import initial_adapter, of_layers
 from fleettune.model.recipe import Recipe
-from fleettune.model.replica import Replica
 from fleettune.store.presence import Member, Roster
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire import steps
@@ -73,9 +70,8 @@ async def measure(servers: int) -> dict[str, float]:
     beats, roster, vacancies = [with_version(msgspec.msgpack.encode(each)) for each in members], Roster(), Vacancies()
     recipe, plan = Recipe(), assignment.plan
     version = initial_adapter(CONFIG, recipe.version_rank)
-    replica = Replica(CONFIG, version, recipe.cut, 0, recipe.rate)
     (tree := AnsweringTree(CONFIG, rank=recipe.version_rank)).members = {each.name: each for each in members}
-    stepper = Stepper(state, CLUSTER, state.number, replica, Workers(roster, tree))
+    stepper = tree.new_stepper(state, CLUSTER, state.number, roster)
     vacancies.count(state, members, state.time + 60)
     waiting = [WaitingDevice(str(each), CLUSTER, plan, 1.0, pb.CheckInRequest()) for each in range(CAPACITY)]
 
@@ -92,11 +88,11 @@ async def measure(servers: int) -> dict[str, float]:
     for _ in range(3):
         with timed("a_step"):
             await stepper._fill_step(lane := stepper._lanes[0])
-            await stepper._take_step(lane, await stepper._collect(lane), replica.plan_step)
+            await stepper._take_step(lane, await stepper._collect(lane), tree.schedule.plan_step)
     with timed("naming_a_versions_legs"):
         snapshot = await stepper.snapshot()
         (publish,) = made_up_nights.versions(
-            state, {CLUSTER: records.ReplicaUpdate(state.number, snapshot.legs, 1, b"")}
+            state, {CLUSTER: records.ReplicaUpdate(state.number, snapshot.update.legs, 1, b"")}
         )
         data = records.encode(records.Envelope(publish, 0, 0.0))
     with timed("replaying_that_record"):

@@ -33,9 +33,9 @@ from fleettune.model.halves import DeviceHalf
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.prediction import decode_mean_row
 from fleettune.model.recipe import Recipe
-from fleettune.model.replica import Replica
 from fleettune.model.server_half import Pass, ServerHalf
 from fleettune.model.tokens import Encoder
+from tests.support.replica import PrivateReplica, Replica
 
 AT_ONCE = 16
 ANSWER_TOKENS = 6
@@ -68,7 +68,7 @@ def simulate(data: Path, model: Path, **given: Any) -> None:
     base, step, marks = BaseModel(model), given["step"], []
     start = base.config, (version := initial_adapter(base.config, given["rank"])), 1, 0, Recipe.rate
     deviation = given["epsilon"] and noise.Guarantee(given["epsilon"]).deviation / given["times"]
-    replica = private_replica.PrivateReplica(*start, deviation=deviation) if deviation else Replica(*start)
+    replica = PrivateReplica(*start, deviation=deviation) if deviation else Replica(*start)
     device, server = DeviceHalf(base, version, 1, 1, False), ServerHalf(base, version, 1, False)
     for _ in range(given["count"]):
         replica.begin_night()

@@ -1,4 +1,4 @@
-"""One cluster's nights without servers or clocks, on the product's own `Replica`, `DeviceHalf` and `Merge`.
+"""One cluster's nights without servers or clocks, on the product's own `Schedule`, `DeviceHalf` and `Merge`.
 
     python -m benchmarks.quality.simulation WORKLOAD TASK [KEY=VALUE ...]
 
@@ -30,6 +30,7 @@ from fleettune.model import adapter, muon, recipe, replica
 from fleettune.model.arrays import Adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.heap import keep_freed_memory
+from tests.support.replica import Replica
 
 FORK = multiprocessing.get_context("fork")
 FITTING = 80
@@ -141,7 +142,7 @@ class Cluster:
         config, cut = self.base.config, self.setup.cut
         if not keeps_replicas:
             arguments = config, self.version, cut, self.tokens, self.recipe.rate
-            self.replicas = [replica.Replica(*arguments) for _ in range(self.setup.replicas)]
+            self.replicas = [Replica(*arguments) for _ in range(self.setup.replicas)]
         for each in self.replicas:
             each.begin_night()
         self.merge = merge.Merge(config, adapter.of_layers(self.version, range(cut)))

@@ -37,7 +37,7 @@ from fleettune.model.base import BaseModel
 from fleettune.model.codec import Codec, encode, encode_activations
 from fleettune.model.heap import MANY_ARENAS, keep_freed_memory
 from fleettune.model.recipe import Recipe
-from fleettune.model.replica import Replica
+from fleettune.model.replica import Schedule
 from fleettune.split.server import SplitServer
 from fleettune.split.settings import Settings
 from fleettune.store.context import Context, running
@@ -52,6 +52,7 @@ from fleettune.wire.seal import Seal
 from fleettune.wire.serving import Limits, serving
 from fleettune.wire.steps import Callee, LegProgress, Step, combined
 from fleettune.wire.tree import Tree, serving_steps
+from tests.support.replica import start_of
 
 WARM_UP_PASSES, PATIENCE_S, START_S = 2, 30, 300
 
@@ -155,8 +156,8 @@ async def measure(trial: Trial, servers: list[Member], processes: list[psutil.Pr
     window_s = lanes.window_s(0, max(trial.turnaround_s, 1.0), 0.0)
 
     async def step_cluster(index: int) -> None:
-        replica, tree = Replica(config, initial_adapter(config, RANK), 1, 0), Tree(credentials)
-        holders = Holders(replica, Workers(roster, tree), cluster=f"c{index}", number=1, lineage=1)
+        schedule, start, tree = Schedule(config, 0), start_of(config, initial_adapter(config, RANK)), Tree(credentials)
+        holders = Holders(start, Workers(roster, tree), cluster=f"c{index}", number=1, lineage=1)
         legs = range(1 + index, 1 + trial.devices, trial.clusters)
 
         def callee(place: int, server: Member) -> Callee:
@@ -175,7 +176,7 @@ async def measure(trial: Trial, servers: list[Member], processes: list[psutil.Pr
             if total.unreached or len(collected.legs) != len(total.passes):
                 raise click.ClickException("a step lost passes")
             if collected.legs:
-                await holders.apply(0, collected, replica.plan_step(len(collected.legs) * layout.answer_positions))
+                await holders.apply(0, collected, schedule.plan_step(len(collected.legs) * layout.answer_positions))
             counted.update(collected.legs)
             steps.append((index, len(collected.legs) * layout.tokens, time.monotonic() - began))
 

@@ -57,7 +57,7 @@ async def test_devices_go_back_to_the_last_stored_pass_and_none_is_counted_twice
 
     async def counted(holders, lane, collected, move, apply=Holders.apply):
         stepped[holders] += len(collected.legs)
-        await apply(holders, lane, collected, move)
+        return await apply(holders, lane, collected, move)
 
     monkeypatch.setattr(Owner, "_publish", publish_until_dying)
     monkeypatch.setattr(Holders, "apply", counted)

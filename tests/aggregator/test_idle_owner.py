@@ -5,29 +5,31 @@ import weakref
 
 from fleettune.aggregator import owner
 from fleettune.aggregator.stepper import Stepper
+from fleettune.model import stored_layer
 from fleettune.store.context import running
 from tests.aggregator.test_owner import Bench
 
 
 async def test_an_idle_owner_has_let_go_of_its_last_snapshot(monkeypatch):
-    bench, leads, snapshot = Bench(), [], Stepper.snapshot
-    await bench.trained_draft()
-    bench.script.write(bench.script.update(bench.state.legs[bench.state.devices["ann"].leg]))
-    turns = asyncio.Queue()
+    class Lead(bytearray):
+        """Bytes that can be referred to weakly."""
 
-    async def watched(stepper):
-        taken = await snapshot(stepper)
-        leads.append(weakref.ref(taken.checkpoint.lead))
-        return taken
+    def watched(*arguments, encode=stored_layer.encode_flat, **named):
+        leads.append(weakref.ref(lead := Lead(encode(*arguments, **named))))
+        return lead
 
-    monkeypatch.setattr(Stepper, "snapshot", watched)
-    monkeypatch.setattr(Stepper, "run", lambda _: asyncio.Event().wait())
+    bench, leads, turns = Bench(), [], asyncio.Queue()
+    bench.workers.leg, bench.workers.passes_left = bench.script.assign("ann", answer_tokens=4).number, 1
+    monkeypatch.setattr(stored_layer, "encode_flat", watched)
+    monkeypatch.setattr(owner.saved_replica, "pack", lambda *_: b"lead")
     monkeypatch.setattr(
-        Stepper, "unstored_legs", property(lambda _: 0 if bench.cluster.pending else turns.put_nowait(None))
+        owner.Owner,
+        "_is_due",
+        lambda _, draft, *__: turns.put_nowait(None) if bench.cluster.head.lead else draft.stepper.unstored_legs,
     )
     async with asyncio.timeout(60), running(bench.new_owner().run()):
         await turns.get()
-        assert not bench.cluster.pending and [lead() for lead in leads] == [None]
+        assert [lead() for lead in leads] == [None, None]
 
 
 async def test_a_slow_lane_whose_legs_have_ended_gives_back_its_replica():

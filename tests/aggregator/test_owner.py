@@ -17,9 +17,10 @@ from fleettune.errors import UserError
 from fleettune.ledger import lineage
 from fleettune.ledger import records as r
 from fleettune.model.adapter import of_layers
-from fleettune.model.codec import encode_flat
+from fleettune.model.codec import decode_flat, encode_flat
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import flatten
+from fleettune.model.probe import probe
 from fleettune.model.recipe import Recipe
 from fleettune.store.blobs import key_of
 from fleettune.store.context import running
@@ -90,6 +91,16 @@ class Bench:
             while draft.stepper.holders.weights < until:
                 await asyncio.sleep(0.001)
 
+    def held(self, draft):
+        """What the workers have now, and the draft's schedule."""
+        return SimpleNamespace(
+            parameters=self.workers.parameters.copy(), lead=self.workers.lead.copy(), schedule=draft.stepper._schedule
+        )
+
+    async def founded(self, draft):
+        await draft.stepper.holders.supply(0, 0, [1])
+        return self.held(draft)
+
     async def trained_draft(self):
         draft = await (first := self.new_owner())._load()
         for steps in 60, 3:
@@ -122,28 +133,28 @@ EVENTS = {
 @pytest.mark.parametrize("event", EVENTS)
 async def test_a_new_owner_goes_on_from_the_weights_that_were_acknowledged(event):
     bench = Bench()
-    earlier = (await bench.trained_draft()).replica
+    earlier = bench.held(await bench.trained_draft())
     EVENTS[event](bench)
     await bench.propose(r.Tick())
-    later = (await bench.new_owner()._load()).replica
-    lead = np.std(earlier.parameters - flatten(earlier.published()))
+    later = await bench.founded(await bench.new_owner()._load())
+    lead = np.std(earlier.lead)
     assert np.std(later.parameters - earlier.parameters) < lead / 100
-    assert np.std(flatten(later.published()) - flatten(earlier.published())) < lead / 100
-    assert later.rate == pytest.approx(earlier.rate)
+    assert np.std(later.parameters - later.lead - (earlier.parameters - earlier.lead)) < lead / 100
+    assert later.schedule.rate == pytest.approx(earlier.schedule.rate)
 
 
 @pytest.mark.parametrize("is_held", [False, True], ids=["a rollback", "a hold"])
 async def test_an_owner_keeps_nothing_of_the_versions_that_its_cluster_went_back_from(is_held):
     bench = Bench()
-    good, keeper = (await bench.trained_draft()).replica, bench.new_owner()
+    good, keeper = bench.held(await bench.trained_draft()), bench.new_owner()
     next_night(bench)
     kept, spoilt = bench.cluster.head, await keeper._load()
     await bench.train(spoilt, 30)
     assert await keeper._publish(spoilt, await spoilt.stepper.snapshot())
     lineage.begin(bench.state, "c1", kept, "held") if is_held else bench.script.write(r.Rollback("c1", kept.number))
-    later = (draft := await keeper._load()).replica
-    assert np.std(later.parameters - good.parameters) < np.std(spoilt.replica.parameters - good.parameters) / 100
-    assert later.tokens == bench.cluster.head.tokens == kept.tokens
+    bad, later = bench.held(spoilt), await bench.founded(draft := await keeper._load())
+    assert np.std(later.parameters - good.parameters) < np.std(bad.parameters - good.parameters) / 100
+    assert later.schedule.tokens == bench.cluster.head.tokens == kept.tokens
     await bench.train(draft, 1)
     assert bench.workers.optimizer.steps == 1
 
@@ -171,10 +182,13 @@ async def test_a_cluster_keeps_its_optimizers_from_round_to_round():
 def test_a_lead_of_release_0_1_0_is_read_and_a_later_format_is_refused():
     lead, counts = np.arange(64, dtype=np.float32), {"recent_tokens": 9.0, "usual_tokens": 3.0, "earlier_tokens": 1.0}
     stride = counts | {"lead": encode_flat(lead, exact=False), "is_at_mean": 1.0, "tail": 0.7, "momentum": b""}
-    night, checkpoint = saved_replica.unpack(msgspec.msgpack.encode([["c1", 4], 7, stride, b"correlations", b"merge"]))
-    assert (night, checkpoint[:3]) == (("c1", 4), (9, 3, 1)) and checkpoint.lead == pytest.approx(lead, rel=0.01)
+    night, checkpoint, leads = saved_replica.unpack(
+        msgspec.msgpack.encode([["c1", 4], 7, stride, b"correlations", b"merge"]), 2
+    )
+    assert (night, checkpoint[:3]) == (("c1", 4), (9, 3, 1))
+    assert np.stack([decode_flat(each, exact=False) for each in leads]) == pytest.approx(lead.reshape(2, -1), rel=0.01)
     with pytest.raises(UserError, match="format 3"):
-        saved_replica.unpack(msgspec.msgpack.encode([3, "anything"]))
+        saved_replica.unpack(msgspec.msgpack.encode([3, "anything"]), 2)
 
 
 async def test_a_leg_that_closes_hastens_a_version_only_once_its_last_pass_has_come_or_is_lost():
@@ -206,9 +220,9 @@ async def test_a_leg_that_waits_hears_of_its_version_without_another_step():
 async def test_steps_that_were_never_published_are_not_in_the_next_replica():
     bench = Bench()
     draft = await (keeper := bench.new_owner())._load()
-    before = draft.replica.parameters.copy()
+    before = (await bench.founded(draft)).parameters
     await bench.train(draft, 3)
-    assert ((await keeper._load()).replica.parameters == before).all()
+    assert ((await bench.founded(await keeper._load())).parameters == before).all()
 
 
 async def test_a_rollback_to_an_untrained_version_is_not_taken_for_the_owners_own():
@@ -223,7 +237,7 @@ async def test_a_rollback_to_an_untrained_version_is_not_taken_for_the_owners_ow
 @pytest.mark.parametrize("is_carried", [False, True])
 async def test_an_update_that_no_step_follows_moves_the_devices_layers_by_its_own_tokens(is_carried):
     bench = Bench()
-    rate, leg = (await bench.trained_draft()).replica.rate, bench.state.legs[bench.state.devices["ann"].leg]
+    rate, leg = (await bench.trained_draft()).rate, bench.state.legs[bench.state.devices["ann"].leg]
     order = [bench.script.update(leg, 48), r.CloseRound(1, "done")]
     for record in [*reversed(order), r.OpenRound(2, 1000)] if is_carried else order:
         bench.script.write(record)
@@ -241,9 +255,26 @@ async def test_an_update_that_outlives_a_replica_is_merged_as_soon_as_the_next_b
     await bench.train(draft, 3)
     assert await keeper._publish(draft, await draft.stepper.snapshot())
     bench.script.write(bench.script.update(*bench.state.legs.values(), 48))
-    assert not keeper._is_due(draft, True, await keeper._stack_pending(draft)) and draft.weights
+    assert await keeper._stack_pending(draft) and draft.weights and not keeper._is_due(draft)
     draft = await (keeper := bench.new_owner() if is_new_owner else keeper)._load()
-    assert keeper._is_due(draft, True, await keeper._stack_pending(draft))
+    assert await keeper._stack_pending(draft) and keeper._is_due(draft)
+
+
+@pytest.mark.parametrize("is_new_owner", [False, True])
+async def test_a_nights_last_updates_need_no_holder_and_leave_the_upper_layers_as_published(is_new_owner):
+    bench, records = Bench(), []
+    draft, keeper, parent = await bench.trained_draft(), bench.new_owner(), bench.cluster.head
+    weights, upper_probe = bench.blobs[parent.weights], draft.upper_probe
+    bench.script.write(bench.script.update(*bench.state.legs.values(), 48))
+    await bench.train(draft, 3)
+    bench.script.write(r.CloseRound(1, "done"))
+    bench.workers.call, keeper._ledger.propose = None, lambda record: records.append(record) or bench.propose(record)
+    await keeper._stack_pending(draft := await keeper._load() if is_new_owner else draft)
+    assert await keeper._publish(draft, None)
+    head, lower = bench.cluster.head, len(weights) // CONFIG.layers
+    assert (head.lead, head.tokens) == (parent.lead, parent.tokens) and head.lead in bench.blobs
+    assert bench.blobs[head.weights] != weights and bench.blobs[head.weights][lower:] == weights[lower:]
+    assert records[0].arithmetic.version == pytest.approx(probe(draft.merge.version) + upper_probe)
 
 
 async def test_a_backlog_of_updates_holds_up_neither_versions_nor_intake(monkeypatch):

@@ -5,9 +5,6 @@ import asyncio
 import pytest
 
 from fleettune.aggregator import lanes, quorum
-from fleettune.aggregator.stepper import Stepper
-from fleettune.model.adapter import initial_adapter
-from fleettune.model.replica import Replica
 from fleettune.store.context import running
 from fleettune.store.receipts import Wait
 from fleettune.wire.steps import CountedPass, Outcome
@@ -23,8 +20,7 @@ class Cluster(Script, PlainWorkers):
         Script.__init__(self, *devices)
         PlainWorkers.__init__(self, CONFIG)
         self.silent, self.calls, self.ended = set(silent), 0, set()
-        self.replica = Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
-        self.stepper = Stepper(self.state, "c1", 1, self.replica, self.reached)
+        self.stepper = self.new_stepper(self.state)
         self.stepper._turnarounds_s = {name: 1.0 if name in slow else 0.01 for name in devices}
 
     @property
@@ -57,7 +53,7 @@ async def test_a_step_stays_open_until_its_quorum_has_come_and_has_one_pass_of_e
         cluster.assign(name, quorum=2)
     async with running(cluster.stepper.run()):
         await cluster.until(lambda: cluster.calls > 5)
-        assert not cluster.steps and not (await cluster.stepper.snapshot()).legs
+        assert not cluster.steps and not await cluster.stepper.snapshot()
         cluster.assign("bob", quorum=2)
         await cluster.until(lambda: len(cluster.steps) > 5)
     assert {*map(tuple, cluster.steps)} == {("bob", "eve")}
@@ -71,7 +67,7 @@ async def test_a_step_that_finds_no_company_is_dropped_and_its_legs_are_ended(mo
         cluster.assign(name, **terms)
     async with running(cluster.stepper.run()):
         await cluster.until(lambda: cluster.ended == {"ann", "bob"})
-    assert not cluster.steps and not cluster.replica.tokens
+    assert not cluster.steps and not cluster.schedule.tokens
 
 
 async def test_a_slow_device_takes_turns_with_those_that_rehearse():
@@ -136,7 +132,7 @@ async def test_a_replay_is_no_company_and_goes_on_beside_a_step_that_lacks_it(te
     cluster.assign("bob", **terms)
     async with running(cluster.stepper.run()):
         await cluster.until(lambda: cluster.calls > 5)
-        (stored,) = (await cluster.stepper.snapshot()).legs
+        (stored,) = (await cluster.stepper.snapshot()).update.legs
     assert not cluster.steps and (stored.leg, stored.pull) == (replay.number, 0) and len(stored.steps) > 1
 
 

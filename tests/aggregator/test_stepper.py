@@ -3,24 +3,26 @@
 import asyncio
 import random
 import weakref
-from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from fleettune.aggregator import lanes
-from fleettune.aggregator.stepper import Gathered, Stepper
-from fleettune.model.adapter import initial_adapter
-from fleettune.model.muon import flatten
+from fleettune.aggregator.stepper import Gathered
+from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, pack
+from fleettune.model.muon import unflatten
 from fleettune.model.probe import flat_probe
-from fleettune.model.replica import Replica
+from fleettune.model.stored_layer import LayerCodec, Probes
 from fleettune.split.slot import Slot
 from fleettune.store.context import running
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.steps import Callee, CountedPass, Outcome, Read, Step
 from tests.support.light import CONFIG
+from tests.support.replica import Replica
 from tests.support.states import Script
 from tests.support.workers import PlainWorkers
+
+UPPER = of_layers(initial_adapter(CONFIG, 4), range(1, CONFIG.layers))
 
 
 class FlakyWorkers(PlainWorkers):
@@ -51,10 +53,10 @@ class FlakyWorkers(PlainWorkers):
 
 
 async def test_each_snapshot_names_exactly_the_passes_that_have_moved_the_weights():
-    script, replica = Script(*"abcd"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
+    script = Script(*"abcd")
     legs = [script.assign(name, server=f"s{index % 2}", answer_tokens=4).number for index, name in enumerate("abcd")]
     workers, named = FlakyWorkers(2, slow_leg=legs[0]), {leg: [] for leg in legs}
-    stepper, read = Stepper(script.state, "c1", 1, replica, workers.reached), [([], replica.parameters.copy())]
+    stepper, read = workers.new_stepper(script.state), []
 
     async def noting_reads(order, callees, call=workers.call):
         if isinstance(order, Read):
@@ -64,32 +66,34 @@ async def test_each_snapshot_names_exactly_the_passes_that_have_moved_the_weight
     workers.call = noting_reads
     async with running(stepper.run()):
         while len(named[legs[0]]) < 10 or len({each.lane for each in workers.applied}) < 2:
-            snapshot = await stepper.snapshot()
-            for each in snapshot.legs:
+            await asyncio.sleep(0.01)
+            if not (snapshot := await stepper.snapshot()):
+                continue
+            for each in snapshot.update.legs:
                 named[each.leg] += each.steps
             applied, mean = read[-1]
             assert [*map(applied.count, legs)] == [len(steps) for steps in named.values()]
-            assert snapshot.tokens == 32 * len(applied) and (flatten(snapshot.upper_layers) == mean).all()
-            await asyncio.sleep(0.01)
+            assert snapshot.update.tokens == 32 * len(applied)
+            assert b"".join(each.mean for each in snapshot.layers) == pack(unflatten(mean, UPPER), VERSION_CODEC)
     assert all(steps == workers.delivered[leg][: len(steps)] for leg, steps in named.items())
 
 
 async def test_a_pass_that_is_worth_a_fraction_of_a_token_counts_for_just_that():
-    script, replica = Script("eve"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
-    leg, before = script.assign("eve", weight=0.01, answer_tokens=4).number, replica.parameters.copy()
+    script = Script("eve")
+    leg = script.assign("eve", weight=0.01, answer_tokens=4).number
     workers = FlakyWorkers()
-    stepper = Stepper(script.state, "c1", 1, replica, workers.reached)
+    stepper = workers.new_stepper(script.state)
     async with running(stepper.run()):
         while len(workers.delivered.get(leg, [])) < 10:
             await asyncio.sleep(0.01)
         snapshot = await stepper.snapshot()
-    assert snapshot.checkpoint.recent_tokens == pytest.approx(0.32 * len(snapshot.legs[0].steps))
-    assert (replica.parameters != before).any()
+    assert snapshot.checkpoint.recent_tokens == pytest.approx(0.32 * len(snapshot.update.legs[0].steps))
+    assert np.frombuffer(snapshot.update.probe, "<f4").any()
 
 
 @pytest.mark.parametrize("most_age", [lanes.MOST_AGE, 0])
 async def test_a_slow_gradient_is_stepped_on_by_the_replica_that_made_it_unless_that_is_too_old(monkeypatch, most_age):
-    script, replica = Script("slow", "b", "c"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
+    script = Script("slow", "b", "c")
     slow_leg, *_ = (script.assign(name, answer_tokens=4).number for name in ("slow", "b", "c"))
     told, overtaken = [], asyncio.Event()
 
@@ -109,7 +113,7 @@ async def test_a_slow_gradient_is_stepped_on_by_the_replica_that_made_it_unless_
             ]
 
     monkeypatch.setattr(lanes, "MOST_AGE", most_age)
-    stepper = Stepper(script.state, "c1", 1, replica, (workers := Workers(CONFIG)).reached)
+    stepper = (workers := Workers(CONFIG)).new_stepper(script.state)
     async with running(stepper.run()):
         while len(told) < 4:
             await asyncio.sleep(0.01)
@@ -117,17 +121,17 @@ async def test_a_slow_gradient_is_stepped_on_by_the_replica_that_made_it_unless_
     met = [each for each in workers.applied if each.lane]
     assert all(each.legs == [slow_leg] for each in met)
     if most_age:
-        assert len(met) >= len(snapshot.slow_steps) >= 3 and told == sorted(set(told))
-        assert all(each.began_after < each.merged_after for each in snapshot.slow_steps)
+        assert len(met) >= len(snapshot.update.slow_steps) >= 3 and told == sorted(set(told))
+        assert all(each.began_after < each.merged_after for each in snapshot.update.slow_steps)
     else:
-        assert not met and not snapshot.slow_steps and len(set(told)) == 1
+        assert not met and not snapshot.update.slow_steps and len(set(told)) == 1
 
 
 async def test_a_new_ticket_gains_nothing_from_steps_that_the_ledger_has_yet_to_hear_of():
-    script, replica = Script("eve", "ann"), Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
+    script = Script("eve", "ann")
     first, workers = script.assign("eve", examples=400, allowance=400).number, FlakyWorkers()
-    async with running(Stepper(script.state, "c1", 1, replica, workers.reached).run()):
-        while not replica.tokens:
+    async with running(workers.new_stepper(script.state).run()):
+        while not workers.schedule.tokens:
             await asyncio.sleep(0.001)
         second, honest = (script.assign(name, examples=400, allowance=400).number for name in ("eve", "ann"))
         while len(workers.delivered.get(honest, [])) < 5:
@@ -136,29 +140,29 @@ async def test_a_new_ticket_gains_nothing_from_steps_that_the_ledger_has_yet_to_
 
 
 async def test_a_stopped_stepper_frees_its_replica_without_the_garbage_collector(no_collector):
-    replica = Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
-    stepper = Stepper(Script().state, "c1", 1, replica, FlakyWorkers().reached)
-    remaining = weakref.ref(replica)
+    stepper = FlakyWorkers().new_stepper(Script().state)
+    remaining = weakref.ref(stepper.holders)
     async with running(stepper.run()):
         await asyncio.sleep(0.01)
-    del replica, stepper
+    del stepper
     await asyncio.sleep(0)
     assert remaining() is None
 
 
-async def test_the_recorded_lead_is_all_that_a_version_leaves_out_whatever_the_replica_says(monkeypatch):
+def test_the_recorded_lead_is_all_that_a_version_leaves_out_whatever_the_replica_says(monkeypatch):
     replica = Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0)
     gradient = np.random.default_rng(0).standard_normal(len(replica.parameters), np.float32)
-    stepper = Stepper(Script("ann").state, "c1", 1, replica, Mock())
+    codec = LayerCodec(CONFIG, 1, 4)
+
+    def recorded():
+        layers = zip(*(np.split(x, replica.layers) for x in (replica.parameters, replica.lead)), strict=True)
+        return np.array(Probes.total([codec.store(layer, *each)[1] for layer, each in enumerate(layers)]).lead)
+
     for _ in range(20):
         replica.step(gradient, 400)
-    stale = replica.published()
-    replica.step(gradient, 10)
-    sound = (await stepper.snapshot()).lead.after
-    assert sound == pytest.approx(flat_probe(replica.checkpoint().lead), abs=1e-5) and max(sound) > 1e-3
-    left_out = flat_probe(flatten(replica.published()) - flatten(stale))
-    monkeypatch.setattr(replica, "published", lambda: stale)
-    assert (await stepper.snapshot()).lead.after == pytest.approx(sound + left_out, abs=1e-5)
+    assert (sound := recorded()) == pytest.approx(flat_probe(replica.lead), abs=1e-5) and max(sound) > 1e-3
+    monkeypatch.setattr("fleettune.model.stored_layer.published", lambda parameters, lead: parameters - 2 * lead)
+    assert recorded() == pytest.approx(2 * sound, abs=1e-5)
 
 
 @pytest.mark.parametrize("dawdlers", [0, 1])
@@ -173,7 +177,7 @@ async def test_a_device_that_dawdles_is_called_slow_and_those_whose_times_only_v
         return Outcome(passes=[CountedPass(x, 1) for x in legs], turnarounds_s={x: slots[x].turnaround_s for x in legs})
 
     (workers := PlainWorkers(CONFIG)).take_passes = take_passes
-    stepper = Stepper(script.state, "c1", 1, Replica(CONFIG, initial_adapter(CONFIG, 4), 1, 0), workers.reached)
+    stepper = workers.new_stepper(script.state)
     stepper._admit_new_legs()
     for _ in range(100):
         await stepper._gather(lane := stepper._lanes[0], Gathered())

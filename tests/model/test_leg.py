@@ -18,12 +18,12 @@ from fleettune.model.halves import DeviceHalf
 from fleettune.model.kernels.portable import soft_cap
 from fleettune.model.muon import unflatten
 from fleettune.model.prediction import decode_prediction
-from fleettune.model.replica import Replica
 from fleettune.model.server_half import Pass, ServerHalf
 from tests.support import models
 from tests.support.models import GEMMA_2, LLAMA_3_ROPE, PHI_3_5, WHOLE_BLOCKS, random_adapter, random_examples
 from tests.support.passes import error
 from tests.support.reference import Reference, distance, padded, products
+from tests.support.replica import Replica
 
 EXACT, BOUND = Codec.EXACT, 2e-4
 WINDOW = {"use_sliding_window": True, "sliding_window": 7}  # far shorter than the examples

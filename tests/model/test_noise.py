@@ -14,10 +14,10 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec
 from fleettune.model.noise import Guarantee, delta_at, with_noise
-from fleettune.model.private_replica import PrivateReplica
 from fleettune.model.server_half import ServerHalf
 from tests.support.models import random_examples
 from tests.support.passes import pass_of, true_gradient
+from tests.support.replica import PrivateReplica
 
 
 @pytest.mark.parametrize(

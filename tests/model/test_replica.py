@@ -8,8 +8,9 @@ from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, p
 from fleettune.model.config import ModelConfig
 from fleettune.model.muon import Muon, flatten, unflatten
 from fleettune.model.probe import flat_probe
-from fleettune.model.replica import Checkpoint, Replica
+from fleettune.model.replica import Checkpoint
 from tests.support.models import random_adapter
+from tests.support.replica import Replica
 
 CONFIG = ModelConfig(layers=3, width=32, mlp_width=48, heads=2, kv_heads=1, head_dim=16, vocab=50, eos_id=0)
 VERSION = initial_adapter(CONFIG, 4)
@@ -67,9 +68,9 @@ def test_a_nights_last_step_is_in_what_is_published(method, tokens):
 def test_what_an_audit_is_told_shows_a_step_that_is_wholly_withheld(monkeypatch, least_share, withheld):
     monkeypatch.setattr("fleettune.model.replica.LEAST_SHARE", least_share)
     replica = trained_towards(flatten(UPPER), 10)
-    before, replica.faded, replica.travelled = replica.checkpoint().lead, 0.0, 0.0
+    before, replica.faded, replica.travelled = replica.lead.copy(), 0.0, 0.0
     replica.step(noise(np.random.default_rng(2)), TOKENS)
-    added = flat_probe(replica.checkpoint().lead - np.exp(-replica.faded) * before)
+    added = flat_probe(replica.lead - np.exp(-replica.faded) * before)
     assert np.linalg.norm(added) == pytest.approx(withheld * replica.travelled, rel=1e-3)
 
 

@@ -31,13 +31,12 @@ async def test_workers_noise_follows_one_series_on_both_lanes_and_begins_anew_wh
     tmp_path, monkeypatch
 ):
     async def noise_of_a_step(lane: int = 0) -> np.ndarray:
-        before = cluster.replica.parameters.copy()
         if lane:
             await cluster.holders.fork(lane)
         _, collected = await cluster._collect(lane, cluster.holders.weights)
+        before = await cluster.parameters()
         await cluster.holders.apply(lane, collected, Move(1e-4, 1, 0, is_slow=bool(lane), noise=10.0))
-        await cluster.holders.read()
-        return (before - cluster.replica.parameters).reshape(cluster.replica.layers, -1) / 1e-3
+        return (before - await cluster.parameters()) / 1e-3
 
     def taken_back(earlier_LN: np.ndarray, later_LN: np.ndarray) -> list[int]:
         assert later_LN.std(1) == pytest.approx(1.01, abs=0.03)

@@ -3,8 +3,11 @@
 import asyncio
 import itertools
 from concurrent.futures import ThreadPoolExecutor
+from copy import copy
 from types import SimpleNamespace
+from unittest.mock import patch
 
+import numpy as np
 import pytest
 import pytest_asyncio
 
@@ -12,15 +15,16 @@ from fleettune.aggregator import holders
 from fleettune.aggregator.holders import Holders, Workers
 from fleettune.model.adapter import of_layers
 from fleettune.model.batch import Batch
-from fleettune.model.codec import Codec
-from fleettune.model.muon import unflatten
-from fleettune.model.replica import Move, Replica
+from fleettune.model.codec import Codec, decode_flat
+from fleettune.model.muon import flatten, unflatten
+from fleettune.model.replica import Move, Schedule
 from fleettune.split import slot
+from fleettune.split.orders import Orders
 from fleettune.store.context import Context, running
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason
-from fleettune.wire.steps import Apply, Callee, Collect, LegProgress, Read, Step, combined
+from fleettune.wire.steps import Apply, Callee, Collect, LegProgress, Read, Share, Step, combined
 from tests.split.test_leg import Bench, backward, forward, running_bench
 from tests.support.mishaps import Mishaps
 from tests.support.models import random_examples
@@ -28,6 +32,7 @@ from tests.support.orders import a_step
 from tests.support.owner import worker_of
 from tests.support.passes import error
 from tests.support.reference import Reference
+from tests.support.replica import Replica, start_of
 from tests.support.servers import is_alive, worker_processes
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -56,34 +61,50 @@ class Cluster:
     def __init__(self, bench: Bench, *servers: str, name: str = "", lineage: int = 0) -> None:
         self.bench, self.servers = bench, [bench.servers.contexts[name] for name in servers]
         config, number = bench.servers.base.config, next(_numbers)
-        self.replica, self.twin = (Replica(config, bench.version, 1, 0) for _ in range(2))
+        self.schedule, self.twin = Schedule(config, 0), Replica(config, bench.version, 1, 0)
+        self._stored = start_of(config, bench.version)
         self._upper, self._start = of_layers(bench.version, range(1, config.layers)), self.twin.parameters.copy()
         self._reference = Reference(bench.servers.base.folder, bench.version, 1)
         self._tree = bench.owner().tree
         workers = Workers(SimpleNamespace(alive=self._members, serving=self._members), self._tree)
-        self.holders = Holders(self.replica, workers, cluster=name or f"w{number}", number=number, lineage=lineage)
+        self.holders = Holders(self._stored, workers, cluster=name or f"w{number}", number=number, lineage=lineage)
         self.holders.is_exact = True
 
     async def step(self, lane: int = 0, meanwhile: int = 0) -> int:
         """Returns how many passes it had. A slow lane's is overtaken by `meanwhile` steps of the usual one."""
         if lane:
             await self.holders.fork(lane)
-        weights, fork, twins_fork = self.holders.weights, self.replica.fork(), self.twin.fork()
+        weights, fork, twins_fork = self.holders.weights, copy(self.schedule), self.twin.fork()
         for _ in range(meanwhile):
             await self.step()
         examples, collected = await self._collect(lane, weights)
         self._reference.load(unflatten(twins_fork.parameters, self._upper))
         gradient = sum(self._reference.one_pass(examples[leg])[1] * len(examples[leg]) ** 0.5 for leg in collected.legs)
-        move = self.replica.plan_slow_step(100, fork) if lane else self.replica.plan_step(100)
-        await self.holders.apply(lane, collected, move)
+        move = self.schedule.plan_slow_step(100, fork) if lane else self.schedule.plan_step(100)
+        self.schedule.note_taken(move, await self.holders.apply(lane, collected, move))
         self.twin.add_slow_step(gradient, 100, twins_fork) if lane else self.twin.step(gradient, 100)
         return len(collected.legs)
 
     async def error(self) -> float:
         """Of the weights' whole change, their lead, or the probes that an audit is given."""
-        await self.holders.read()
-        ours, twins = ((x.parameters - self._start, x.lead, x.travelled) for x in (self.replica, self.twin))
-        return max(map(error, ours, twins))
+        parameters, layers, twin = (await self.parameters()).ravel(), await self.holders.read(), self.twin
+        lead = np.concatenate([decode_flat(each.lead, exact=False) for each in layers])
+        mean = np.concatenate([flatten(self._stored.codec.mean_of(*each)[1]) for each in enumerate(layers)])
+        assert abs(mean + lead - parameters).max() <= abs(mean).max() / 2**15
+        ours = parameters - self._start, lead, self.schedule.travelled
+        return max(map(error, ours, (twin.parameters - self._start, twin.lead, twin.travelled)))
+
+    async def parameters(self) -> np.ndarray:
+        """Each layer's in float32, as its holder gives them to other workers."""
+        shared, holders = {}, self.holders
+
+        async def overheard(orders, order, tell=Orders._tell_worker):
+            shared.update(enumerate((outcome := await tell(orders, order)).layers, order.first))
+            return outcome
+
+        with patch.object(Orders, "_tell_worker", overheard):
+            await holders._tell_all(lambda _, own: Share(**holders.heading(), first=own.start, exact=True))
+        return np.stack([decode_flat(shared[layer], exact=True) for layer in sorted(shared)])
 
     async def _collect(self, lane: int, weights: int):
         """Calls for passes until each device has its gradient."""
@@ -209,7 +230,7 @@ async def test_a_sum_moves_the_weights_once_however_often_that_is_ordered(bench)
     own = {"collected": (await collected(bench, owner))[0].number, "move": Move(0.01, 1, 0, is_slow=False)}
     apply, read = Apply(**owner.heading(), **own), Read(**owner.heading(), weights=1)
     first = [await owner.tree.call(order, callees) for order in (apply, read)]
-    assert first[0].probe and first[1].layers
+    assert first[0].probe and first[1].stored
     for weights in 0, 1:
         assert not (await owner.tree.call(Apply(**owner.heading(), weights=weights, **own), callees)).done
     assert [await owner.tree.call(order, callees) for order in (apply, read)] == first

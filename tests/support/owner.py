@@ -9,9 +9,10 @@ from contextlib import asynccontextmanager
 import numpy as np
 
 from fleettune.device.training.leg import Leg
-from fleettune.model.adapter import Adapter
+from fleettune.model.adapter import VERSION_CODEC, Adapter, of_layers, pack
 from fleettune.model.codec import decode_flat
-from fleettune.model.muon import flatten
+from fleettune.model.muon import flatten, unflatten
+from fleettune.model.stored_layer import StoredLayer
 from fleettune.store.context import Context
 from fleettune.wire.identity import Credentials
 from fleettune.wire.steps import AnyOrder, Callee, Collect, Fork, Found, LegProgress, Outcome, Share, Step, combined
@@ -34,7 +35,7 @@ class ScriptedOwner:
     def __init__(self, credentials: Credentials, version: Adapter, servers: Sequence[Context], cluster: str) -> None:
         self.tree, self.servers, self.cluster, self.replica = Tree(credentials), servers, cluster, next(_numbers)
         self.parameters = flatten({key: factors for key, factors in version.items() if key[0]})
-        self.layers = max(layer for layer, _ in version)
+        self.layers, self._like = max(layer for layer, _ in version), of_layers(version, range(1))
         self.gradient, self._founded = np.zeros_like(self.parameters), None
         self.counted: Counter[int] = Counter()
         self.steps_of: dict[int, list[int]] = {}
@@ -46,7 +47,10 @@ class ScriptedOwner:
         """Gives every worker the weights. The first holds them."""
         holder, *others = sorted(self._one_for_each_worker(), key=lambda server: not worker_of(server))
         if not np.array_equal(self._founded, self.parameters):
-            layers = [x.tobytes() + bytes(x.nbytes) for x in np.split(self.parameters, self.layers)]
+            layers = [
+                StoredLayer(pack(unflatten(x, self._like), VERSION_CODEC))
+                for x in np.split(self.parameters, self.layers)
+            ]
             await self.order(Found(**self.heading(), first=0, layers=layers, exact=True, lineage=0), [holder])
             self._founded = self.parameters.copy()
         if lane:

@@ -5,11 +5,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.aggregator.holders import Workers
+from fleettune.aggregator.holders import Start, Workers
+from fleettune.aggregator.stepper import Stepper
+from fleettune.ledger.state import State
 from fleettune.model.adapter import initial_adapter, of_layers
 from fleettune.model.config import ModelConfig
-from fleettune.model.muon import Muon
+from fleettune.model.muon import Muon, flatten
 from fleettune.model.probe import flat_probe
+from fleettune.model.replica import Schedule
+from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
 from fleettune.store.presence import Member
 from fleettune.wire.steps import (
     AnyOrder,
@@ -44,6 +48,12 @@ class PlainWorkers:
         self.applied: list[Applied] = []
         self.lineage, self._like = None, of_layers(initial_adapter(config, rank), range(1, config.layers))
         self._layers, self._held = config.layers - 1, {}
+        self.codec, self.schedule = LayerCodec(config, 1, rank), Schedule(config, 0)
+
+    def new_stepper(self, state: State, cluster: str = "c1", number: int = 1, roster=None) -> Stepper:
+        """A real one, which begins from the initial adapter and goes by `schedule`."""
+        start, workers = Start(self.codec, [StoredLayer()] * self._layers), Workers(roster or self, self)
+        return Stepper(state, cluster, number, schedule=self.schedule, start=start, workers=workers)
 
     @property
     def reached(self) -> Workers:
@@ -76,7 +86,7 @@ class PlainWorkers:
         outcome = Outcome(done=[self.members[each.name].worker for each in callees])
         match order:
             case Found():
-                self._found(order)
+                outcome.probes = self._found(order)
             case Fork():
                 assert order.weights == self._held[0][0]
                 self._held[order.lane] = order.weights, self.optimizer.copy()
@@ -97,8 +107,9 @@ class PlainWorkers:
                 outcome.probe = self._apply(order)
             case Read():
                 assert order.weights == self._held[0][0]
-                both = np.stack([self.parameters, self.lead])
-                outcome.layers = [each.tobytes() for each in np.split(both, self._layers, axis=1)]
+                outcome.stored, outcome.probes = zip(
+                    *(self.codec.store(*each) for each in self._by_layer()), strict=True
+                )
         self._copies |= {(callees[0].name, lane): weights for lane, (weights, _) in self._held.items()}
         return outcome
 
@@ -110,12 +121,16 @@ class PlainWorkers:
         self._sums.setdefault((callee.name, step.sum, step.weights), set()).update(taken)
         return outcome
 
-    def _found(self, order: Found) -> None:
-        self.parameters, self.lead = np.hstack([np.frombuffer(x, np.float32).reshape(2, -1) for x in order.layers])
+    def _by_layer(self):
+        return zip(range(self._layers), *(np.split(x, self._layers) for x in (self.parameters, self.lead)), strict=True)
+
+    def _found(self, order: Found) -> list[Probes]:
+        self.parameters, self.lead = flatten(self._like), flatten(self._like)
         if order.lineage != self.lineage:
             self.lineage, self.optimizer = order.lineage, Muon(self._like)
         self._momentum, self._held = np.zeros_like(self.lead), {0: (order.weights, self.optimizer)}
         self._copies, self._sums, self._collected = {}, {}, {}
+        return [self.codec.load(layer, order.layers[layer], *arrays) for layer, *arrays in self._by_layer()]
 
     def _apply(self, order: Apply) -> list[float]:
         assert order.weights == self._held[0][0] and order.move.is_slow == bool(order.lane)

@@ -11,7 +11,9 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 
 TRACED = {
-    "fleettune.split.worker.engine": "Engine.forward Engine.backward Engine.step Engine.predict Engine.take_held",
+    "fleettune.split.worker.engine": (
+        "Engine.forward Engine.backward Engine.step Engine.predict Engine.load_held Engine.store_held"
+    ),
     "fleettune.aggregator.stepper": "Stepper._gather Stepper._collect Stepper._take_step Stepper.snapshot",
     "fleettune.aggregator.holders": "Holders._found Holders.read Holders.apply",
     "fleettune.aggregator.owner": "Owner._load Owner._publish Owner._assemble Owner._write Owner._stack",

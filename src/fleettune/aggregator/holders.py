@@ -15,7 +15,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fleettune.model.replica import Move, Replica
+from fleettune.model.adapter import packed_size
+from fleettune.model.codec import Codec
+from fleettune.model.replica import Move
+from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
 from fleettune.store.presence import Member, Roster
 from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, Drop, Fork, Found, Outcome, Read, Share
 from fleettune.wire.tree import Tree
@@ -42,6 +45,13 @@ class Workers(NamedTuple):
     is_store_in_reach: Callable[[], bool] = lambda: True
 
 
+class Start(NamedTuple):
+    """The layers above the cut of the version from which a replica begins."""
+
+    codec: LayerCodec
+    layers: list[StoredLayer]
+
+
 class Collected(NamedTuple):
     number: int
     legs: frozenset[int]
@@ -50,11 +60,13 @@ class Collected(NamedTuple):
 
 
 class Holders:
-    def __init__(self, replica: Replica, workers: Workers, *, cluster: str, number: int, lineage: int) -> None:
+    def __init__(self, start: Start, workers: Workers, *, cluster: str, number: int, lineage: int) -> None:
         self.weights = 0
         """How many changes the replica has had."""
         self.is_exact: bool | None = None
-        self._replica, self._workers = replica, workers
+        self.probes: Probes | None = None
+        """Of the layers as they were founded, or last read. None until there are holders."""
+        self._start, self._workers = start, workers
         self._cluster, self._number, self._lineage = cluster, number, lineage
         self._orders = itertools.count(1)
         self._layers: dict[int, range] = {}
@@ -63,7 +75,6 @@ class Holders:
         self._supplied: dict[int, set[int]] = defaultdict(set)
         """For each lane, the workers that are known to have its weights."""
         self._founding = asyncio.Lock()
-        self._read_weights = 0
 
     @property
     def are_leaving(self) -> bool:
@@ -117,20 +128,17 @@ class Holders:
                 return Collected(heading["number"], legs, outcomes[0].has_gradient)
             passes = {worker: kept for worker, own in passes.items() if (kept := [x for x in own if x[0] in legs])}
 
-    async def apply(self, lane: int, collected: Collected, move: Move) -> None:
+    async def apply(self, lane: int, collected: Collected, move: Move) -> np.ndarray:
+        """Returns the flat probe of the change."""
         outcomes = await self._tell_all(lambda *_: Apply(**self.heading(lane), collected=collected.number, move=move))
-        self._replica.note_taken(move, np.sum([each.probe for each in outcomes], axis=0))
         self.weights += 1
         self._note_changed(0)
+        return np.sum([each.probe for each in outcomes], axis=0)
 
-    async def read(self) -> None:
-        """Brings the owner's copy of the parameters and their lead up to date."""
-        if self._read_weights != self.weights:
-            outcomes, replica = await self._tell_all(lambda *_: Read(**self.heading())), self._replica
-            parameters_LN, lead_LN = (x.reshape(replica.layers, -1) for x in (replica.parameters, replica.lead))
-            for layer, data in enumerate(data for each in outcomes for data in each.layers):
-                parameters_LN[layer], lead_LN[layer] = np.frombuffer(data, np.float32).reshape(2, -1)
-            self._read_weights = self.weights
+    async def read(self) -> list[StoredLayer]:
+        outcomes = await self._tell_all(lambda *_: Read(**self.heading()))
+        self.probes = Probes.total([layer for each in outcomes for layer in each.probes])
+        return [layer for each in outcomes for layer in each.stored]
 
     async def _found_once(self) -> None:
         async with self._founding:
@@ -139,26 +147,26 @@ class Holders:
 
     async def _found(self) -> None:
         """The largest workers are preferred, and each cluster prefers others among equals."""
-        replica, cores = self._replica, Counter[int]()
+        (codec, layers), cores = self._start, Counter[int]()
         serving = self._workers.roster.serving()
         for server in [each for each in serving if not self._failed_at(each)] or serving:
             cores[server.worker] += server.cores
-        count = min(len(cores), replica.layers, math.ceil(replica.parameters.nbytes / LEAST_SHARD_BYTES))
+        size = packed_size(codec.config, range(len(layers)), codec.rank, Codec.EXACT)
+        count = min(len(cores), len(layers), math.ceil(size / LEAST_SHARD_BYTES))
         chosen = sorted(cores, key=lambda each: (-cores[each], zlib.crc32(f"{each} {self._cluster}".encode())))
         self._layers = {
-            holder: range(place * replica.layers // count, (place + 1) * replica.layers // count)
+            holder: range(place * len(layers) // count, (place + 1) * len(layers) // count)
             for place, holder in enumerate(chosen[:count])
         }
-        parameters_LN, lead_LN = (x.reshape(replica.layers, -1) for x in (replica.parameters, replica.lead))
+        terms: dict[str, Any] = {"exact": bool(self.is_exact), "lineage": self._lineage}
 
         def order(_: int, own: range) -> Found:
-            layers = [b"".join((parameters_LN[layer].data, lead_LN[layer].data)) for layer in own]
-            return Found(
-                **self.heading(), first=own.start, layers=layers, exact=bool(self.is_exact), lineage=self._lineage
-            )
+            return Found(**self.heading(), **terms, first=own.start, layers=layers[own.start : own.stop])
 
         try:
-            await self._tell_all(order)
+            if outcomes := await self._tell_all(order):
+                self.probes = Probes.total([layer for each in outcomes for layer in each.probes])
+                self._start = Start(codec, [])
         except ReplicaLost:  # nothing is, yet
             self._layers = {}
         self._note_changed(0)

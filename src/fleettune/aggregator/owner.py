@@ -8,7 +8,6 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from contextlib import nullcontext
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -16,30 +15,31 @@ import numpy as np
 
 from fleettune.aggregator import saved_replica
 from fleettune.aggregator.cadence import Cadence
-from fleettune.aggregator.holders import Workers
+from fleettune.aggregator.holders import Start, Workers
 from fleettune.aggregator.intake import MAX_WAITING, Intake
 from fleettune.aggregator.merge import Merge
 from fleettune.aggregator.stepper import Snapshot, Stepper
 from fleettune.aggregator.updates import UpdateCache, in_turn
 from fleettune.ledger import records
 from fleettune.ledger.state import Saved, State
-from fleettune.model.adapter import VERSION_CODEC, of_layers, pack, unpack, widened
+from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.heap import return_freed_memory
 from fleettune.model.muon import Muon
-from fleettune.model.private_replica import PrivateReplica
+from fleettune.model.private_replica import PrivateSchedule
 from fleettune.model.probe import probe
-from fleettune.model.replica import Replica
+from fleettune.model.replica import Schedule
+from fleettune.model.stored_layer import LayerCodec, StoredLayer
 from fleettune.store.context import Context, running
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import VERSION, Label
 from fleettune.store.receipts import Wait
-from fleettune.store.versions import read_version, write_version
+from fleettune.store.versions import write_version
 
 log = logging.getLogger(__name__)
 
 MISSING_RETRY_S = 10
-RETRY_S = 0.2
+RETRY_S, POLL_S = 0.2, 0.05
 STACKING_S = 1.0
 """The longest that a backlog of updates holds up a version."""
 SPARE_PLACES = 8
@@ -66,10 +66,13 @@ class Draft:
     parent: int
     """The generation that it follows."""
     merge: Merge
-    replica: Replica
     stepper: Stepper
-    upper_probe: np.ndarray
-    """The probe of the parent's layers above the cut."""
+    upper: list[bytes]
+    """The parent's layers above the cut."""
+    upper_probe: list[float]
+    """Theirs, if this owner published them."""
+    rate: float
+    """The replica's, as of the parent."""
     night: saved_replica.Night
     inherited: set[int]
     """The updates that were saved before its replica began. They may have waited long already."""
@@ -93,7 +96,7 @@ class Owner:
         self._cadence, self._waiting = cadence, waiting
         self._context, self._ledger, self._cache, self._intake, self._workers = context, ledger, cache, intake, workers
         self._name, self._cluster, self._term = name, ledger.state.clusters[name], term
-        self._upper = range(context.recipe.cut, context.base.config.layers)
+        self._codec = LayerCodec(context.base.config, context.recipe.cut, context.recipe.version_rank)
         self.stepper: Stepper | None = None
         """That of its present replica."""
         self._unreadable_until: dict[int, float] = {}
@@ -117,64 +120,82 @@ class Owner:
             await asyncio.sleep(0.05)
 
     async def _publish_from_head(self) -> None:
-        """Publishes version after version, until the head is one that it did not make, or the round opens or closes."""
+        """Publishes version after version, until the head is one that it did not make, or the night's last is out."""
         await self._ledger.propose(records.Tick())  # so that this replica's number is above every earlier one's
         state, cluster, night = self._ledger.state, self._cluster, self._ledger.state.round.number
-        began_in, draft = (night, state.round.open, cluster.ended, self._term), await self._load()
+        is_training, draft = self._may_train, await self._load()
+        self.stepper = draft.stepper
         return_freed_memory()  # what loading has freed, since a cluster may never have another version
+        if is_training:
+            is_sound = await self._train(draft)
+            if draft.stepper.is_lost:
+                log.warning("cluster %s: beginning again, since a worker that held its layers is lost", self._name)
+            if state.round.merging_in > night:
+                await draft.stepper.end_legs(night)
+            if not is_sound:
+                return
+        while self._is_current(draft) and state.is_unfinished(cluster) and not self._may_train:
+            is_due = await self._stack_pending(draft) or self._cadence.is_overdue(time.monotonic())
+            if is_due and draft.weights and self._is_current(draft) and not await self._publish(draft, None):
+                return
+            await asyncio.sleep(POLL_S)
 
-        def is_current() -> bool:
-            is_same_round = (state.round.number, state.round.open, cluster.ended, cluster.term) == began_in
-            return is_same_round and cluster.head.generation == draft.parent and not draft.stepper.is_lost
-
-        is_training, self.stepper = state.round.open and not cluster.ended, draft.stepper
-        async with running(draft.stepper.run()) if is_training else nullcontext():
-            while is_current() and (is_training or state.is_unfinished(cluster)):
-                has_stacked_all = await self._stack_pending(draft)
-                is_moving = draft.stepper.holders.are_leaving
-                if self._is_due(draft, is_training and not is_moving, has_stacked_all or is_moving) and is_current():
-                    if not await self._publish(draft, await draft.stepper.snapshot()):
-                        break
+    async def _train(self, draft: Draft) -> bool:
+        """Runs the replica, and publishes what is due. False if a version was refused, which spoils the draft."""
+        if not self._is_current(draft):
+            return True
+        stepper = draft.stepper
+        async with running(stepper.run()):
+            while self._is_current(draft) and self._may_train and not stepper.is_lost:
+                await self._stack_pending(draft)
+                is_moving = stepper.holders.are_leaving
+                if self._is_due(draft, is_moving) and self._is_current(draft) and self._may_train:
+                    if not await self._publish(draft, await stepper.snapshot()):
+                        return False
                     if not self._waiting:  # faulting the pages in again would double the next version's time
                         return_freed_memory()
                 if is_moving:
                     break
-                await asyncio.sleep(0.05)
-        if draft.stepper.is_lost:
-            log.warning("cluster %s: beginning again, since a worker that held its layers is lost", self._name)
-        if is_training and state.round.merging_in > night:
-            await draft.stepper.end_legs(night)
+                await asyncio.sleep(POLL_S)
+        return True
+
+    @property
+    def _may_train(self) -> bool:
+        return self._ledger.state.round.open and not self._cluster.ended
+
+    def _is_current(self, draft: Draft) -> bool:
+        now = self._ledger.state.round.number, self._cluster.term, self._cluster.head.generation
+        return now == (draft.night.round, self._term, draft.parent)
 
     async def _load(self) -> Draft:
         """The weights always come from the store, so that no step outlives a version that was not published."""
-        context, head, state = self._context, self._cluster.head, self._ledger.state
-        config, recipe, number = context.base.config, context.recipe, state.number
+        context, head, state, codec = self._context, self._cluster.head, self._ledger.state, self._codec
+        config, number, upper = codec.config, state.number, range(codec.cut, codec.config.layers)
         night, inherited = saved_replica.Night(self._name, state.round.number), {*self._cluster.pending}
-        version = await read_version(context.store, config, recipe, head)
-        version = await asyncio.to_thread(widened, version, config, recipe.version_rank)
-        kind = partial(PrivateReplica, deviation=context.guarantee.deviation) if context.guarantee else Replica
-        replica = await asyncio.to_thread(kind, config, version, recipe.cut, head.tokens, recipe.rate)
-        merge = await asyncio.to_thread(Merge, config, of_layers(version, range(recipe.cut)))
-        await saved_replica.resume(replica, context.store, head, night)
+        kind = partial(PrivateSchedule, deviation=context.guarantee.deviation) if context.guarantee else Schedule
+        schedule = kind(config, head.tokens, context.recipe.rate)
+        layers = await saved_replica.resume(schedule, context.store, head, night=night, upper=upper)
+        lower = (codec.mean_of(*each)[1] for each in enumerate(layers[: codec.cut], -codec.cut))
+        merge = await asyncio.to_thread(lambda: Merge(config, {key: each[key] for each in lower for key in each}))
         merge.optimizer = self._optimizers.get(head.lineage, merge.optimizer)
-        self._optimizers = {head.lineage: merge.optimizer}
+        self._optimizers, start = {head.lineage: merge.optimizer}, Start(codec, layers[codec.cut :])
+        self._cadence.begin(time.monotonic(), 2 * packed_size(config, upper, codec.rank, VERSION_CODEC))
+        return Draft(
+            parent=head.generation,
+            merge=merge,
+            stepper=Stepper(state, self._name, number, schedule=schedule, start=start, workers=self._workers),
+            upper=[each.mean for each in start.layers],
+            upper_probe=[],
+            rate=schedule.rate,
+            night=night,
+            inherited=inherited,
+        )
 
-        def prepare() -> Draft:
-            stepper = Stepper(state, self._name, number, replica, self._workers)
-            upper_probe = probe(of_layers(version, self._upper))
-            return Draft(head.generation, merge, replica, stepper, upper_probe, night, inherited)
-
-        self._cadence.begin(time.monotonic(), replica.parameters.nbytes)  # weights and lead have half as many bits
-        return await asyncio.to_thread(prepare)
-
-    def _is_due(self, draft: Draft, is_training: bool, has_stacked_all: bool) -> bool:
-        """Once nothing trains, the night's last version comes as soon as it can have every update."""
+    def _is_due(self, draft: Draft, is_moving: bool = False) -> bool:
         now, stepper = time.monotonic(), draft.stepper
         if not (stepper.unstored_legs or draft.weights):
             return False
-        if not is_training:
-            return has_stacked_all or self._cadence.is_overdue(now)
-        if not draft.inherited.isdisjoint(draft.weights):
+        if is_moving or not draft.inherited.isdisjoint(draft.weights):
             return True
         waiting, steps = stepper.count_waiting(self._waiting), stepper.unstored_steps
         return self._cadence.is_due(now, stepped=stepper.unstored_legs, waiting=waiting, steps=steps)
@@ -218,18 +239,24 @@ class Owner:
         await in_turn(add_all)
 
     async def _publish(self, draft: Draft, snapshot: Snapshot | None) -> bool:
-        """Insists until the ledger has judged this very version, so that no step is stored and then taken again."""
-        if snapshot is None:
+        """Insists until the ledger has judged this very version, so that no step is stored and then taken again.
+
+        With no snapshot, the version has its parent's upper layers, and shares its parent's lead.
+        """
+        if not (snapshot or draft.weights):
             return False
-        began_at = time.monotonic()
-        halves, arithmetic, replica = await asyncio.to_thread(self._assemble, draft, snapshot)
-        packed_lead = await asyncio.to_thread(saved_replica.pack, draft.night, snapshot.checkpoint)
+        began_at, replica, packed_lead = time.monotonic(), snapshot.update if snapshot else None, b""
+        if snapshot:
+            draft.upper = [each.mean for each in snapshot.layers]
+            draft.upper_probe, draft.rate = snapshot.probe, snapshot.rate
+            packed_lead = await asyncio.to_thread(saved_replica.pack, draft.night, snapshot.checkpoint, snapshot.layers)
+        layers, arithmetic = await asyncio.to_thread(self._assemble, draft)
         label, rank = Label(VERSION + self._name, draft.parent + 1), self._context.recipe.version_rank
         weights, lead, verdict = "", "", None
         while self._cluster.head.generation == draft.parent and verdict is None:
             try:
                 if not weights:
-                    weights, lead = await self._write(label, halves, packed_lead)
+                    weights, lead = await self._write(label, layers, packed_lead)
                 parts = self._name, self._term, draft.parent, weights, rank, draft.weights, arithmetic, replica
                 verdict = await self._ledger.propose(records.Publish(*parts, lead))
             except StoreUnavailable as error:
@@ -244,26 +271,24 @@ class Owner:
             return False
         draft.parent, draft.weights = draft.parent + 1, {}
         draft.stepper.note_stored(self._waiting)
-        size = 2 * len(halves[0]) + len(halves[1]) + len(packed_lead)
-        self._cadence.note_version(began_at, time.monotonic(), size, len(snapshot.legs))
+        size = len(layers[0]) + sum(map(len, layers)) + len(packed_lead)
+        self._cadence.note_version(began_at, time.monotonic(), size, len(replica.legs) if replica else 0)
         return True
 
-    async def _write(self, label: Label, halves: tuple[bytes, bytes], lead: bytes) -> tuple[str, str]:
-        """The keys of the weights and of the lead."""
+    async def _write(self, label: Label, layers: list[bytes], lead: bytes) -> tuple[str, str]:
+        """The keys of the weights and of the lead, which is the head's if there is no new one."""
         store = self._context.store
-        return await asyncio.gather(write_version(store, label, *halves), store.blobs.put(str(label), lead))
+        writing = store.blobs.put(str(label), lead) if lead else asyncio.sleep(0, self._cluster.head.lead)
+        return await asyncio.gather(write_version(store, label, *layers), writing)
 
-    def _assemble(
-        self, draft: Draft, snapshot: Snapshot
-    ) -> tuple[tuple[bytes, bytes], records.Arithmetic, records.ReplicaUpdate | None]:
-        """The version's bytes below and above the cut, and probes of them as they are stored."""
-        config, rank = self._context.base.config, self._context.recipe.version_rank
-        merged, upper = draft.merge.finish(snapshot.rate), pack(snapshot.upper_layers, VERSION_CODEC)
-        before, draft.upper_probe = draft.upper_probe, probe(unpack(upper, config, self._upper, rank, VERSION_CODEC))
-        change, sums = (draft.upper_probe - before).astype("<f4").tobytes(), merged.arithmetic
-        whole, tolerances = sums.version + draft.upper_probe, (float(sums.sum_tolerance), float(sums.state_tolerance))
-        probes = sums.sum.tolist(), sums.step.tolist(), whole.tolist()
-        arithmetic = records.Arithmetic(*probes, *tolerances, snapshot.rate, sums.distance, sums.along)
-        steps = snapshot.legs, snapshot.tokens, change, snapshot.lead, snapshot.slow_steps, snapshot.turns
-        replica = records.ReplicaUpdate(draft.stepper.id, *steps)
-        return (merged.version, upper), arithmetic, replica if snapshot.legs else None
+    def _assemble(self, draft: Draft) -> tuple[list[bytes], records.Arithmetic]:
+        """The version's bytes below the cut and of each layer above it, and probes of them as they are stored."""
+        merged, upper_probe = draft.merge.finish(draft.rate), np.array(draft.upper_probe or 0.0)
+        for layer, stored in enumerate([] if draft.upper_probe else draft.upper):
+            draft.upper[layer], mean = self._codec.mean_of(layer, StoredLayer(stored))
+            upper_probe = upper_probe + probe(mean)
+        sums = merged.arithmetic
+        probes = sums.sum.tolist(), sums.step.tolist(), (sums.version + upper_probe).tolist()
+        tolerances = float(sums.sum_tolerance), float(sums.state_tolerance)
+        arithmetic = records.Arithmetic(*probes, *tolerances, draft.rate, sums.distance, sums.along)
+        return [merged.version, *draft.upper], arithmetic

@@ -18,17 +18,17 @@ from functools import partial
 from statistics import median_low
 from typing import NamedTuple, NoReturn
 
+import numpy as np
+
 from fleettune.aggregator import lanes, quorum
-from fleettune.aggregator.holders import Collected, Holders, ReplicaLost, Workers
+from fleettune.aggregator.holders import Collected, Holders, ReplicaLost, Start, Workers
 from fleettune.ledger.allowance import LEAST_WEIGHT, overdraws
-from fleettune.ledger.records import Assignment, Lead, LegSteps, SlowStep
+from fleettune.ledger.records import Assignment, Lead, LegSteps, ReplicaUpdate, SlowStep
 from fleettune.ledger.state import Leg, State
-from fleettune.model.arrays import Adapter
 from fleettune.model.codec import Codec
-from fleettune.model.muon import flatten
-from fleettune.model.probe import flat_probe
 from fleettune.model.recipe import MIXED_DEVICES
-from fleettune.model.replica import Checkpoint, Move, Replica
+from fleettune.model.replica import Checkpoint, Move, Schedule
+from fleettune.model.stored_layer import Probes, StoredLayer
 from fleettune.store.context import running
 from fleettune.store.receipts import Wait
 from fleettune.wire import steps
@@ -57,7 +57,7 @@ class SteppingLeg:
 class Fork(NamedTuple):
     """The cluster's replica when a slow lane's was made from it: its schedule, and how many changes it had had."""
 
-    replica: Replica
+    schedule: Schedule
     weights: int
 
 
@@ -98,26 +98,26 @@ class Lane:
 class Snapshot(NamedTuple):
     """What a version gets from the replica."""
 
-    upper_layers: Adapter
-    legs: list[LegSteps]
-    tokens: int
+    layers: list[StoredLayer]
+    probe: list[float]
+    """Of their means."""
+    update: ReplicaUpdate
     rate: float
     checkpoint: Checkpoint
-    lead: Lead
-    slow_steps: list[SlowStep]
-    turns: list[list[int]]
 
 
 class Stepper:
-    def __init__(self, state: State, cluster: str, number: int, replica: Replica, workers: Workers) -> None:
+    def __init__(
+        self, state: State, cluster: str, number: int, *, schedule: Schedule, start: Start, workers: Workers
+    ) -> None:
         self.id = number
         self.is_refused = False
         """Whether the store has failed to take the latest version."""
-        self._state, self._cluster, self._replica, self._workers = state, cluster, replica, workers
+        self._state, self._cluster, self._schedule, self._workers = state, cluster, schedule, workers
         self.is_lost = False
         """Whether a holder has failed, so that the cluster must begin again from its last version."""
         lineage = state.clusters[cluster].head.lineage
-        self.holders = Holders(replica, workers, cluster=cluster, number=number, lineage=lineage)
+        self.holders = Holders(start, workers, cluster=cluster, number=number, lineage=lineage)
         self._lanes = [Lane(number) for number in range(lanes.LAST_LANE + 1)]
         self._latest_leg = state.round.opened_in
         self._open = asyncio.Lock()
@@ -133,7 +133,6 @@ class Stepper:
         self._slow_steps: list[SlowStep] = []
         self._turns: list[list[int]] = []
         self._had_gradient = False
-        self._lead = _lead_probe(replica, replica.published())
         self._pulls: dict[str, float] = {}
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
         self._turnarounds_s: dict[str, float] = {}
@@ -197,31 +196,34 @@ class Stepper:
                 await self._call_roll(legs, is_last=True)
 
     async def snapshot(self) -> Snapshot | None:
-        """The weights to publish, with exactly the passes that have moved them since the last. None if it is lost."""
+        """The weights to publish, with exactly the passes that have moved them since the last.
+
+        None if there are no such passes, or if the replica is lost.
+        """
         async with self._fixed:
+            if self.is_lost or not (self._unstored and (before := self.holders.probes)):
+                return None
             try:
-                await self.holders.read()
+                return await asyncio.to_thread(self._take_snapshot, before, await self.holders.read())
             except ReplicaLost:
                 self.is_lost = True
-            return None if self.is_lost else await asyncio.to_thread(self._take_snapshot)
+                return None
 
-    def _take_snapshot(self) -> Snapshot:
-        replica, legs, slow_steps = self._replica, [*map(_leg_steps, self._unstored.items())], self._slow_steps
-        published = replica.published()
-        moves = math.exp(-replica.faded), replica.travelled, self._had_gradient
-        lead = Lead(self._lead, _lead_probe(replica, published), *moves)
-        self._unstored, self._slow_steps, self._lead, self._had_gradient = defaultdict(list), [], lead.after, False
-        replica.faded = replica.travelled = 0.0
-        turns, self._turns = self._turns, []
+    def _take_snapshot(self, before: Probes, layers: list[StoredLayer]) -> Snapshot:
+        schedule, after = self._schedule, self.holders.probes or before
+        update = ReplicaUpdate(
+            replica=self.id,
+            legs=[*map(_leg_steps, self._unstored.items())],
+            tokens=round(schedule.tokens),
+            probe=np.subtract(after.mean, before.mean).astype("<f4").tobytes(),
+            lead=Lead(before.lead, after.lead, math.exp(-schedule.faded), schedule.travelled, self._had_gradient),
+            slow_steps=self._slow_steps,
+            turns=self._turns,
+        )
+        self._unstored, self._slow_steps, self._turns, self._had_gradient = defaultdict(list), [], [], False
+        schedule.faded = schedule.travelled = 0.0
         return Snapshot(
-            upper_layers=published,
-            legs=legs,
-            tokens=round(replica.tokens),
-            rate=replica.rate,
-            checkpoint=replica.checkpoint(),
-            lead=lead,
-            slow_steps=slow_steps,
-            turns=turns,
+            layers=layers, probe=after.mean, update=update, rate=schedule.rate, checkpoint=schedule.checkpoint()
         )
 
     async def _run_usual_lane(self) -> NoReturn:
@@ -230,7 +232,7 @@ class Stepper:
             async with self._open:
                 started, waited_s = time.monotonic(), await self._fill_step(lane)
                 if collected := await self._collect(lane):
-                    await self._take_step(lane, collected, self._replica.plan_step)
+                    await self._take_step(lane, collected, self._schedule.plan_step)
                     self._overheads_s.append(time.monotonic() - started - waited_s)
             if not collected:
                 await asyncio.sleep(IDLE_S)
@@ -306,14 +308,15 @@ class Stepper:
                 self._unstored[each].append((counted, number))
                 self._pulls[each.leg.assignment.device] += each.leg.assignment.weight * counted.examples
                 each.examples += counted.examples
-            is_due = collected.has_gradient or self._replica.deviation  # noise must hide that a sum is zero
+            is_due = collected.has_gradient or self._schedule.deviation  # noise must hide that a sum is zero
             if is_due and (tokens := sum(each.tokens_for(counted) for each, counted, _ in passes)):
                 self._had_gradient = True
                 try:
-                    await self.holders.apply(lane.number, collected, plan(tokens))
+                    probe = await self.holders.apply(lane.number, collected, move := plan(tokens))
                 except BaseException:  # it may have been taken in part, so no snapshot may follow
                     self.is_lost = True
                     raise
+                self._schedule.note_taken(move, probe)
         lane.gathered, lane.beside = Gathered(), {}
 
     async def _run_slow_lane(self, lane: Lane) -> NoReturn:
@@ -332,7 +335,7 @@ class Stepper:
         if lane.fork is None or lane.fork.weights != self.holders.weights:
             async with self._fixed:
                 await self.holders.fork(lane.number)
-                lane.fork = Fork(copy(self._replica), self.holders.weights)
+                lane.fork = Fork(copy(self._schedule), self.holders.weights)
         await self._fill_step(lane)
         if not (collected := await self._collect(lane)):
             return await asyncio.sleep(IDLE_S)
@@ -341,7 +344,7 @@ class Stepper:
             self._lanes[0].beside = {}  # they were company only for the step that was open
             if self.holders.weights - lane.fork.weights > lanes.MOST_AGE:
                 return lane.gathered.drop()
-            await self._take_step(lane, collected, partial(self._replica.plan_slow_step, slow=lane.fork.replica))
+            await self._take_step(lane, collected, partial(self._schedule.plan_slow_step, slow=lane.fork.schedule))
 
     async def _call_rolls(self) -> NoReturn:
         """Keeps legs alive while their step is long in ending: on any worker, for its quorum or in the optimizer."""
@@ -417,7 +420,7 @@ class Stepper:
             window_s=lanes.window_s(lane.number, self._usual_s, median_low(self._overheads_s)),
             patience_s=lanes.patience_s(lane.number, self._usual_s),
         )
-        total = steps.combined(await self._workers.tree.gather(step, callees))
+        total = steps.combined(await self._workers.tree.gather(step, callees if self.holders.probes else []))
         self.holders.doubt(lane.number, workers.difference(total.done))
         for counted in total.passes:
             legs[counted.leg].counted += 1
@@ -454,11 +457,6 @@ class Stepper:
             for place, server in enumerate(alive)
             if (own := by_server[server.name, server.boot])
         ]
-
-
-def _lead_probe(replica: Replica, published: Adapter) -> list[float]:
-    """From the weights themselves, so that an audit sees all that a version leaves out, whatever the replica says."""
-    return flat_probe(replica.parameters - flatten(published)).tolist()
 
 
 def _leg_steps(unstored: tuple[SteppingLeg, list[tuple[CountedPass, int]]]) -> LegSteps:

@@ -19,6 +19,12 @@ def initial_adapter(config: ModelConfig, rank: int) -> Adapter:
     return {key: _initial_factors(config, *key, rank) for key in product(range(config.layers), PROJECTIONS)}
 
 
+def initial_bytes(config: ModelConfig, rank: int, layers: range) -> bytes:
+    """Those layers of the initial adapter, as a version would store them."""
+    factors = (each for key in product(layers, PROJECTIONS) for each in _initial_factors(config, *key, rank))
+    return b"".join(encode(each, VERSION_CODEC) for each in factors)
+
+
 def _initial_factors(config: ModelConfig, layer: int, projection: str, rank: int) -> Factors:
     note_progress()
     outputs, inputs = config.shape(projection)

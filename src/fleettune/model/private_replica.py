@@ -6,9 +6,8 @@ one's noise only if both have about the same rate.
 
 import math
 
-from fleettune.model.arrays import Adapter
 from fleettune.model.config import ModelConfig
-from fleettune.model.replica import Move, Replica
+from fleettune.model.replica import Move, Schedule
 
 NOISE_RATE = 16.0
 """How far one step's noise moves each value, in multiples of the recipe's rate."""
@@ -18,13 +17,11 @@ AGE_POWER = 0.75
 """Each night leaves noise of its own in the weights. Above a half, that of all nights together is bounded."""
 
 
-class PrivateReplica(Replica):
+class PrivateSchedule(Schedule):
     """Its tokens are examples, since their lengths must not steer a step."""
 
-    def __init__(
-        self, config: ModelConfig, version: Adapter, cut: int, tokens_so_far: float, rate: float, *, deviation: float
-    ) -> None:
-        super().__init__(config, version, cut, tokens_so_far, rate)
+    def __init__(self, config: ModelConfig, tokens_so_far: float, rate: float, *, deviation: float) -> None:
+        super().__init__(config, tokens_so_far, rate)
         self.deviation = deviation
 
     def _plan(self, length: float, tokens: float, is_slow: bool) -> Move:

@@ -1,7 +1,7 @@
 """Small linear checksums of adapters, with which an audit can redo a merge's arithmetic."""
 
 import zlib
-from functools import cache
+from functools import lru_cache
 
 import numpy as np
 
@@ -30,7 +30,7 @@ def flat_probe(values: Floats, first: int = 0, whole: int = 0) -> np.ndarray:
     return np.array([part.sum(dtype=np.float64) for part in np.split(values, ends)[:FLAT_SIZE]])
 
 
-@cache
+@lru_cache(16)  # those of all layers would take 19 MB in each engine, at 135M
 def _directions(key: tuple[int, str], outputs: int, inputs: int) -> tuple[np.ndarray, np.ndarray]:
     # Signs from a bit generator's raw stream, which numpy keeps the same from release to release.
     bits = np.random.PCG64(zlib.crc32(f"{key[0]}.{key[1]}".encode())).random_raw((outputs + inputs, SIDE))

@@ -29,7 +29,7 @@ class Recipe:
     epochs: int = 1
     """How often devices pass over each example, in a task for which `fleettune epochs` has set no number."""
     rate: float = 0.0015
-    """Scales every step. `Replica` fits it to the model's width, the step's size and the tokens so far."""
+    """Scales every step. `Schedule` fits it to the model's width, the step's size and the tokens so far."""
 
     def check_fits(self, config: ModelConfig) -> None:
         if self.cut >= config.layers:

@@ -1,21 +1,18 @@
-"""A cluster's one copy of the layers above the cut: their weights, the optimizer, and the mean that is published.
+"""How a cluster's one copy of the layers above the cut moves: its weights, and their mean, which is published.
 
 The mean holds less noise than the weights, but it follows them late, and a night can end at any time. So part of each
 step enters it at once. The rest is the weights' *lead*, which it takes in as later steps come.
 """
 
 import math
-from copy import copy
-from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.model.arrays import Adapter, Floats
-from fleettune.model.config import PROJECTIONS, ModelConfig
-from fleettune.model.muon import Muon, flatten, unflatten
+from fleettune.model.arrays import Floats
+from fleettune.model.config import ModelConfig
+from fleettune.model.muon import Muon
 from fleettune.model.noise import with_noise
-from fleettune.model.probe import flat_probe
 from fleettune.model.recipe import Recipe
 
 TUNED_WIDTH = 128
@@ -33,7 +30,7 @@ SLOW_WEIGHT = 0.5
 
 
 class Checkpoint(NamedTuple):
-    """What a replica needs beside its published mean, to go on from the weights at which another stopped."""
+    """What a schedule needs beside its tokens, to go on where another stopped."""
 
     recent_tokens: float
     """This night's, and a fading share of earlier ones'."""
@@ -41,7 +38,6 @@ class Checkpoint(NamedTuple):
     """The size of the step that the quick lane's average token was in. A run of small steps hardly moves it."""
     earlier_tokens: float = 0.0
     """The recent tokens as this night began."""
-    lead: Floats | float = 0.0
 
 
 class Move(NamedTuple):
@@ -74,29 +70,18 @@ class Move(NamedTuple):
         lead *= math.exp(-self.forgetting)
 
 
-class Replica:
-    """A cluster's upper layers, and the schedule of their steps. It can be made anew from any published version.
-
-    An owner only plans each step here, and has workers take it. `step` and `add_slow_step` do both in one process.
-    """
+class Schedule:
+    """Plans a replica's steps, which its holders take."""
 
     deviation = 0.0
     """That of the noise in each step's sum: see `private_replica.py`."""
 
-    def __init__(
-        self, config: ModelConfig, version: Adapter, cut: int, tokens_so_far: float, rate: float = Recipe.rate
-    ) -> None:
-        self._shapes = {key: version[key] for key in product(range(cut, config.layers), PROJECTIONS)}
-        self.layers = config.layers - cut
-        self.parameters = flatten(self._shapes)
-        """Laid out as `Stack.parameters`. Steps move them in place."""
+    def __init__(self, config: ModelConfig, tokens_so_far: float, rate: float = Recipe.rate) -> None:
         self.tokens = tokens_so_far
-        """The scored tokens behind these weights, from all nights."""
-        self.optimizer = Muon(self._shapes)
+        """The scored tokens behind the weights, from all nights."""
         self.faded, self.travelled = 0.0, 0.0
         """For an audit: the logarithm of how far a lead has shrunk, and the steps' probes' lengths, shrunk alike."""
         self._base_rate = rate * math.sqrt(min(1.0, TUNED_WIDTH / config.width))
-        self._momentum, self.lead = (np.zeros(len(self.parameters), np.float32) for _ in range(2))
         self._recent_tokens, self._earlier_tokens, self._usual_tokens = 0.0, 0.0, 1.0
 
     @property
@@ -105,22 +90,14 @@ class Replica:
         return self._rate_after(self.tokens)
 
     def checkpoint(self) -> Checkpoint:
-        return Checkpoint(self._recent_tokens, self._usual_tokens, self._earlier_tokens, self.lead.copy())
+        return Checkpoint(self._recent_tokens, self._usual_tokens, self._earlier_tokens)
 
     def resume(self, checkpoint: Checkpoint) -> None:
-        """Goes on from the replica whose mean this one was made from, and whose rank may have been lower."""
-        self._recent_tokens, self._usual_tokens, self._earlier_tokens, lead = checkpoint
-        if isinstance(lead, np.ndarray) and 1 < lead.size < self.lead.size:
-            sizes = np.array([factor.size for factors in self._shapes.values() for factor in factors])
-            parts = np.split(lead, (sizes * lead.size // self.lead.size).cumsum()[:-1])
-            lead = np.concatenate([np.pad(x, (0, size - len(x))) for x, size in zip(parts, sizes, strict=True)])
-        self.parameters += lead
-        self.lead += lead
+        self._recent_tokens, self._usual_tokens, self._earlier_tokens = checkpoint
 
     def begin_night(self) -> None:
         """Halves the mean's memory, so that it follows a lasting change, and learns the usual step anew."""
         self._recent_tokens = self._earlier_tokens = self._recent_tokens / 2
-        self._momentum[:] = 0
 
     def plan_step(self, tokens: float) -> Move:
         """Counts a step of the usual lane, which must then be taken."""
@@ -128,8 +105,8 @@ class Replica:
         self._usual_tokens += share * (max(tokens, 1.0) - self._usual_tokens)
         return self._plan(self._length(tokens), tokens, is_slow=False)
 
-    def plan_slow_step(self, tokens: float, slow: "Replica") -> Move:
-        """Likewise for a slow lane. `slow` is a copy of this replica from when that lane's weights were forked."""
+    def plan_slow_step(self, tokens: float, slow: "Schedule") -> Move:
+        """Likewise for a slow lane. `slow` is a copy of this schedule from when that lane's weights were forked."""
         if slow._recent_tokens == slow._earlier_tokens:
             slow._usual_tokens = max(tokens, 1.0)
         if self._recent_tokens == self._earlier_tokens:
@@ -140,27 +117,6 @@ class Replica:
         """`probe` is the flat probe of the step's change."""
         self.travelled = (self.travelled + float(np.linalg.norm(probe))) * math.exp(-move.forgetting)
         self.faded += move.forgetting
-
-    def step(self, gradient: Floats, tokens: float) -> None:
-        """Steps on a sum of passes' gradients, which was computed at the present parameters."""
-        if tokens > 0:
-            self._take(self.plan_step(tokens), gradient, self.optimizer)
-
-    def fork(self) -> "Replica":
-        """A slow lane's replica. It takes one step, without momentum, and what this one does meanwhile is not in it."""
-        slow = copy(self)
-        slow.parameters, slow.optimizer = self.parameters.copy(), self.optimizer.copy()
-        del slow._momentum, slow.lead
-        return slow
-
-    def add_slow_step(self, gradient: Floats, tokens: float, slow: "Replica | None" = None) -> None:
-        """Has the fork that made this gradient step on it, and merges the change. By default, a fork made just now."""
-        if tokens > 0:
-            self._take(self.plan_slow_step(tokens, slow or self), gradient, (slow or self).optimizer)
-
-    def published(self) -> Adapter:
-        """The running mean of the weights. It holds less noise than the latest, so the rate need not decay."""
-        return unflatten(self.parameters - self.lead, self._shapes)
 
     def _rate_after(self, tokens: float) -> float:
         age = max(tokens, WARM_STEPS * self._usual_tokens)
@@ -180,7 +136,3 @@ class Replica:
         counted = tokens * min(tokens / self._usual_tokens, 1.0)
         forgetting = counted * (RECENCY_LATELY / self._recent_tokens + RECENCY_EVER / self.tokens)
         return Move(length=length, at_once=at_once, forgetting=forgetting, is_slow=is_slow)
-
-    def _take(self, move: Move, gradient: Floats, optimizer: Muon) -> None:
-        move.apply(change := move.change(gradient, optimizer, self._momentum), self.parameters, self.lead)
-        self.note_taken(move, flat_probe(change))

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Concatenate, ParamSpec, TypeVar
 
-from fleettune.model.adapter import VERSION_CODEC, initial_adapter, pack
+from fleettune.model.adapter import initial_bytes
 from fleettune.split.worker.head import Head
 from fleettune.split.worker.link import WorkerLink
 from fleettune.split.worker.replicas import Lacking
@@ -27,7 +27,7 @@ class VersionCache:
     async def get(self, weights: str) -> bytes:
         loading = self._loading.pop(weights, None)
         if loading is None or (loading.done() and loading.exception()):
-            loading = asyncio.create_task(self._load(weights))
+            loading = asyncio.create_task(self._load(weights, self._context.recipe.cut))
         self._loading[weights] = loading
         if len(self._loading) > KEPT:
             del self._loading[next(iter(self._loading))]
@@ -56,10 +56,12 @@ class VersionCache:
                 is_first = not self._fixing.locked()
                 async with self._fixing:
                     if is_first:
-                        await self._worker.call(Head.fix, weights, rank, await self._load(weights))
+                        stored = await self._load(weights, self._context.base.config.layers)
+                        await self._worker.call(Head.fix, weights, rank, stored)
 
-    async def _load(self, weights: str) -> bytes:
+    async def _load(self, weights: str, layers: int) -> bytes:
+        """That blob, or so many layers of the initial adapter, which has none."""
         if weights:
             return await self._context.store.blobs.get(weights)
         config, rank = self._context.base.config, self._context.recipe.version_rank
-        return await asyncio.to_thread(lambda: pack(initial_adapter(config, rank), VERSION_CODEC))
+        return await asyncio.to_thread(initial_bytes, config, rank, range(layers))

@@ -7,7 +7,7 @@ whole's label, so the ledger names both with one key. It is only a short cut: wi
 import asyncio
 
 from fleettune.ledger.state import Version
-from fleettune.model.adapter import VERSION_CODEC, Adapter, initial_adapter, pack, unpack
+from fleettune.model.adapter import VERSION_CODEC, Adapter, initial_bytes, unpack
 from fleettune.model.config import ModelConfig
 from fleettune.model.recipe import Recipe
 from fleettune.store.blobs import key_of
@@ -15,9 +15,10 @@ from fleettune.store.client import Store
 from fleettune.store.labels import Label
 
 
-async def write_version(store: Store, label: Label, lower: bytes, upper: bytes) -> str:
+async def write_version(store: Store, label: Label, lower: bytes, *upper: bytes) -> str:
     """Takes the packed layers below and above the cut, and returns the whole's key."""
-    writes = store.blobs.put(str(label), lower), store.blobs.put(await key_of(str(label), lower), lower + upper)
+    whole = b"".join((lower, *upper))
+    writes = store.blobs.put(str(label), lower), store.blobs.put(await key_of(str(label), lower), whole)
     return (await asyncio.gather(*writes))[1]
 
 
@@ -33,5 +34,5 @@ async def read_version(store: Store, config: ModelConfig, recipe: Recipe, versio
     if version.weights:
         packed = await store.blobs.get(version.weights)
     else:
-        packed = await asyncio.to_thread(lambda: pack(initial_adapter(config, rank), VERSION_CODEC))
+        packed = await asyncio.to_thread(initial_bytes, config, rank, range(config.layers))
     return await asyncio.to_thread(unpack, packed, config, range(config.layers), rank, VERSION_CODEC)

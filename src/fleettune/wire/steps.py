@@ -7,6 +7,7 @@ The workers that keep and move some of the layers are the replica's *holders*. T
 from msgspec import Struct
 
 from fleettune.model.replica import Move
+from fleettune.model.stored_layer import Probes, StoredLayer
 
 LONGEST_UNSTORED_S = 40.0
 """The longest from one version's snapshot to the next, so that a failover repeats under a minute of steps."""
@@ -53,8 +54,7 @@ class Found(Order, kw_only=True):
     """Makes a worker the holder of some layers, which are counted from the cut."""
 
     first: int
-    layers: list[bytes]
-    """Each one's parameters and then their lead, in float32."""
+    layers: list[StoredLayer]
     exact: bool
     lineage: int
     """A holder keeps its optimizer's state for as long as this and its layers stay the same."""
@@ -93,7 +93,7 @@ class Apply(Order, kw_only=True):
 
 
 class Read(Order, kw_only=True):
-    """Asks a holder for its layers, as `Found` has them."""
+    """Asks a holder for its layers, as a version stores them."""
 
 
 class Step(Order, kw_only=True):
@@ -141,6 +141,10 @@ class Outcome(Struct, omit_defaults=True):
     layers: list[bytes] = []
     probe: list[float] = []
     """Of an `Apply`: the flat probe of the change."""
+    stored: list[StoredLayer] = []
+    """Of a `Read`."""
+    probes: list[Probes] = []
+    """Of a `Found` or a `Read`: each layer's."""
 
 
 def combined(outcomes: list[Outcome]) -> Outcome:

@@ -12,7 +12,8 @@ from fleettune.model.adapter import VERSION_CODEC, initial_adapter, of_layers, p
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.config import ModelConfig
 from fleettune.model.recipe import Recipe
-from fleettune.model.replica import Replica
+from fleettune.model.stored_layer import LayerCodec
+from tests.support.replica import Replica
 
 
 def said(*arguments: object) -> str:
@@ -87,7 +88,9 @@ def test_it_counts_a_version_with_all_that_is_stored_beside_it():
     config, rank, cut = ModelConfig.load(SMALL_MODEL), Recipe.version_rank, Recipe.cut
     lower = of_layers(version := initial_adapter(config, rank), range(cut))
     replica, night = Replica(config, version, cut, 0, 1.0), saved_replica.Night("c1", 1)
-    lead = saved_replica.pack(night, replica.checkpoint())
+    zeros = replica.lead.reshape(replica.layers, -1)[0]
+    layer, _ = LayerCodec(config, cut, rank).store(0, zeros, zeros)
+    lead = saved_replica.pack(night, replica.checkpoint(), [layer] * replica.layers)
     written = len(pack(version, VERSION_CODEC) + pack(lower, VERSION_CODEC) + lead)
 
     why = plan("--tasks", 1000)["limits"]["store"]["why"]

@@ -28,6 +28,7 @@ from fleettune.model.prediction import EncodedPrediction, Prediction
 from fleettune.model.probe import flat_probe
 from fleettune.model.replica import Move
 from fleettune.model.server_half import Activations, Pass, ServerHalf, blank_adapter, warm_up
+from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
 from fleettune.split.worker.frames import framed, read
 from fleettune.split.worker.memory import Block, SharedMemory
 from fleettune.threads import WatchedThreads
@@ -104,6 +105,7 @@ class Engine:
         self.optimizer = Muon(
             of_layers(blank_adapter(config := self.base.config, setup.rank), range(setup.cut, config.layers))
         )
+        self._layers = LayerCodec(config, setup.cut, setup.rank)
         self._new_half: Callable[[Adapter, int, bool], ServerHalf]
         self._new_half, self._has_gpu = partial(PlainHalf if setup.gpu else ServerHalf, self.base), False
         self._room_bytes, self._unwatched_until = setup.graphs_bytes or 0, 0.0
@@ -196,6 +198,12 @@ class Engine:
         start, stop = (packed_size(config, range(cut + each), rank, VERSION_CODEC) for each in (layer, layer + 1))
         packed = self.memory[version].view(np.uint8)[start:stop].tobytes()
         self._prepare(weights, layer, flatten(unpack(packed, config, range(1), rank, VERSION_CODEC)))
+
+    def load_held(self, shard: Shard, layer: int, stored: StoredLayer) -> Probes:
+        return self._layers.load(layer, stored, *self.memory[shard.values][layer - shard.first])
+
+    def store_held(self, shard: Shard, layer: int) -> tuple[StoredLayer, Probes]:
+        return self._layers.store(layer, *self.memory[shard.values][layer - shard.first])
 
     def encode_held(self, values: Block, row: int, exact: bool) -> bytes:
         return encode_flat(self.memory[values][row, 0], exact)

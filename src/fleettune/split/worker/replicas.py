@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from fleettune.model.stored_layer import Probes
 from fleettune.split.worker.engine import Engine, Form, Gradient, Shard, Weights
 from fleettune.split.worker.engines import MOST_TRIES, EngineLost, Engines, all_of
 from fleettune.split.worker.memory import Block
@@ -49,7 +50,7 @@ class ReplicaHere:
         self.unread_at = -math.inf
         """When it last took a step, unless the owner has read its layers since."""
         self.number = self._founded = self._lineage = self._held_weights = -1
-        self._applied = -1, Outcome()
+        self._applied, self._as_founded = (-1, Outcome()), Outcome()
 
     async def obey(self, order: Order, below: list[list[bytes]]) -> Outcome:
         """`below` has other machines' sums, for a `Collect`. Raises `Lacking` or `EngineLost` if it is not done."""
@@ -63,10 +64,11 @@ class ReplicaHere:
             match order:
                 case Step():
                     self._open(order, lane)
-                case Found() if order.number > self._founded:
-                    await self._found(order)
                 case Found():
+                    if order.number > self._founded:
+                        await self._found(order)
                     self._holding(order.weights)
+                    return self._as_founded
                 case Drop():
                     self._drop(self.lanes.pop(order.lane))
                 case Fork():
@@ -80,8 +82,10 @@ class ReplicaHere:
                 case Apply():
                     return self._applied[1] if order.number == self._applied[0] else await self._apply(order, lane)
                 case Read():
-                    values_L2N, self.unread_at = self._memory[self._holding(order.weights).values], -math.inf
-                    return Outcome(layers=[each.tobytes() for each in values_L2N])
+                    shard, run = self._holding(order.weights), self._engines.run
+                    layers = await all_of(run(Engine.store_held, shard, layer) for layer in _layers_of(shard))
+                    self.unread_at = -math.inf
+                    return Outcome(stored=[each for each, _ in layers], probes=[each for _, each in layers])
             return Outcome()
 
     def drop_lanes(self) -> None:
@@ -121,12 +125,16 @@ class ReplicaHere:
             shard = self.shard = Shard(
                 order.first, values, spare, new(count, optimizer.layer_floats), roots, covariances
             )
-        for values_2N, data in zip(self._memory[shard.values], order.layers, strict=True):
-            values_2N[:] = np.frombuffer(data, np.float32).reshape(2, -1)
         weights, run = await self._rewritten(lane := self.lanes[0], order.exact), self._engines.run
         self._lineage = -1
-        await all_of(run(Engine.reset, shard, layer, is_same) for layer in _layers_of(shard))
-        await all_of(run(Engine.take_held, weights, layer, shard) for layer in _layers_of(shard))
+
+        async def take(layer: int) -> Probes:
+            probes = await run(Engine.load_held, shard, layer, order.layers[layer - order.first])
+            await run(Engine.reset, shard, layer, is_same)
+            await run(Engine.take_held, weights, layer, shard)
+            return probes
+
+        self._as_founded = Outcome(probes=await all_of(map(take, _layers_of(shard))))
         lane.names |= dict.fromkeys(_layers_of(shard), order.weights)
         self._lineage, self._held_weights = order.lineage, order.weights
 

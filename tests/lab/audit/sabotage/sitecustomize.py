@@ -77,22 +77,21 @@ def lose_a_replicas_update():
 def leave_a_replicas_update_out_of_the_sum():
     """Only the first. Its version names its steps, so only the probes can tell."""
     from fleettune.aggregator.stepper import Stepper
-    from fleettune.model.replica import Replica
+    from fleettune.model.replica import Schedule
 
-    plan = Replica._plan
+    plan = Schedule._plan
     freeze_the_replica()
 
     @wraps(Stepper, "_take_snapshot")
-    def _(sound, stepper):
-        if (snapshot := sound(stepper)).legs:
-            Replica._plan = plan
-        return snapshot
+    def _(sound, *arguments):
+        Schedule._plan = plan
+        return sound(*arguments)
 
 
 def freeze_the_replica():
-    from fleettune.model.replica import Replica
+    from fleettune.model.replica import Schedule
 
-    @wraps(Replica, "_plan")
+    @wraps(Schedule, "_plan")
     def _(sound, *arguments, **named):
         return sound(*arguments, **named)._replace(length=0.0)
 
@@ -113,13 +112,13 @@ def _begin_again_three_times():
 
 
 def forget_the_lead():
-    from fleettune.model.replica import Replica
+    from fleettune.model.stored_layer import LayerCodec
 
     _begin_again_three_times()
 
-    @wraps(Replica, "resume")
-    def _(sound, replica, checkpoint):
-        return sound(replica, checkpoint._replace(lead=0.0))
+    @wraps(LayerCodec, "load")
+    def _(sound, codec, layer, stored, *arrays):
+        return sound(codec, layer, stored._replace(lead=b""), *arrays)
 
 
 def merge_as_if_for_one_token():
@@ -135,11 +134,11 @@ def save_a_replicas_update_twice():
     """The owner names its first steps again in its next version."""
     from fleettune.aggregator.stepper import Stepper
 
-    @wraps(Stepper, "snapshot")
-    async def _(sound, stepper):
-        snapshot = await sound(stepper)
-        again, stepper.again = getattr(stepper, "again", None), snapshot.legs * (not hasattr(stepper, "again"))
-        return snapshot._replace(legs=[*(again or []), *snapshot.legs])
+    @wraps(Stepper, "_take_snapshot")
+    def _(sound, stepper, *arguments):
+        legs = (snapshot := sound(stepper, *arguments)).update.legs
+        legs[:0], stepper.again = getattr(stepper, "again", []), legs * (not hasattr(stepper, "again"))
+        return snapshot
 
 
 def take_a_counted_pass_again():

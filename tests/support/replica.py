@@ -1,0 +1,64 @@
+"""A replica in one process: the product's schedule and moves, with the weights and optimizer that holders keep."""
+
+from copy import copy
+
+import numpy as np
+
+from fleettune.aggregator.holders import Start
+from fleettune.model.adapter import VERSION_CODEC, of_layers, pack
+from fleettune.model.arrays import Adapter, Floats
+from fleettune.model.config import ModelConfig
+from fleettune.model.muon import Muon, flatten, unflatten
+from fleettune.model.private_replica import PrivateSchedule
+from fleettune.model.probe import flat_probe
+from fleettune.model.recipe import Recipe
+from fleettune.model.replica import Move, Schedule
+from fleettune.model.stored_layer import LayerCodec, StoredLayer, published
+
+
+def start_of(config: ModelConfig, version: Adapter) -> Start:
+    """Its layers above the first, with no lead."""
+    means = (pack(of_layers(version, range(each, each + 1)), VERSION_CODEC) for each in range(1, config.layers))
+    return Start(LayerCodec(config, 1, len(version[0, "q"].a_RI)), [*map(StoredLayer, means)])
+
+
+class Replica(Schedule):
+    def __init__(
+        self, config: ModelConfig, version: Adapter, cut: int, tokens_so_far: float, rate: float = Recipe.rate, **more
+    ) -> None:
+        super().__init__(config, tokens_so_far, rate, **more)
+        self._shapes = of_layers(version, range(cut, config.layers))
+        self.layers, self.parameters, self.optimizer = config.layers - cut, flatten(self._shapes), Muon(self._shapes)
+        self._momentum, self.lead = (np.zeros(len(self.parameters), np.float32) for _ in range(2))
+
+    def begin_night(self) -> None:
+        super().begin_night()
+        self._momentum[:] = 0
+
+    def step(self, gradient: Floats, tokens: float) -> None:
+        """Steps on a sum of passes' gradients, which was computed at the present parameters."""
+        if tokens > 0:
+            self._take(self.plan_step(tokens), gradient, self.optimizer)
+
+    def fork(self) -> "Replica":
+        """A slow lane's replica. It takes one step, without momentum, and what this one does meanwhile is not in it."""
+        slow = copy(self)
+        slow.parameters, slow.optimizer = self.parameters.copy(), self.optimizer.copy()
+        del slow._momentum, slow.lead
+        return slow
+
+    def add_slow_step(self, gradient: Floats, tokens: float, slow: "Replica | None" = None) -> None:
+        """Has the fork that made this gradient step on it, and merges the change. By default, a fork made just now."""
+        if tokens > 0:
+            self._take(self.plan_slow_step(tokens, slow or self), gradient, (slow or self).optimizer)
+
+    def published(self) -> Adapter:
+        return unflatten(published(self.parameters, self.lead), self._shapes)
+
+    def _take(self, move: Move, gradient: Floats, optimizer: Muon) -> None:
+        move.apply(change := move.change(gradient, optimizer, self._momentum), self.parameters, self.lead)
+        self.note_taken(move, flat_probe(change))
+
+
+class PrivateReplica(Replica, PrivateSchedule):
+    pass
