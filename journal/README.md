@@ -68,6 +68,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The GPU](gpu.md): an engine for many passes at once, tested on a CPU; what its host can feed it.
 - [Codecs](codecs.md): how few bits a tensor can travel in.
 - [Transport](transport.md): why a device speaks gRPC without grpcio.
+- [Company networks](company-networks.md): proxies, what `h2` costs, and the byte cap's reserve.
 - [Answering devices without grpcio](answering-calls.md): a third of the cost for a small call, no gain in a night, and so removed.
 - [Emulated devices](emulated-devices.md): what one costs, and how it is held to its memory.
 - [Many machines](many-machines.md): one emulation across them, with no remote shell.

@@ -6,6 +6,8 @@ beside its alternatives, in turn and in fresh processes, on a busy machine. Each
 
 ## A device's HTTP/2
 
+`h2` has [since replaced our framing](company-networks.md).
+
 2,000 calls to a real gRPC server. 30 KB each way is a step of the test model. Memory is what the client adds to a process's own.
 
 | | CPU for 100 bytes | for 30 KB | Memory | Threads | Our lines |

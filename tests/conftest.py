@@ -11,6 +11,7 @@ for name in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
     os.environ.setdefault(name, "1")
 # Once a test has run gRPC in this process, its handlers for a fork can abort the next server before that has started.
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+os.environ["no_proxy"] = "*"
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

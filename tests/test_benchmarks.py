@@ -89,6 +89,7 @@ TINY = {
         "--devices=4",
         "EXAMPLES, WINDOW_S, workloads = 12, 20, lambda *given, whole=workloads: dict([[*whole(*given).items()][1]])",
     ),
+    "speed.transport": Tiny("", "REPEATS = 1"),
     "speed.step": Tiny("--step=4 --repeats=1 --profile"),
     "speed.table": Tiny("real --model={model} --repeats=1", f"REAL_FLEET = {FLEET.split()}"),
     "speed.timeline": Tiny("{inputs}/workload {out} --by-second --split-servers=1"),

@@ -23,7 +23,6 @@ from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Authority, Credentials, dns_name
 
-H2_COMMIT = "895cda3"
 CALLS, DRAWINGS, REPEATS = 2000, 10, 3
 SIZES = (100, 30_000)
 SERIES = {f"c{line}": [(100.0 * x, 3 / (1 + x / (10 + line))) for x in range(150)] for line in range(3)}
@@ -52,10 +51,6 @@ def client(option: str, address: str, keys: Path) -> Callable[[bytes], object]:
         return lambda data: http.post(f"https://{address}{path}", content=len(data).to_bytes(5) + data, **how).content
     from fleettune.wire import connection
 
-    if option == "h2":
-        exec(
-            subprocess.check_output(["git", "show", f"{H2_COMMIT}:src/fleettune/wire/connection.py"]), vars(connection)
-        )
     line = connection.Connection(address, name, _tls_context(credentials), time.monotonic() + 60, Traffic())
     return lambda data: line.call(path, data, time.monotonic() + 60).message
 
@@ -183,7 +178,7 @@ def main(folder: Path) -> None:
     server = subprocess.Popen(command, stdout=subprocess.PIPE)
     try:
         server.stdout.readline()
-        compare("client", ["ours", "h2", "httpx", "grpcio"], f"127.0.0.1:{port}", folder / "device")
+        compare("client", ["ours", "httpx", "grpcio"], f"127.0.0.1:{port}", folder / "device")
     finally:
         server.kill()
     compare("chart", ["ours", "pygal", "matplotlib"])

@@ -153,7 +153,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 146 | [Among hundreds of old files, new ones were unsure after a lost disk](146-new-files-are-unsure-among-hundreds-of-old-ones.md) | mended |
 | 147 | [Passes beyond a receipt counted twice](147-passes-beyond-a-receipt-counted-twice.md) | mended |
 | 148 | [`plan` did not know what a version takes in the store](148-plan-did-not-know-what-a-version-takes.md) | mended |
-| 149 | [What a device repeated passed its byte cap](149-repeats-passed-the-byte-cap.md) | open in part |
+| 149 | [What a device repeated passed its byte cap](149-repeats-passed-the-byte-cap.md) | mended |
 | 150 | [Secrets that a rule found were trained, after the fixes of bugs 61 and 62](150-secrets-inside-words-were-trained.md) | open in part |
 | 151 | [A small loss was released however surely it was measured](151-small-sure-losses-were-released.md) | mended |
 | 152 | [`status` said only "Down" of a store node with a full disk](152-status-called-a-full-disk-down.md) | mended |

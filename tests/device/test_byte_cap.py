@@ -1,7 +1,7 @@
 """Nothing that a device repeats takes it past its cap."""
 
 import asyncio
-from itertools import count
+import datetime
 from unittest.mock import Mock
 
 import pytest
@@ -9,17 +9,20 @@ import pytest
 from fleettune.device import adapter
 from fleettune.device import servers as servers_module
 from fleettune.device.disk import Disk
-from fleettune.device.limits import Limits, Stopped
+from fleettune.device.limits import DAY_S, Limits, Stopped
 from fleettune.device.program import Device
 from fleettune.device.trainer import Trainer
 from fleettune.ledger import records
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.identity import Credentials
+from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import TryAgain
 from tests.device.test_limits import CAP, limited
 from tests.device.test_night import history, night
 from tests.support.downloads import Coordinator
 from tests.support.servers import running_servers, sums
+from tests.support.site import running_site
 
 
 def within_the_cap(traffic) -> None:
@@ -121,21 +124,29 @@ async def test_a_device_that_waits_for_a_slot_keeps_to_the_cap(tmp_path):
         assert history(servers, "a", "finished")[0]["why"] == "byte_cap"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only by asking does it learn that its cap is renewed")
-async def test_a_device_that_waits_for_the_next_round_keeps_to_the_cap(tmp_path):
-    def open_the_round_after_many_calls(call, reply):
-        if call is calls.HELLO and next(asked) < 300:
-            traffic.down += 5000  # a new connection's handshake
-            reply.round, reply.open, reply.call_again_s = 0, False, 0
+@pytest.mark.parametrize("coordinator", ["answers", "loses its replies", "has a schedule"])
+async def test_a_device_that_waits_a_day_for_the_next_round_keeps_to_the_cap(tmp_path, coordinator):
+    def until_tomorrow(call, reply):
+        if call is calls.HELLO:
+            within_the_cap(traffic)
+            if sum(slept_s) >= DAY_S:
+                raise Stopped
+            if coordinator == "loses its replies":
+                raise TryAgain("lost")
+            reply.call_again_s, reply.next_round_s = 10, (DAY_S + 1 - sum(slept_s)) * (coordinator == "has a schedule")
         return reply
 
-    asked = count()
+    slept_s = []
     async with running_servers(tmp_path) as servers:
         await servers.start_all()
         await servers.open_round(["a", "keeps-it-open"])
-        device, traffic = limited(servers, "a", 0, open_the_round_after_many_calls, bytes_a_night=CAP)
+        device, traffic = limited(servers, "a", 400, bytes_a_night=CAP)
         await night(device)
-    within_the_cap(traffic)
+        assert history(servers, "a", "finished")[0]["why"] == "byte_cap"
+        device._link.after, device._limits.sleep = until_tomorrow, slept_s.append
+        with pytest.raises(Stopped):
+            await night(device, after=1)
+    assert sum(slept_s) < DAY_S + (20 if coordinator == "has a schedule" else 5 * 3600)
 
 
 async def test_what_the_application_fetches_is_counted(tmp_path, monkeypatch):
@@ -153,3 +164,13 @@ async def test_what_the_application_fetches_is_counted(tmp_path, monkeypatch):
         assert (await asyncio.to_thread(adapter.fetch_adapter, state)).version == 5
         await night(limited(servers, "a", 8, bytes_a_night=CAP)[0])
         assert not history(servers, "a", "trained") and history(servers, "a", "finished")[-1]["why"] == "byte_cap"
+
+
+def test_a_coordinator_with_a_schedule_says_when_a_device_at_its_cap_must_wake(tmp_path):
+    opens_at = datetime.datetime.now() + datetime.timedelta(hours=10)
+    with running_site(tmp_path, f"coordinator.opens_at={opens_at:%T}") as site:
+        Trainer(tmp_path / "van", site.run("enroll", "van")).close()
+        link = GrpcLink(Credentials.load(tmp_path / "van/keys"))
+        hello = link.call(site.deployment.of_role("coordinator")[0].address, calls.HELLO, pb.HelloRequest(), 60)
+        link.hang_up()
+    assert hello.call_again_s < 3700 and 8.5 < hello.next_round_s / 3600 < 11.5  # the clocks may change meanwhile

@@ -17,7 +17,7 @@ from fleettune.split.slot import Slot
 from fleettune.wire import calls, identity
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import Reason, WrongClock
+from fleettune.wire.refusals import Misconfigured, Reason
 from tests.device.test_night import Meddler, history, night
 from tests.support.servers import running_servers, sums
 
@@ -142,7 +142,9 @@ async def test_a_wrong_clock_is_named(tmp_path, monkeypatch, caplog, years):
             patch.setattr(identity, "_CLOCK_SLACK", -shift)
             patch.setattr(identity, "_LIFETIME", shift + datetime.timedelta(days=3650))
             address = (await servers.start("coordinator", "coordinator")).address
-        with pytest.raises(WrongClock, match=rf"clock says {datetime.datetime.now(datetime.UTC):%Y}-.*set the clock"):
+        with pytest.raises(
+            Misconfigured, match=rf"clock says {datetime.datetime.now(datetime.UTC):%Y}-.*set the clock"
+        ):
             await asyncio.to_thread(servers.link("a").call, address, calls.HELLO, pb.HelloRequest(), 30)
 
         def give_up(self, failures):

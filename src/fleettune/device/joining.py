@@ -12,7 +12,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import servers_ca_pem
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, Credentials, key_pem, own_key
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import Reason, Refused, TryAgain, WrongClock
+from fleettune.wire.refusals import Misconfigured, Reason, Refused, TryAgain
 
 PATIENCE_S = 30.0
 TIMEOUT_S = 10.0
@@ -41,16 +41,20 @@ def join(token: pb.Token, folder: Path) -> Credentials:
 
 
 def _call_join(link: GrpcLink, join_addresses: list[str], request: pb.JoinRequest) -> pb.JoinReply:
-    give_up_at = time.monotonic() + PATIENCE_S
+    give_up_at, failures = time.monotonic() + PATIENCE_S, dict[str, TryAgain]()
     while time.monotonic() < give_up_at:
         for join_address in random.sample(join_addresses, len(join_addresses)):
             try:
                 return link.call(join_address, calls.JOIN, request, TIMEOUT_S)
-            except WrongClock as error:
-                raise UserError(str(error)) from None
-            except TryAgain:
-                continue
+            except TryAgain as error:
+                failures[join_address] = error
+        if all(isinstance(each, Misconfigured) for each in failures.values()):
+            break
         time.sleep(random.uniform(0.5, 2))
+    failure = max(failures.values(), key=lambda each: isinstance(each, Misconfigured), default=None)
     raise UserError(
-        f"No coordinator answers at {', '.join(join_addresses)}: check that they are up, and open to this device."
+        str(failure)
+        if isinstance(failure, Misconfigured)
+        else f"No coordinator answers at {', '.join(join_addresses)}: check that they are up, and open to this device "
+        f"({failure})."
     )

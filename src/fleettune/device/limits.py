@@ -29,6 +29,10 @@ _SMALL_CALLS_BYTES = 40_000
 """Three handshakes and two check-ins."""
 _BOOKED_AHEAD = 0.02
 """Of the cap, so that the count is written some fifty times in a night at most, and not at every step."""
+DAY_S = 24 * 3600
+_RESERVE = 0.05
+"""Of the cap, for the calls by which the device hears of the next round. No other work may spend it."""
+RESERVE_LASTS_S = 1.5 * DAY_S
 
 NotNow = Callable[[], str | bool | None]
 
@@ -56,6 +60,8 @@ class Limits:
     _round: int | None = None
     _uncounted: int = 0
     _booked: int = 0
+    _rested_at: int = 0
+    """The link's bytes at the last rest."""
 
     def memory_for_training(self, most: int) -> int:
         """Call when all else that the night needs is in memory."""
@@ -108,18 +114,27 @@ class Limits:
         self._booked = 0
 
     def affords(self, size: int) -> bool:
-        """Whether the cap allows these bytes, with enough left to tell a coordinator that the device has stopped.
+        """Whether the cap allows these bytes, with its reserve left, and enough to say that the device has stopped.
 
         If so, they are booked.
         """
         round, spent = self.spending
         needed = spent + _FRAMING * size + _SMALL_CALLS_BYTES
-        if self.bytes_a_night is None or needed + self.spent_by_fetch(round) > self.bytes_a_night:
+        if self.bytes_a_night is None or needed + self.spent_by_fetch(round) > (1 - _RESERVE) * self.bytes_a_night:
             return self.bytes_a_night is None
         if needed > self._booked:
             self._booked = int(needed + _BOOKED_AHEAD * self.bytes_a_night)
             self.save_count()
         return True
+
+    def rest_owed_s(self, most_s: float) -> float:
+        """How long to rest for what calls have taken of the reserve since the last rest, so that it lasts."""
+        before, self._rested_at = self._rested_at, self.traffic.up + self.traffic.down
+        if not (cap := self.bytes_a_night):
+            return 0.0
+        round, spent = self.spending
+        taken = min(spent + self.spent_by_fetch(round) - (1 - _RESERVE) * cap, self._rested_at - before)
+        return min(most_s, RESERVE_LASTS_S * max(0, min(taken, _SMALL_CALLS_BYTES)) / (_RESERVE * cap))
 
     def has_half_left(self) -> bool:
         """Whether at least half of the cap is unspent. Only then does the device do work that is not its own."""

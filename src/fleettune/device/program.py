@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
+from math import inf
 from pathlib import Path
 
 from fleettune.device.adapter_folder import AdapterFolder
@@ -22,7 +23,7 @@ from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
 from fleettune.device.examples.spent import park_taught
 from fleettune.device.legs import Legs
-from fleettune.device.limits import Limits, Stopped
+from fleettune.device.limits import DAY_S, Limits, Stopped
 from fleettune.device.placing import Placing
 from fleettune.device.placing_by_name import PlacingByName
 from fleettune.device.servers import Servers
@@ -211,7 +212,9 @@ class Device:
             if hello.model != self._notes.model:
                 self._prepare(hello)
             self._fetch_if_due(hello)
-            self._servers.rest(hello.call_again_s)
+            if self._limits.spending[1] > self._notes.spending[1] + (self._limits.bytes_a_night or inf) / 100:
+                self._save_notes()
+            self._servers.rest(hello.call_again_s, hello.next_round_s or DAY_S)
             hello = self._hello()
         return hello
 

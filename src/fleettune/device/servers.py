@@ -6,13 +6,13 @@ import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-from fleettune.device.limits import Limits
+from fleettune.device.limits import DAY_S, Limits
 from fleettune.errors import UserError
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import Crowded, Refused, TryAgain, WrongClock
+from fleettune.wire.refusals import Crowded, Misconfigured, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
@@ -29,7 +29,7 @@ class Servers:
     def __init__(self, link: Link, coordinators: Sequence[str], device: str, limits: Limits | None = None) -> None:
         self._link = link
         self._limits = limits or Limits()
-        self._has_blamed_clock = False
+        self._told: set[str] = set()
         self._coordinators = coordinators
         self._turn = zlib.crc32(device.encode())
         self.era: int | None = None
@@ -96,7 +96,7 @@ class Servers:
                     return self._link.call(address, calls.HAND_IN, request, sending_s + _timeout_s(failures))
                 except TryAgain as error:
                     log.debug("no answer to the update: %s", error)
-                    self._blame_clock_for(error)
+                    self._note_failure(error)
                     if isinstance(error, Crowded):
                         self.back_off(crowds)
                         crowds += 1
@@ -107,8 +107,9 @@ class Servers:
                     aggregators = self.hello().aggregators or aggregators
             failures += 1
 
-    def rest(self, seconds: float) -> None:
-        self.leave_for(seconds)
+    def rest(self, seconds: float, until_round_s: float = DAY_S) -> None:
+        """Waits between two calls: for longer than that, if they are spending the cap's reserve."""
+        self.leave_for(seconds := max(seconds, self._limits.rest_owed_s(until_round_s)))
         self._limits.sleep(seconds)
 
     def leave_for(self, seconds: float) -> None:
@@ -124,9 +125,9 @@ class Servers:
     def _coordinator(self) -> str:
         return self._coordinators[self._turn % len(self._coordinators)]
 
-    def _blame_clock_for(self, error: TryAgain) -> None:
-        if isinstance(error, WrongClock) and not self._has_blamed_clock:
-            self._has_blamed_clock = True
+    def _note_failure(self, error: TryAgain) -> None:
+        if isinstance(error, Misconfigured) and str(error) not in self._told:
+            self._told.add(str(error))
             log.warning("%s Still trying.", error)
 
     def _ask_coordinator(self, call: Call[Request, Reply], request: Request, hold_s: float) -> Reply:
@@ -140,14 +141,14 @@ class Servers:
                         self._coordinator, call, request, hold_s + min(_timeout_s(failures), 4 * TIMEOUT_S)
                     )
                 except TryAgain as error:
-                    log.debug("no answer to %s: %s", call.name, error)
+                    log.debug("no answer to %s: %s", call.name, trouble := str(error))
                     self._turn += 1
-                    self._blame_clock_for(error)
+                    self._note_failure(error)
                     if isinstance(error, Crowded):
                         self.back_off(CROWD_HEAD_START + crowds)
                         crowds += 1
-            if failures == COMPLAIN_AFTER and not self._has_blamed_clock:
-                log.warning("No coordinator answers at %s. Still trying.", ", ".join(self._coordinators))
+            if failures == COMPLAIN_AFTER and trouble not in self._told:
+                log.warning("No coordinator answers at %s (%s). Still trying.", ", ".join(self._coordinators), trouble)
             if crowds == earlier_crowds:
                 self.back_off(failures)
             failures += 1

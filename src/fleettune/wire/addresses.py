@@ -3,6 +3,7 @@
 The route travels in the TLS server name, as in `split-3.split.fleettune`. A proxy can read that in the clear.
 """
 
+import os
 import random
 import socket
 import time
@@ -17,12 +18,21 @@ def tls_name(address: str, role_name: str) -> str:
     return f"{route}.{role_name}" if route else role_name
 
 
+def has_a_proxy() -> bool:
+    return any(map(os.environ.get, ("https_proxy", "HTTPS_PROXY")))
+
+
 def dial(address: str, timeout_s: float) -> socket.socket:
-    """Connects to one of the host's IP addresses, giving each `timeout_s`.
+    """Connects through `https_proxy`, or else to one of the host's IP addresses, giving each `timeout_s`.
 
     The order is random, so that devices spread over the proxies, except that the latest to time out comes last.
     """
     host, _, port = address.rpartition("@")[2].rpartition(":")
+    if has_a_proxy():
+        from fleettune.wire.tunnel import tunnel  # the HTTP library would cost every other device its memory
+
+        if proxied := tunnel(host.strip("[]"), int(port), timeout_s):
+            return proxied
     found = [str(each[4][0]) for each in socket.getaddrinfo(host.strip("[]"), None, type=socket.SOCK_STREAM)]
     random.shuffle(found)
     found.sort(key=lambda ip: _timed_out_at.get(ip, 0.0), reverse=True)

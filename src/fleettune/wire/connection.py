@@ -1,7 +1,7 @@
 """Unary gRPC calls, one at a time, over one blocking TLS socket.
 
 The grpcio client starts a pool of threads and spends most of a call handing work between them. A device makes one call
-at a time, so it speaks HTTP/2 from its own thread instead. `journal/transport.md` has the figures.
+at a time, so it speaks HTTP/2 from its own thread instead. `journal/company-networks.md` has the figures.
 
 A call waits for as long as the server shows signs of life, so no caller has to guess how long a reply may take.
 """
@@ -11,16 +11,22 @@ import socket
 import ssl
 import struct
 import time
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from functools import lru_cache
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 from urllib.parse import unquote
 
-from hpack import Decoder, HPACKError
+from h2 import events
+from h2.config import H2Configuration
+from h2.connection import H2Connection
+from h2.exceptions import H2Error, StreamClosedError
+from h2.settings import SettingCodes
+from hpack import Encoder, NeverIndexedHeaderTuple
+from hyperframe.frame import Frame, GoAwayFrame
 
-from fleettune.wire import frames
-from fleettune.wire.addresses import dial, note_timeout, tls_name
+from fleettune.wire.addresses import dial, has_a_proxy, note_timeout, tls_name
 from fleettune.wire.calls import PROTOCOL, PROTOCOL_HEADER
-from fleettune.wire.frames import frame
 from fleettune.wire.traffic import SocketMeter, Traffic
 
 MAX_REPLY_BYTES = 256 << 20
@@ -28,21 +34,60 @@ SILENCE_S = 8
 """A server that shows no sign of life for this long is given up. It is sent a ping halfway through."""
 
 _PREFIX = struct.Struct(">?I")  # whether the message is compressed, and its length
-_SETTINGS = {frames.ENABLE_PUSH: 0, frames.INITIAL_WINDOW_SIZE: frames.LARGEST_WINDOW, frames.MAX_FRAME_SIZE: 1 << 20}
-_OPENING = frames.PREFACE + frame(frames.SETTINGS, 0, 0, b"".join(frames.SETTING.pack(*x) for x in _SETTINGS.items()))
+_WINDOW = 1 << 30
+_SETTINGS: dict[SettingCodes | int, int] = {
+    SettingCodes.ENABLE_PUSH: 0,
+    SettingCodes.INITIAL_WINDOW_SIZE: _WINDOW,
+    SettingCodes.MAX_FRAME_SIZE: 1 << 20,
+}
+_CONFIGURATION = H2Configuration(
+    validate_outbound_headers=False,
+    normalize_outbound_headers=False,
+    validate_inbound_headers=False,
+    normalize_inbound_headers=False,
+)
+"""The request's headers are constants, and only two of the reply's are read."""
+_FRAME_BYTES = 64 << 10
+"""A request is framed and sent a piece at a time, since `h2` makes several copies of each."""
+_FAILED_DIAL_BYTES, _ERROR_PAGE_BYTES = 500, 5000
+"""What a dial that leaves no socket to ask is taken to have cost: a look-up and a few SYNs, or a proxy's refusal."""
 _UNKNOWN = 2
-_PING = frame(frames.PING, 0, 0, bytes(8))
-_PING_BYTES = len(_PING) + 22  # in a TLS record
+_PING_BYTES = 39  # in a TLS record
+
+Result = TypeVar("Result")
 
 
 class Response(NamedTuple):
     status: int
     details: str
-    message: bytes
+    message: bytes | memoryview
 
 
 class Silence(TimeoutError):
     """The server, or its machine, has stopped answering without closing the connection."""
+
+
+class _Literals(Encoder):
+    """Indexes no header, so that one encoding serves every call and connection."""
+
+    def encode(self, headers: Any, huffman: bool = True) -> bytes:
+        return _literally(*headers)
+
+
+@lru_cache(32)
+def _literally(*headers: tuple[bytes, bytes]) -> bytes:
+    return Encoder().encode([NeverIndexedHeaderTuple(*each) for each in headers], huffman=False)
+
+
+class _Http(H2Connection):
+    """Lets a stream outlast a GOAWAY, as RFC 9113 does. `h2` itself takes any later frame for an error."""
+
+    MAX_CLOSED_STREAMS = 16
+
+    def _receive_goaway_frame(self, frame: GoAwayFrame) -> tuple[list[Frame], list[events.Event]]:
+        event = events.ConnectionTerminated()
+        event.last_stream_id = 0 if frame.error_code else frame.last_stream_id
+        return [], [event]
 
 
 class Connection:
@@ -60,23 +105,34 @@ class Connection:
         self.address = address
         self._traffic, self._counted = traffic, (0, 0)
         self._server_name = server_name
-        self._ip = ""
+        self._ip, name = "", tls_name(address, server_name)
         try:
             with dial(address, min(dial_s, _until(deadline))) as plain:
                 self._ip = plain.getpeername()[0]
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 plain.settimeout(min(SILENCE_S, _until(deadline)))
-                self._socket = tls.wrap_socket(plain, server_hostname=tls_name(address, server_name))
-        except TimeoutError:
+                self._socket = tls.wrap_socket(plain, server_hostname=name, do_handshake_on_connect=False)
+            self._meter = SocketMeter(self._socket)
+            with ExitStack() as on_failure:
+                on_failure.callback(self.close)
+                on_failure.callback(self._count)
+                self._socket.do_handshake()
+                on_failure.pop_all()
+        except TimeoutError as error:
             note_timeout(self._ip)
-            raise Silence("it did not pick up") from None
-        self._decoder, self._received, self._due = Decoder(), bytearray(), bytearray(_OPENING)
-        self._meter = SocketMeter(self._socket)
+            raise Silence(f"it did not pick up ({error})") from None
+        finally:
+            if not self._ip:
+                traffic.down += _ERROR_PAGE_BYTES if has_a_proxy() else _FAILED_DIAL_BYTES
         self._delivered = self._quiet_s = 0
-        self._stream, self._frame_bytes, self._receiving_room = -1, frames.FIRST_FRAME_BYTES, frames.FIRST_WINDOW
-        self._connection_room = self._each_stream_room = frames.FIRST_WINDOW
-        self._stream_credit = 0
-        """What the server has granted this call beyond each stream's first room, less what it has sent."""
+        self._is_going_away = False
+        self._http = _Http(_CONFIGURATION)
+        self._http.encoder = _Literals()
+        self._http.initiate_connection()
+        self._http.update_settings(_SETTINGS)
+        self._http.increment_flow_control_window(_WINDOW)
+        # A large frame may come in one read with the settings' acknowledgement, before `h2` has heeded that.
+        self._http.max_inbound_frame_size = _SETTINGS[SettingCodes.MAX_FRAME_SIZE]
 
     def call(self, path: str, message: bytes, deadline: float) -> Response:
         try:
@@ -84,103 +140,96 @@ class Connection:
         except TimeoutError:
             note_timeout(self._ip)
             raise
-        except (HPACKError, struct.error, ValueError) as error:
+        except (H2Error, struct.error, ValueError) as error:
             raise ConnectionError(f"the connection broke ({error})") from None
         finally:
-            (up, down), self._counted = self._counted, self._meter.on_link()
-            self._traffic.up += self._counted[0] - up
-            self._traffic.down += self._counted[1] - down
+            self._count()
 
     def close(self) -> None:
         self._socket.close()
 
+    def _count(self) -> None:
+        (up, down), self._counted = self._counted, self._meter.on_link()
+        self._traffic.up += self._counted[0] - up
+        self._traffic.down += self._counted[1] - down
+
     def _exchange(self, path: str, message: bytes, deadline: float) -> Response:
-        self._begin(_headers(path, self._server_name, math.ceil(_until(deadline))))
-        unsent = memoryview(_PREFIX.pack(False, len(message)) + message)
+        if self._is_going_away:
+            raise ConnectionError("the server takes no more calls on this connection")
+        self._deadline, stream = deadline, self._http.get_next_available_stream_id()
+        self._http.send_headers(stream, _headers(path, self._server_name, math.ceil(_until(deadline))))
+        first, rest = _PREFIX.pack(False, len(message)) + message[:_FRAME_BYTES], memoryview(message)[_FRAME_BYTES:]
+        unsent = [memoryview(first), rest] if rest else [memoryview(first)]  # so that a large one is not copied
         headers: dict[bytes, bytes] = {}
-        body, block, ended = bytearray(), bytearray(), False
-        while not ended or block:
-            if unsent:
-                unsent = self._queue(unsent)
-            kind, flags, stream, payload = self._next_frame(deadline)
-            if kind not in (frames.DATA, frames.HEADERS, frames.CONTINUATION):
-                self._heed(kind, flags, stream, payload)
-                continue
-            if stream != self._stream:
-                raise ConnectionError("the server answered another call")
-            ended |= bool(flags & frames.END_STREAM)
-            (body if kind == frames.DATA else block).extend(payload)
-            if len(body) + len(block) > MAX_REPLY_BYTES:
-                raise ConnectionError("the reply is too large")
-            if kind != frames.DATA and flags & frames.END_HEADERS:
-                headers.update(self._decoder.decode(bytes(block), raw=True))
-                block.clear()
+        body, ended = bytearray(), False
+        while not ended:
+            self._send(stream, unsent)
+            for event in self._receive():
+                match event:
+                    case events.DataReceived():
+                        body += event.data
+                        self._http.acknowledge_received_data(event.flow_controlled_length, stream)
+                        if len(body) > MAX_REPLY_BYTES:
+                            raise ConnectionError("the reply is too large")
+                    case events.ResponseReceived() | events.TrailersReceived():
+                        headers.update(event.headers)
+                    case events.StreamEnded():
+                        ended = True
+                    case events.StreamReset() if event.stream_id == stream and not ended:
+                        raise ConnectionError("the server gave up the call")
+                    case events.ConnectionTerminated():
+                        self._is_going_away = True
+                        if stream > (event.last_stream_id or 0) and not ended:
+                            raise ConnectionError("the server hung up")
         if unsent:  # it answered without reading
-            self._due += frame(frames.RESET, 0, self._stream, bytes(4))
-        self._receiving_room -= len(body)
+            with suppress(StreamClosedError):
+                self._http.reset_stream(stream)
         details = unquote(headers.get(b"grpc-message", b""))
         status = int(headers.get(b"grpc-status", _UNKNOWN))
         if not status and _PREFIX.unpack_from(body) != (False, len(body) - _PREFIX.size):  # a part may well parse
             raise ConnectionError("the reply is not one whole message")
-        return Response(status, details, bytes(memoryview(body)[_PREFIX.size :]))
+        return Response(status, details, memoryview(body)[_PREFIX.size :])
 
-    def _begin(self, headers: bytes) -> None:
-        if self._receiving_room < 2 * MAX_REPLY_BYTES:
-            self._due += frame(frames.WINDOW_UPDATE, 0, 0, (4 * MAX_REPLY_BYTES).to_bytes(4))
-            self._receiving_room += 4 * MAX_REPLY_BYTES
-        self._stream, self._stream_credit = self._stream + 2, 0
-        self._due += frame(frames.HEADERS, frames.END_HEADERS, self._stream, headers)
+    def _send(self, stream: int, unsent: list[memoryview]) -> None:
+        """Sends all that is due, and takes from `unsent` as much as the server has room for.
 
-    def _queue(self, unsent: memoryview) -> memoryview:
-        """Queues as much of the request as the server has room for. Returns the rest."""
-        while unsent:
-            room = min(self._connection_room, self._each_stream_room + self._stream_credit, self._frame_bytes)
-            if room <= 0:
-                break
-            piece, unsent = bytes(unsent[:room]), unsent[room:]
-            self._due += frame(frames.DATA, 0 if unsent else frames.END_STREAM, self._stream, piece)
-            self._connection_room -= len(piece)
-            self._stream_credit -= len(piece)
-        return unsent
+        A nearby proxy takes a request at once, however slowly it passes it on. So empty settings go among the pieces:
+        the server acknowledges each as it arrives, which is a sign of life.
+        """
+        http, most = self._http, min(self._http.max_outbound_frame_size, _FRAME_BYTES)
+        while unsent and (room := min(http.local_flow_control_window(stream), most)) > 0:
+            piece, rest = unsent[0][:room], unsent[0][room:]
+            unsent[:1] = [rest] if rest else []
+            http.send_data(stream, piece, end_stream=not unsent)
+            if unsent and has_a_proxy():
+                http.update_settings({})
+            self._flush()
+        self._flush()
 
-    def _heed(self, kind: int, flags: int, stream: int, payload: bytes | bytearray) -> None:
-        match kind:
-            case frames.WINDOW_UPDATE if stream == 0:
-                self._connection_room += int.from_bytes(payload)
-            case frames.WINDOW_UPDATE if stream == self._stream:
-                self._stream_credit += int.from_bytes(payload)
-            case frames.SETTINGS if not flags & frames.ACK:
-                settings = dict(frames.SETTING.iter_unpack(payload))
-                self._each_stream_room = settings.get(frames.INITIAL_WINDOW_SIZE, self._each_stream_room)
-                self._frame_bytes = settings.get(frames.MAX_FRAME_SIZE, self._frame_bytes)
-                self._due += frame(frames.SETTINGS, frames.ACK, 0)
-            case frames.PING if not flags & frames.ACK:
-                self._due += frame(frames.PING, frames.ACK, 0, payload)
-            case frames.RESET if stream == self._stream:
-                raise ConnectionError("the server gave up the call")
-            case frames.GO_AWAY:
-                raise ConnectionError("the server hung up")
+    def _flush(self) -> None:
+        due = memoryview(self._http.data_to_send())
+        while due:
+            self._meter.sent += (sent := self._within_a_second(self._socket.send, due) or 0)
+            due = due[sent:]
 
-    def _next_frame(self, deadline: float) -> frames.Frame:
-        """Sends what is due before it waits."""
-        while (taken := frames.take_frame(self._received)) is None:
-            self._socket.settimeout(min(1, _until(deadline)))
-            try:
-                self._send_or_receive()
-            except TimeoutError:
-                self._note_quiet_second()
-        return taken
+    def _receive(self) -> list[events.Event]:
+        while (data := self._within_a_second(self._socket.recv, 1 << 14)) != b"":
+            if data is None:
+                self._flush()  # a ping may be due
+                continue
+            self._meter.received, self._quiet_s = self._meter.received + len(data), 0
+            if news := self._http.receive_data(data):
+                return news
+        raise ConnectionError("the server hung up")
 
-    def _send_or_receive(self) -> None:
-        if self._due:
-            self._meter.sent += (sent := self._socket.send(self._due))
-            del self._due[:sent]
-        elif data := self._socket.recv(1 << 14):
-            self._received += data
-            self._meter.received += len(data)
-            self._quiet_s = 0
-        else:
-            raise ConnectionError("the server hung up")
+    def _within_a_second(self, transfer: Callable[[Any], Result], argument: object) -> Result | None:
+        if (timeout_s := min(1, _until(self._deadline))) != self._socket.gettimeout():
+            self._socket.settimeout(timeout_s)
+        try:
+            return transfer(argument)
+        except TimeoutError:
+            self._note_quiet_second()
+            return None
 
     def _note_quiet_second(self) -> None:
         """Seconds are counted and not read from a clock, so that a device that was suspended blames no server.
@@ -191,16 +240,15 @@ class Connection:
         earlier, self._delivered = self._delivered, self._meter.delivered()
         self._quiet_s = 1 if self._delivered - earlier > _PING_BYTES else self._quiet_s + 1
         if self._quiet_s == SILENCE_S // 2:
-            self._due += _PING
+            self._http.ping(bytes(8))
         elif self._quiet_s >= SILENCE_S:
             raise Silence(f"no sign of life for {SILENCE_S} s")
 
 
-@lru_cache(16)
-def _headers(path: str, server_name: str, timeout_s: int) -> bytes:
+def _headers(path: str, server_name: str, timeout_s: int) -> list[tuple[str, str]]:
     http = {":method": "POST", ":scheme": "https", ":path": path, ":authority": server_name, "te": "trailers"}
     grpc = {"content-type": "application/grpc", "grpc-timeout": f"{timeout_s}S", PROTOCOL_HEADER: str(PROTOCOL)}
-    return frames.literal_headers(http | grpc)
+    return [*(http | grpc).items()]
 
 
 def _until(deadline: float) -> float:

@@ -1016,6 +1016,7 @@ class HelloReply(_message.Message):
     TOKEN_LIMIT_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     CALL_AGAIN_S_FIELD_NUMBER: _builtins.int
+    NEXT_ROUND_S_FIELD_NUMBER: _builtins.int
     MODEL_FIELD_NUMBER: _builtins.int
     EPOCH_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
@@ -1039,6 +1040,8 @@ class HelloReply(_message.Message):
     token_limit: _builtins.int
     call_again_s: _builtins.float
     """for a device with nothing to do in this round"""
+    next_round_s: _builtins.float
+    """until the schedule's next round, or 0 with none: the latest that a device should call"""
     model: _builtins.str
     """the base model's identity"""
     epoch: _builtins.int
@@ -1092,6 +1095,7 @@ class HelloReply(_message.Message):
         token_limit: _builtins.int = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         call_again_s: _builtins.float = ...,
+        next_round_s: _builtins.float = ...,
         model: _builtins.str = ...,
         epoch: _builtins.int = ...,
         era: _builtins.int = ...,
@@ -1110,7 +1114,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "is_private", b"is_private", "labels", b"labels", "model", b"model", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "is_private", b"is_private", "labels", b"labels", "model", b"model", "next_round_s", b"next_round_s", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

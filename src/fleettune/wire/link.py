@@ -3,18 +3,18 @@
 import os
 import ssl
 import time
-from typing import Protocol
+from typing import Protocol, cast
 
 from google.protobuf.message import DecodeError
 
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.connection import SILENCE_S, Connection, Response, Silence
 from fleettune.wire.identity import Credentials, dns_name
-from fleettune.wire.refusals import Crowded, Refused, TryAgain, Unresponsive, WrongClock
+from fleettune.wire.refusals import Crowded, Misconfigured, Refused, TryAgain, Unresponsive
 from fleettune.wire.traffic import Traffic
 
 _OK, _RESOURCE_EXHAUSTED, _FAILED_PRECONDITION = 0, 8, 9
-_NOT_YET_VALID, _EXPIRED = 9, 10  # OpenSSL's codes
+_NOT_YET_VALID, _EXPIRED, _OTHER_NAME = 9, 10, 62  # OpenSSL's codes
 SUSPECT_S, SUSPECT_DIAL_S = 30.0, 2.0
 """For so long after a server has fallen silent, its machine gets only so long to accept a connection."""
 
@@ -39,7 +39,7 @@ class GrpcLink:
         try:
             response = self._exchange(address, call, request.SerializeToString(), time.monotonic() + timeout_s)
             if response.status == _OK:
-                return call.reply.FromString(response.message)
+                return call.reply.FromString(cast(bytes, response.message))  # it takes any buffer
             if response.status == _FAILED_PRECONDITION:
                 raise Refused.parse(response.details)
             failure, trouble = Crowded if response.status == _RESOURCE_EXHAUSTED else TryAgain, response.details
@@ -81,16 +81,23 @@ class GrpcLink:
                 address, dns_name(call.role), self._tls, deadline, self._traffic, dial_s
             )
         except ssl.SSLCertVerificationError as error:
-            if error.verify_code not in (_NOT_YET_VALID, _EXPIRED):
-                raise
-            fault = "have expired" if error.verify_code == _EXPIRED else "are not yet valid"
-            raise WrongClock(
-                f"This device's clock says {time.strftime('%F %R UTC', time.gmtime())}, and by that the servers' "
-                f"certificates {fault}: set the clock."
-            ) from None
+            raise Misconfigured(_why_untrusted(error, call.role, address)) from None
         except (ConnectionResetError, BrokenPipeError, ssl.SSLEOFError):
             raise Crowded(f"{call.role} at {address}: it closed the connection before the handshake") from None
         return fresh.call(call.path, message, deadline)
+
+
+def _why_untrusted(error: ssl.SSLCertVerificationError, role: str, address: str) -> str:
+    if error.verify_code in (_NOT_YET_VALID, _EXPIRED):
+        fault = "have expired" if error.verify_code == _EXPIRED else "are not yet valid"
+        now = time.strftime("%F", time.gmtime())
+        return f"This device's clock says {now}, and by that the servers' certificates {fault}: set the clock."
+    if error.verify_code == _OTHER_NAME:
+        return f"The certificate at {address} is this deployment's, but not a {role}'s: check where that port leads."
+    return (
+        f"The certificate at {address} is not signed by the deployment that this device knows ({error.verify_message})."
+        " If a proxy or a firewall inspects TLS, exempt that address. If the servers have new keys, get a new token."
+    )
 
 
 def _host(address: str) -> str:

@@ -69,5 +69,5 @@ class Crowded(TryAgain):
     """The server is up, but has as many callers as it will take. Calling again soon would only add to the crowd."""
 
 
-class WrongClock(TryAgain):
-    """By the caller's clock the server's certificate is not valid now."""
+class Misconfigured(TryAgain):
+    """The caller's clock, its proxy or a certificate is wrong. The message tells a person what to do."""

@@ -33,7 +33,7 @@ import sys
 class OnlyWhatADeviceInstalls:
     def find_spec(self, name, path=None, target=None):
         allowed = "fleettune click cryptography _cffi_backend numpy google tokenizers typing_extensions".split()
-        allowed += ["hpack", "jinja2", "markupsafe", "safetensors", "gguf", "yaml"]
+        allowed += ["h2", "hpack", "hyperframe", "jinja2", "markupsafe", "safetensors", "gguf", "yaml"]
         if name.partition(".")[0] not in {*allowed, *sys.stdlib_module_names}:
             raise ModuleNotFoundError(name, name=name)
 

@@ -70,6 +70,7 @@ class CheckInService:
         state, local = self._ledger.state, timing.local_now()
         this, is_due = state.round, timing.window_to_open(state, self._settings, self._ledger.now(), local)
         again_s = self._settings.idle_call_s if is_due else timing.idle_call_s(self._settings, local)
+        latest_s = again_s if is_due else timing.idle_call_s(self._settings, local, math.inf)
         spread_s = min(again_s, timing.SPREAD_S * timing.crowding(len(state.devices)))
         return pb.HelloReply(
             protocol=PROTOCOL,
@@ -77,7 +78,8 @@ class CheckInService:
             open=this.open,
             token_limit=self._planner.token_limit,
             aggregators=self._view.aggregator_addresses(),
-            call_again_s=again_s + random.uniform(0, spread_s),
+            call_again_s=again_s + (jitter_s := random.uniform(0, spread_s)),
+            next_round_s=latest_s + jitter_s if self._settings.opens_at else 0,
             model=state.terms.model if state.terms else "",
             epoch=state.epoch,
             era=state.era,

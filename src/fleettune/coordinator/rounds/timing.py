@@ -71,12 +71,12 @@ def window_to_open(state: State, settings: Settings, now: float, local: datetime
     return None if had_one else settings.window_s - since_s
 
 
-def idle_call_s(settings: Settings, local: datetime.datetime) -> float:
+def idle_call_s(settings: Settings, local: datetime.datetime, longest_s: float = LONGEST_IDLE_S) -> float:
     """When a device with nothing to do should ask again."""
     if settings.opens_at is None:
         return settings.idle_call_s
     since_s, until_s = around_opening_time(settings.opens_at, local)
-    return settings.idle_call_s if since_s < settings.idle_call_s else min(until_s, LONGEST_IDLE_S)
+    return settings.idle_call_s if since_s < settings.idle_call_s else min(until_s, longest_s)
 
 
 def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: float) -> bool:

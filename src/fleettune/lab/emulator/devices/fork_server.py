@@ -41,6 +41,7 @@ _SCANNER_HEADROOM = 1.25
 
 
 def fork_devices(share: Share, status_table: StatusTable, tap: int | None) -> None:
+    os.environ["no_proxy"] = "*"
     deployment, authority = share.deployment, Authority.load(share.deployment.authority)
     credentials = [authority.issue("device", spec.id) for spec in share.devices]
     _shared = encoder(deployment.model_folder, deployment.token_limit)  # while this holds it, no device loads its own
