@@ -123,11 +123,13 @@ class Cluster:
             expected = sum(worker_of(each) == worker_of(server) for each in places)
             return Callee(server.name, server.peer_address, own, expected=expected)
 
-        await self.holders.supply(lane, weights, passes)
         threads = ThreadPoolExecutor(DEVICES)
         trips = [*map(threads.submit, (leg.step for leg in legs), halves, map(Batch.of, examples.values()))]
         async with asyncio.timeout(120):
             while len(counted) < DEVICES:
+                for trip in (each for each in trips if each.done()):
+                    trip.result()
+                await self.holders.supply(lane, weights, passes)  # as an owner does, for a worker that it has missed
                 step = Step(**self.holders.heading(lane, weights), sum=sum_id, window_s=1, patience_s=120)
                 for each in combined(await self._tree.gather(step, [*map(callee, servers)])).passes:
                     counted.add(each.leg)
