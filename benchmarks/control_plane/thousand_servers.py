@@ -83,7 +83,7 @@ async def measure(servers: int) -> dict[str, float]:
     with timed("vacancies"):
         vacancies.count(state, members, state.time + 60)
     with timed("placing_a_full_queue"):
-        list(place(waiting, Counter(dict.fromkeys(boots, 8)), servers))
+        list(place(waiting, Counter(dict.fromkeys(boots, 8)), {each.name: each.worker for each in members}))
     stepper._admit_new_legs()
     for _ in range(3):
         with timed("a_step"):
