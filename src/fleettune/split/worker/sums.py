@@ -24,6 +24,7 @@ from fleettune.split.worker.memory import Block
 LINGER_SHARE = 0.5
 """A pass waits for those still expected for this share of a forward product's time, since a product of its own would
 read all the matrices again."""
+GPU_LINGER_S, GPU_LOOK_S = 0.25, 0.002
 SPARE_S = 1.0
 """A split server says when a gradient is late. The worker waits so much longer, in case that server has stopped."""
 
@@ -132,7 +133,7 @@ class OpenSum:
         if self._undealt_positions >= len(self.engines.ready) * self.engines.group_positions:
             self._deal()
         elif self._undealt and not self._timer:
-            self._timer = asyncio.get_running_loop().call_later(LINGER_SHARE * self.pace.forward_s, self._deal)
+            self._timer = asyncio.get_running_loop().call_later(LINGER_SHARE * self.pace.forward_s, self._linger)
         return await asyncio.shield(trip.prediction)
 
     def count_off(self, step: int, legs: int, expected: int) -> None:
@@ -175,6 +176,13 @@ class OpenSum:
         while self._sums:
             process, own = self._sums.popitem()
             self.blocks.give_back(process, own.block)
+
+    def _linger(self, left_s: float = GPU_LINGER_S) -> None:
+        """Passes go on gathering while every GPU is busy, since a product costs its host the same at any size."""
+        if self.engines.on_gpus and left_s > 0 and all(each.running for each in self.engines.ready):
+            self._timer = asyncio.get_running_loop().call_later(GPU_LOOK_S, self._linger, left_s - GPU_LOOK_S)
+        else:
+            self._deal()
 
     def _deal(self) -> None:
         """Parts the passes into even groups: for their share of all engines, or of the idle ones if that is more."""
