@@ -25,7 +25,8 @@ class ArmBuild:
         command = [EMULATOR, "-cpu", "cortex-a76", self.program]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.__name__, self.misalignment = "_dotprod", lambda _: 0
-        for name, letters in re.findall(r'DO\((\w+), "(\w+)"\)', (_SOURCES / "kernels.h").read_text()):
+        text = "".join(path.read_text() for path in _SOURCES.glob("*.h"))
+        for name, letters in re.findall(r'KERNEL\((\w+), "(\w+)"\)', text):
             setattr(self, name, partial(self._call, name, letters))
 
     def _call(self, name: str, letters: str, *arguments) -> None:

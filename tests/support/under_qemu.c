@@ -4,10 +4,16 @@
    answer is whether it was refused, and every argument's bytes again. */
 #include <stdio.h>
 
-#include "kernels.h"
+#include "matrix.h"
 
-#define ENTRY(name, letters) {#name, letters, name},
-static const struct { const char *name, *letters, *(*run)(const Matrix *); } KERNELS[] = {EACH_KERNEL(ENTRY)};
+static struct Entry { const char *name, *letters, *(*run)(const Matrix *); } KERNELS[64];
+#define KERNEL(name, letters)                                        \
+    static const char *name(const Matrix *arguments);                \
+    __attribute__((constructor)) static void list_##name(void) {     \
+        KERNELS[__COUNTER__] = (struct Entry){#name, letters, name}; \
+    }                                                                \
+    static const char *name(const Matrix *arguments)
+#include "kernels.h"
 
 int main(void) {
     for (char name[32]; fread(name, sizeof name, 1, stdin); fflush(stdout)) {

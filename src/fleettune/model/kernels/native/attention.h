@@ -82,7 +82,7 @@ INLINE void fetch(const float *values, Index count) {
 
 /* Forward into `attended`, or backward from it if there are gradients to fill. Each row of `examples` has a length,
    how many first positions are the example before's, and how many last ones ask. */
-KERNEL(attend) {
+KERNEL(attend, "rrrrrrnnnwwww") {
     const Matrix q = arguments[0], k = arguments[1], v = arguments[2], examples = arguments[3], *angles = &arguments[4];
     const Matrix attended = arguments[9], dq = arguments[10], dk = arguments[11], dv = arguments[12];
     const float scale = *arguments[6].values, cap = *arguments[8].values;

@@ -25,16 +25,14 @@
 
 typedef int8_t Bytes __attribute__((vector_size(LANES), aligned(1), may_alias));
 
+#define WIDENED(halves) X86("vpmaddwd", halves, (Words){0} + 0x00010001) /* each lane's two halves, added */
+
 INLINE Integers add_dots(Integers sums, Words panel, Words operand) {
 #if defined(__AVX512VNNI__)
     __asm__("vpdpbusd %2, %1, %0" : "+v"(sums) : "v"(panel), "v"(operand)); /* GCC copies `sums` for the intrinsic */
     return sums;
-#elif defined(__AVX512BW__)
-    return sums +
-           (Integers)_mm512_madd_epi16(_mm512_maddubs_epi16((__m512i)panel, (__m512i)operand), _mm512_set1_epi16(1));
 #elif defined(__AVX2__)
-    return sums +
-           (Integers)_mm256_madd_epi16(_mm256_maddubs_epi16((__m256i)panel, (__m256i)operand), _mm256_set1_epi16(1));
+    return sums + WIDENED(X86("vpmaddubsw", panel, operand));
 #elif defined(__ARM_FEATURE_DOTPROD)
     return (Integers)vdotq_s32((int32x4_t)sums, (int8x16_t)panel, (int8x16_t)operand);
 #else

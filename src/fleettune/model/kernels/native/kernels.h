@@ -1,10 +1,10 @@
-/* The remaining kernels, and the list of them all. Nothing here knows of Python. */
+/* The remaining kernels. Nothing here knows of Python. */
 #pragma once
 
 #include "attention.h"
 #include "products.h"
 
-KERNEL(normalize) {
+KERNEL(normalize, "rrnw") {
     const Matrix x = arguments[0], gain = arguments[1], out = arguments[3];
     REQUIRE(has_shape(gain, 1, x.columns) && alike(x, out));
     for (Index i = 0; i < x.rows; i++) {
@@ -14,7 +14,7 @@ KERNEL(normalize) {
     return NULL;
 }
 
-KERNEL(normalize_gradient) {
+KERNEL(normalize_gradient, "rrnrrw") {
     const Matrix x = arguments[0], gain = arguments[1], gradient = arguments[3], start = arguments[4],
                  out = arguments[5];
     REQUIRE(has_shape(gain, 1, x.columns) && alike(x, gradient) && alike(x, out) && (!start.values || alike(x, start)));
@@ -29,34 +29,10 @@ KERNEL(normalize_gradient) {
     return NULL;
 }
 
-KERNEL(add_scaled) {
+KERNEL(add_scaled, "rnw") {
     const Matrix x = arguments[0], sum = arguments[2];
     const float scale = *arguments[1].values;
     REQUIRE(alike(x, sum));
     EACH(j, x.rows * x.columns) sum.values[j] += scale * x.values[j];
     return NULL;
 }
-
-/* A letter for each argument: r and w for float32 that is read or written, which may be None; R and W for bytes; n for
- * a number. */
-#define EACH_KERNEL(DO)              \
-    DO(normalize, "rrnw")            \
-    DO(normalize_gradient, "rrnrrw") \
-    DO(attend, "rrrrrrnnnwwww")      \
-    DO(encode_blocks, "rnW")         \
-    DO(decode_blocks, "Rnw")         \
-    DO(operand, "rw")                \
-    DO(pack, "rw")                   \
-    DO(multiply, "rrrw")             \
-    DO(pack_upright, "rww")          \
-    DO(multiply_adapted, "rrrrrrww") \
-    DO(rotate_back, "w")             \
-    DO(add_scaled, "rnw")            \
-    DO(encode_half, "rW")            \
-    DO(sum_outer, "rrw")             \
-    DO(add_squares, "rrrw")          \
-    DO(add_outers, "rrrrrw")         \
-    DO(gate, "rrnnww")               \
-    DO(gate_gradient, "rrnnww")      \
-    DO(softmax_run, "wrRnnwwwwn")
-#define MOST_ARGUMENTS 13

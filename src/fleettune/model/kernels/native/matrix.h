@@ -7,28 +7,22 @@
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
-#ifdef __AVX2__
-#include <immintrin.h>
-#endif
 
 #if defined(__AVX512F__)
 #define LANES 16
-#define ZIP(n) \
-    n, 16 + n, 1 + n, 17 + n, 2 + n, 18 + n, 3 + n, 19 + n, 4 + n, 20 + n, 5 + n, 21 + n, 6 + n, 22 + n, 7 + n, 23 + n
 #define BY_LANE(f, n) FOUR(f, n, 0), FOUR(f, n, 4), FOUR(f, n, 8), FOUR(f, n, 12)
 #define EACH_LANE_BIT(DO) DO(8) DO(4) DO(2) DO(1)
 #elif defined(__AVX2__)
 #define LANES 8
-#define ZIP(n) n, 8 + n, 1 + n, 9 + n, 2 + n, 10 + n, 3 + n, 11 + n
 #define BY_LANE(f, n) FOUR(f, n, 0), FOUR(f, n, 4)
 #define EACH_LANE_BIT(DO) DO(4) DO(2) DO(1)
 #else
 #define LANES 4
-#define ZIP(n) n, 4 + n, 1 + n, 5 + n
 #define BY_LANE(f, n) FOUR(f, n, 0)
 #define EACH_LANE_BIT(DO) DO(2) DO(1)
 #endif
 #define FOUR(f, n, lane) f(n, lane), f(n, lane + 1), f(n, lane + 2), f(n, lane + 3)
+#define ZIPPED(n, lane) ((n) + (lane) / 2 + (lane) % 2 * LANES)
 #define PARTNER(bit, lane) ((lane) ^ (bit))
 #define SWAPPED(v, bit) SHUFFLE(v, v, BY_LANE(PARTNER, bit)) /* lanes whose numbers differ in that bit change places */
 
@@ -49,6 +43,9 @@ typedef float Vector __attribute__((vector_size(4 * LANES), aligned(4), may_alia
 typedef int32_t Integers __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 typedef uint32_t Words __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 typedef uint32_t Word __attribute__((may_alias));
+
+/* One instruction, at this build's width. */
+#define X86(name, a, b) ({ Integers result; __asm__(name " %2, %1, %0" : "=v"(result) : "v"(a), "v"(b)); result; })
 
 #ifdef __clang__
 #define SHUFFLE __builtin_shufflevector
@@ -75,8 +72,11 @@ INLINE Matrix rows_of(Matrix m, Index first, Index rows) {
     return m.values ? (Matrix){row(m, first), LESSER(rows, m.rows - first), m.columns, m.down} : NONE;
 }
 
-/* A kernel returns NULL, or what it needed and did not get. It checks every shape before it touches memory. */
-#define KERNEL(name) static const char *name(const Matrix *arguments)
+/* A kernel returns NULL, or what it needed and did not get. It checks every shape before it touches memory.
+   Whoever includes the kernels defines KERNEL(name, letters). Each argument has a letter: r and w for float32 that is
+   read or written, which may be None; R and W for bytes; n for a number. */
+#define MOST_ARGUMENTS 13
+#define TRY(call) for (const char *need = call; need;) return need
 #define REQUIRE(condition) \
     if (!(condition)) return #condition
 
@@ -95,8 +95,8 @@ static void transpose(Matrix from, float *to, Index to_down) {
         UNROLLED(i, LANES) square[i] = i < from.rows ? *(Vector *)(row(from, i) + j) : (Vector){0};
         UNROLLED(round, __builtin_ctz(LANES)) {
             UNROLLED(i, LANES / 2) {
-                zipped[2 * i] = SHUFFLE(square[i], square[i + LANES / 2], ZIP(0));
-                zipped[2 * i + 1] = SHUFFLE(square[i], square[i + LANES / 2], ZIP(LANES / 2));
+                zipped[2 * i] = SHUFFLE(square[i], square[i + LANES / 2], BY_LANE(ZIPPED, 0));
+                zipped[2 * i + 1] = SHUFFLE(square[i], square[i + LANES / 2], BY_LANE(ZIPPED, LANES / 2));
             }
             UNROLLED(i, LANES) square[i] = zipped[i];
         }
@@ -104,13 +104,8 @@ static void transpose(Matrix from, float *to, Index to_down) {
     }
 }
 
-typedef union {
-    float value;
-    uint32_t bits;
-} Either;
-
-INLINE uint32_t bits_of(float x) { return (Either){.value = x}.bits; }
-INLINE float float_of(uint32_t x) { return (Either){.bits = x}.value; }
+INLINE uint32_t bits_of(float x) { return *(Word *)&x; }
+INLINE float float_of(uint32_t x) { return (union { uint32_t bits; float value; }){x}.value; }
 
 #define ROUNDER 0x1.8p23f /* adding it leaves a small number, rounded, in the low bits */
 
@@ -130,10 +125,8 @@ INLINE float dot(const float *a, const float *b, Index count) {
 
 /* Magnitudes are compared as bits, so that a NaN is the largest. */
 INLINE Integers larger(Integers a, Integers b) {
-#if LANES == 16
-    return (Integers)_mm512_max_epi32((__m512i)a, (__m512i)b);
-#elif LANES == 8
-    return (Integers)_mm256_max_epi32((__m256i)a, (__m256i)b);
+#ifdef __AVX2__
+    return X86("vpmaxsd", a, b);
 #else
     return (a & (a > b)) | (b & (a <= b));
 #endif

@@ -4,7 +4,7 @@
 #define Py_LIMITED_API 0x030B0000
 #include <Python.h>
 
-#include "kernels.h"
+#include "matrix.h"
 
 #if defined(__x86_64__)
 #include <xmmintrin.h>
@@ -75,15 +75,18 @@ static PyObject *runnable(PyObject *module, PyObject *nothing) {
 #endif
 }
 
-#define WRAPPER(name, letters)                                                                 \
-    static PyObject *py_##name(PyObject *module, PyObject *const *objects, Py_ssize_t count) { \
-        return call(name, letters, objects, count);                                            \
-    }
-EACH_KERNEL(WRAPPER)
+static PyMethodDef methods[64] = {{"misalignment", misalignment, METH_O}, {"runnable", runnable, METH_NOARGS}};
+#define KERNEL(name, letters)                                                                   \
+    static const char *name(const Matrix *arguments);                                           \
+    static PyObject *py_##name(PyObject *module, PyObject *const *objects, Py_ssize_t count) {  \
+        return call(name, letters, objects, count);                                             \
+    }                                                                                           \
+    __attribute__((constructor)) static void list_##name(void) {                                \
+        methods[2 + __COUNTER__] = (PyMethodDef){#name, (PyCFunction)py_##name, METH_FASTCALL}; \
+    }                                                                                           \
+    static const char *name(const Matrix *arguments)
+#include "kernels.h"
 
-#define METHOD(name, letters) {#name, (PyCFunction)py_##name, METH_FASTCALL},
-static PyMethodDef methods[] = {
-    {"misalignment", misalignment, METH_O}, {"runnable", runnable, METH_NOARGS}, EACH_KERNEL(METHOD){NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "kernels", .m_methods = methods};
 
 PyMODINIT_FUNC INIT(void) { return PyModuleDef_Init(&definition); }

@@ -5,7 +5,7 @@
 
 #define THIN 32 /* a thin matrix's columns are padded to a multiple of this */
 
-KERNEL(operand) {
+KERNEL(operand, "rw") {
     const Matrix x = arguments[0], out = arguments[1];
     REQUIRE(is_operand(out, x.rows, x.columns));
     SCRATCH(spare, 1, x.columns);
@@ -16,13 +16,13 @@ KERNEL(operand) {
 /* Python knows nothing of lanes, so it holds panels with a row for each column. */
 INLINE Matrix as_panels(Matrix m) { return (Matrix){m.values, m.rows / LANES, m.columns * LANES, m.columns * LANES}; }
 
-KERNEL(pack) {
+KERNEL(pack, "rw") {
     const Matrix m = arguments[0], out = arguments[1];
     REQUIRE(m.columns % BLOCK == 0 && out.rows % THIN == 0 && out.rows >= m.rows && out.columns == m.columns / 4 + 1);
     return pack_panels(m, as_panels(out));
 }
 
-KERNEL(multiply) {
+KERNEL(multiply, "rrrw") {
     const Matrix x = arguments[0], packed = arguments[1], start = arguments[2], out = arguments[3];
     REQUIRE(x.columns > 2 && out.columns % THIN == 0 && out.rows == x.rows && (!start.values || alike(start, out)));
     REQUIRE(has_shape(packed, out.columns, depth_of(x) + 1));
@@ -31,7 +31,7 @@ KERNEL(multiply) {
 }
 
 /* Panels for a product with this matrix itself, not its transpose, and the scales of its rows. */
-KERNEL(pack_upright) {
+KERNEL(pack_upright, "rww") {
     const Matrix m = arguments[0], out = arguments[1], scales = arguments[2];
     const Index rank = rounded_up(m.rows, THIN);
     REQUIRE(rank > 0 && m.columns % BLOCK == 0 && has_shape(out, m.columns, rank / 4 + 1) && has_shape(scales, 1, rank));
@@ -42,7 +42,7 @@ KERNEL(pack_upright) {
 }
 
 /* `up` is None if the factors' product is in the packed matrix already. */
-KERNEL(multiply_adapted) {
+KERNEL(multiply_adapted, "rrrrrrww") {
     const Matrix x = arguments[0], packed = arguments[1], down = arguments[2], up = arguments[3], scales = arguments[4];
     const Matrix start = arguments[5], thin = arguments[6], out = arguments[7];
     const Index rank = down.rows, outputs = out.columns;
@@ -133,7 +133,7 @@ static const char *outer(Matrix thin, Matrix x, Use *use) {
     return NULL;
 }
 
-KERNEL(sum_outer) { return outer(arguments[0], arguments[1], &(Use){NONE, arguments[2], 1}); }
+KERNEL(sum_outer, "rrw") { return outer(arguments[0], arguments[1], &(Use){NONE, arguments[2], 1}); }
 
 /* Of one span of the first two arguments' rows. Spans share no scale, so none can blur another. */
 static const char *outer_of_span(const Matrix *arguments, Index p, Use *use) {
@@ -143,28 +143,26 @@ static const char *outer_of_span(const Matrix *arguments, Index p, Use *use) {
     return outer(rows_of(thin, span[0], span[1] - span[0]), rows_of(x, span[0], span[1] - span[0]), use);
 }
 
-KERNEL(add_squares) {
+KERNEL(add_squares, "rrrw") {
     const Matrix squares = arguments[3];
     REQUIRE(has_shape(squares, 1, arguments[2].rows) && arguments[1].columns > 2);
-    const char *need = NULL;
-    for (Index p = 0; p < squares.columns && !need; p++) {
+    for (Index p = 0; p < squares.columns; p++) {
         Use measure = {.out = {NULL, arguments[0].columns, 4 * depth_of(arguments[1])}};
-        need = outer_of_span(arguments, p, &measure);
+        TRY(outer_of_span(arguments, p, &measure));
         UNROLLED(v, WIDTH) squares.values[p] += sum_of(measure.squares[v]);
     }
-    return need;
+    return NULL;
 }
 
-KERNEL(add_outers) {
+KERNEL(add_outers, "rrrrrw") {
     const Matrix scales = arguments[3], start = arguments[4], out = arguments[5];
     REQUIRE(scales.columns > 0 && has_shape(scales, 1, arguments[2].rows) && (!start.values || alike(start, out)));
-    const char *need = NULL;
-    for (Index p = 0; p < scales.columns && !need; p++)
-        need = outer_of_span(arguments, p, &(Use){p ? out : start, out, scales.values[p]});
-    return need;
+    for (Index p = 0; p < scales.columns; p++)
+        TRY(outer_of_span(arguments, p, &(Use){p ? out : start, out, scales.values[p]}));
+    return NULL;
 }
 
-KERNEL(rotate_back) {
+KERNEL(rotate_back, "w") {
     const Matrix x = arguments[0];
     REQUIRE(x.columns % BLOCK == 0);
     rotate(x.values, x.values, x.rows * x.columns, true);
@@ -172,7 +170,7 @@ KERNEL(rotate_back) {
 }
 
 /* The activation is x * sigmoid(linear * x + cubic * x³). Each gate and its up are saved as a pair of bfloat16. */
-KERNEL(gate) {
+KERNEL(gate, "rrnnww") {
     const Matrix gates = arguments[0], ups = arguments[1], saved = arguments[4], out = arguments[5];
     const float linear = *arguments[2].values, cubic = *arguments[3].values;
     REQUIRE(alike(gates, ups) && alike(gates, saved) && is_operand(out, gates.rows, gates.columns));
@@ -188,7 +186,7 @@ KERNEL(gate) {
     return NULL;
 }
 
-KERNEL(gate_gradient) {
+KERNEL(gate_gradient, "rrnnww") {
     const Matrix saved = arguments[0], gradient = arguments[1], *outs = &arguments[4];
     const float linear = *arguments[2].values, cubic = *arguments[3].values;
     REQUIRE(alike(saved, gradient) && is_operand(outs[0], saved.rows, saved.columns) && alike(outs[0], outs[1]));
@@ -221,7 +219,7 @@ INLINE void widen(const char *stored, Index size, bool is_half, float *to, Index
 /* One run of words in a softmax that goes on over many: updates each position's peak, total and sum of rows, and
    gives the run's weights as an operand. The device subtracts its label's row from the mean, and once the model is
    sure, little is left but that row's rounding. So each likely word is taken out, and added to the sum in float32. */
-KERNEL(softmax_run) {
+KERNEL(softmax_run, "wrRnnwwwwn") {
     const Matrix logits = arguments[0], hidden = arguments[1], stored = arguments[2];
     const Matrix peaks = arguments[5], totals = arguments[6], sums = arguments[7], out = arguments[8];
     const Index words = *arguments[3].values, width = hidden.columns;

@@ -30,13 +30,11 @@ INLINE void rotate(const float *from, float *to, Index count, bool back) {
             }
         if (back)
             UNROLLED(v, COUNT) block[v] *= signs[v];
-        UNROLLED(v, COUNT) {
-            ((Vector *)(to + j))[v] = block[v];
-        }
+        UNROLLED(v, COUNT) ((Vector *)(to + j))[v] = block[v];
     }
 }
 
-KERNEL(encode_blocks) {
+KERNEL(encode_blocks, "rnW") {
     const Matrix blocks = arguments[0], data = arguments[2];
     const int bits = *arguments[1].values;
     REQUIRE(blocks.columns == BLOCK && (bits == 4 || bits == 8) && data.columns == blocks.rows * (2 + 8 * bits));
@@ -54,7 +52,7 @@ KERNEL(encode_blocks) {
     return NULL;
 }
 
-KERNEL(decode_blocks) {
+KERNEL(decode_blocks, "Rnw") {
     const Matrix data = arguments[0], blocks = arguments[2];
     const int bits = *arguments[1].values;
     REQUIRE(blocks.columns == BLOCK && (bits == 4 || bits == 8) && data.columns == blocks.rows * (2 + 8 * bits));
@@ -74,7 +72,7 @@ KERNEL(decode_blocks) {
 }
 
 /* Rows of int16, each under its own scale. */
-KERNEL(encode_half) {
+KERNEL(encode_half, "rW") {
     const Matrix x = arguments[0], data = arguments[1];
     REQUIRE(x.columns % BLOCK == 0 && data.columns == x.rows * (4 + 2 * x.columns));
     int16_t *levels = (int16_t *)(data.values + x.rows);
