@@ -119,9 +119,9 @@ static const char *pack_panels(Matrix m, Matrix panels) {
     return NULL;
 }
 
-/* One tile of out = start + operand @ panels. Meanwhile a line from `ahead` on is fetched at each turn. */
+/* One tile of out = start + operand @ panels. Meanwhile it fetches from `ahead` on, `pace` floats at each turn. */
 INLINE void tile(const Matrix *operand, const Matrix *panels, const Matrix *start, const Matrix *out, Index i, Index j,
-                 const float *ahead, int width) {
+                 const float *ahead, Index pace, int width) {
     const Index depth = depth_of(*operand), height = LESSER(HEIGHT, out->rows - i), down = panels->down;
     const float *panel = row(*panels, j);
     const Word *words[HEIGHT];
@@ -135,7 +135,7 @@ INLINE void tile(const Matrix *operand, const Matrix *panels, const Matrix *star
     }
     for (Index k = 0; k < depth; k++) {
         Words loaded[WIDTH];
-        __builtin_prefetch(ahead + k * LANES, 0, 2);
+        __builtin_prefetch(ahead += pace, 0, 2);
         UNROLLED(v, width) loaded[v] = ((const Words *)(panel + v * down))[k];
         UNROLLED(r, HEIGHT)
             UNROLLED(v, width) sums[r][v] = add_dots(sums[r][v], loaded[v], (Words){0} + words[r][k]);
@@ -155,16 +155,19 @@ typedef struct {
     Matrix operand, panels;
 } Product;
 
-/* out = start + the products. A column of tiles reads the same panels, and its first tiles fetch the next column's. */
-static void add_products(const Product *products, int count, Matrix start, Matrix out) {
+/* out = start + the products. A column of tiles reads the same panels, and meanwhile fetches the next column's at an
+   even pace. The last column fetches `then`, if there is one. */
+static void add_products(const Product *products, int count, Matrix start, Matrix out, const float *then) {
+    const Index pace = LESSER(16, WIDTH * LANES * HEIGHT / GREATER(1, rounded_up(out.rows, HEIGHT)) + 1);
     for (Index j = 0; j < out.columns / LANES; j += WIDTH)
         for (Index i = 0; i < out.rows; i += HEIGHT)
             for (const Product *p = products; p < products + count; p++) {
-                const float *ahead = row(p->panels, j + WIDTH + LESSER(i / HEIGHT, WIDTH - 1));
+                const float *next = then && j + WIDTH >= p->panels.rows ? then : row(p->panels, j + WIDTH);
+                const float *ahead = next + i / HEIGHT * pace * depth_of(p->operand);
                 const Matrix *from = p == products ? &start : &out;
                 if ((j + WIDTH) * LANES <= out.columns)
-                    tile(&p->operand, &p->panels, from, &out, i, j, ahead, WIDTH);
+                    tile(&p->operand, &p->panels, from, &out, i, j, ahead, pace, WIDTH);
                 else
-                    tile(&p->operand, &p->panels, from, &out, i, j, ahead, 2);
+                    tile(&p->operand, &p->panels, from, &out, i, j, ahead, pace, 2);
             }
 }

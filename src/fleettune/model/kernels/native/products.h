@@ -26,7 +26,7 @@ KERNEL(multiply, "rrrw") {
     const Matrix x = arguments[0], packed = arguments[1], start = arguments[2], out = arguments[3];
     REQUIRE(x.columns > 2 && out.columns % THIN == 0 && out.rows == x.rows && (!start.values || alike(start, out)));
     REQUIRE(has_shape(packed, out.columns, depth_of(x) + 1));
-    add_products(&(Product){x, as_panels(packed)}, 1, start, out);
+    add_products(&(Product){x, as_panels(packed)}, 1, start, out, NULL);
     return NULL;
 }
 
@@ -57,9 +57,9 @@ KERNEL(multiply_adapted, "rrrrrrww") {
     SCRATCH(spare, 1, rank);
     for (Index i = 0; i < x.rows; i += height) {
         const Product products[] = {{rows_of(x, i, height), as_panels(packed)}, {weights, as_panels(up)}};
-        add_products(&(Product){products[0].operand, as_panels(down)}, 1, NONE, rows_of(thin, i, height));
+        add_products(&(Product){products[0].operand, as_panels(down)}, 1, NONE, rows_of(thin, i, height), packed.values);
         if (up.values) round_weights(rows_of(thin, i, height), scales.values, weights, spare.values);
-        add_products(products, up.values ? 2 : 1, rows_of(start, i, height), rows_of(out, i, height));
+        add_products(products, up.values ? 2 : 1, rows_of(start, i, height), rows_of(out, i, height), NULL);
     }
     return NULL;
 }
