@@ -15,7 +15,7 @@ from fleettune.model.codec import Codec, decode, encode
 from fleettune.model.kernels import PORTABLE
 from fleettune.model.kernels.compiled import Compiled
 from fleettune.model.kernels.int8 import Int8
-from fleettune.model.kernels.portable import Heads
+from fleettune.model.kernels.portable import BLOCK, ROTATION, Heads
 from fleettune.model.projection import Start
 from fleettune.model.rope import rope_angles
 from fleettune.model.stack import Stack
@@ -117,6 +117,15 @@ def test_a_product_holds_outliers_and_the_largest_rows_beside_the_smallest(int8,
         run.multiply_adapted(run.operand(x), run.adapt(*rest), None)[0].astype(np.float64) for run in (int8, PORTABLE)
     )
     assert np.all(np.linalg.norm(ours - exact, axis=1) < 0.03 * np.linalg.norm(exact, axis=1))
+
+
+@pytest.mark.parametrize("width", [448, 512, 576, 1536])
+@pytest.mark.parametrize("share_at_the_top", [1, 0.3, 0.15])
+def test_a_row_times_itself_overflows_no_narrow_sum(int8, width, share_at_the_top):
+    is_at_the_top = np.random.default_rng(0).random((32, width)) < share_at_the_top
+    x = ((np.sign(noise(32, width)) * is_at_the_top).reshape(-1, BLOCK) @ ROTATION.T).reshape(32, width)
+    for sign in 1, -1:
+        assert np.abs(int8.thin(int8.operand(sign * x), x) - sign * x @ x.T).max() < 0.05 * share_at_the_top * width
 
 
 @pytest.mark.parametrize("scale", [0.01, 8, 12])

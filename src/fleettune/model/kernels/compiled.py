@@ -31,16 +31,16 @@ def _load(name: str) -> ModuleType | None:
 
 class Compiled(Kernels):
     def __init__(self, build: ModuleType) -> None:
-        if not hasattr(build, "add_outers"):
+        if not hasattr(build, "outers"):
             raise ImportError(f"{build.__file__} was built from older sources: run `make install` again.")
         self._build = build
 
     def normalize(self, x_TD: Floats, norm: Norm) -> Floats:
-        self._build.normalize(x_TD, *norm, out := self.empty(*x_TD.shape))
+        self._build.normalize(x_TD, *norm, None, None, out := self.empty(*x_TD.shape))
         return out
 
     def normalize_gradient(self, x_TD: Floats, norm: Norm, gradient_TD: Floats, start: Floats | None = None) -> Floats:
-        self._build.normalize_gradient(x_TD, *norm, gradient_TD, start, out := self.empty(*x_TD.shape))
+        self._build.normalize(x_TD, *norm, gradient_TD, start, out := self.empty(*x_TD.shape))
         return out
 
     def attend(self, qkv: Sequence[Floats], heads: Heads) -> Floats:

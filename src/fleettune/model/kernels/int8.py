@@ -88,10 +88,10 @@ class Int8(Compiled):
         self._build.sum_outer(thin, x, out)
 
     def add_squares(self, outer: Outer, spans_P2: Floats, squares_P: Floats) -> None:
-        self._build.add_squares(*outer, spans_P2, squares_P)
+        self._build.outers(*outer, spans_P2, squares_P, None, None)
 
     def add_outers(self, outer: Outer, spans_P2: Floats, scales_P: Floats, start: Floats | None, out: Floats) -> None:
-        self._build.add_outers(*outer, spans_P2, scales_P, start, out)
+        self._build.outers(*outer, spans_P2, scales_P, start, out)
 
     def rotate_back(self, sums: Floats) -> Floats:
         self._build.rotate_back(sums)

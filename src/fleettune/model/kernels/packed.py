@@ -26,7 +26,8 @@ log = logging.getLogger(__name__)
 Pack = Callable[[], Iterator[Floats]]
 """Gives the rows, a few at a time."""
 
-_FORMAT = 1
+_FORMATS = {"avx2": 2}
+"""By the build, whose name begins each form. The others' is 1."""
 _TRAILER = struct.Struct("<II")  # the length of a row, and the checksum of all before this
 
 
@@ -51,7 +52,7 @@ def in_memory(pack: Pack) -> Packed:
 
 
 def in_file(weight: Weight, form: str, pack: Pack) -> Packed:
-    digest = hashlib.sha256(f"{_FORMAT} {weight.dtype} {weight.shape}".encode())
+    digest = hashlib.sha256(f"{_FORMATS.get(form.partition('_')[0], 1)} {weight.dtype} {weight.shape}".encode())
     for piece in np.array_split(weight.map(), max(1, weight.size >> 24)):
         digest.update(piece.data)
     try:

@@ -39,12 +39,9 @@ static void softmax_columns(Matrix scores, int behind, int window) {
     float(*restrict weights)[QUERIES] = (void *)scores.values, peak[QUERIES], total[QUERIES];
     EACH(i, QUERIES) peak[i] = -INFINITY, total[i] = 0;
     for (int j = 0; j < scores.rows; j++) {
-#pragma omp simd
-        for (int i = 0; i < QUERIES; i++) {
-            const float score = weights[j][i] =
-                (unsigned)(behind + i - j) < (unsigned)window ? weights[j][i] : -INFINITY;
-            peak[i] = GREATER(score, peak[i]);
-        }
+        if (j > behind || behind + QUERIES - j > window)
+            EACH(i, QUERIES) weights[j][i] = (unsigned)(behind + (int)i - j) < window ? weights[j][i] : -INFINITY;
+        EACH(i, QUERIES) peak[i] = GREATER(weights[j][i], peak[i]);
     }
     for (Index j = 0; j < scores.rows; j++)
         EACH(i, QUERIES) total[i] += weights[j][i] = exponential(weights[j][i] - peak[i]);
@@ -61,13 +58,11 @@ static void softmax_gradient(Matrix weights, Matrix slopes) {
         UNROLLED(v, 2) vectors(slopes, j)[v] = (vectors(slopes, j)[v] - mean[v]) * vectors(weights, j)[v];
 }
 
-/* RoPE on one head of one position, times a scale. Its gradient is the same turn in the other direction. */
-INLINE void turn(const float *from, const Matrix *angles, Index place, float direction, float scale, bool adding,
-                 float *to) {
+/* RoPE on one head of one position, scaled `by` so much. A negative number turns back, for the gradient. */
+INLINE void turn(const float *from, const Matrix *angles, Index place, float by, bool adding, float *to) {
     const Index half = angles[0].columns / LANES;
     for (Index j = 0; j < half; j++) {
-        const Vector cosine = vectors(angles[0], place)[j] * scale,
-                     sine = vectors(angles[1], place)[j] * (scale * direction);
+        const Vector cosine = vectors(angles[0], place)[j] * fabsf(by), sine = vectors(angles[1], place)[j] * by;
         const Vector first = ((const Vector *)from)[j], second = ((const Vector *)from)[half + j];
         Vector *out = (Vector *)to + j;
         out[0] = first * cosine - second * sine + (adding ? out[0] : (Vector){0});
@@ -112,10 +107,10 @@ KERNEL(attend, "rrrrrrnnnwwww") {
         for (Index column = 0; column < k.columns; column += width) {
 #define KEYED(m) (row(m, path.values[place]) + column)
             for (Index place = 0; place < length; place++) {
-                turn(KEYED(k), angles, place, 1, 1, false, row(keys, place));
+                turn(KEYED(k), angles, place, 1, false, row(keys, place));
                 fetch(KEYED(k) + length * k.down, width), fetch(KEYED(v) + length * k.down, width);
                 if (dq.values) fetch(KEYED(dk), width), fetch(KEYED(dv), width);
-                EACH(j, width) row(values, place)[j] = KEYED(v)[j];
+                memcpy(row(values, place), KEYED(v), 4 * width);
             }
             if (dq.values)
                 memset(key_slopes.values, 0, 4 * length * width), memset(value_slopes.values, 0, 4 * length * width);
@@ -128,7 +123,7 @@ KERNEL(attend, "rrrrrrnnnwwww") {
 #define SEEN(m) rows_of(m, from, end - from)
                     const Matrix queries = rows_of(asked, 0, count), query_slopes = rows_of(asked, QUERIES, count);
                     for (Index j = 0; j < count; j++)
-                        turn(row(ASKED(q), j), angles, first + j, 1, scale, false, row(queries, j));
+                        turn(row(ASKED(q), j), angles, first + j, scale, false, row(queries, j));
                     for (Index j = 0; j < count; j++) {
                         const Index later = j + length - silent;
                         fetch(row(ASKED(q), later), width), fetch(row(ASKED(attended), later), width);
@@ -149,10 +144,10 @@ KERNEL(attend, "rrrrrrnnnwwww") {
                     multiply_floats(slopes, false, queries, true, SEEN(key_slopes));
                     multiply_floats(weights, false, ASKED(attended), true, SEEN(value_slopes));
                     for (Index j = 0; j < count; j++)
-                        turn(row(query_slopes, j), angles, first + j, -1, scale, false, row(ASKED(dq), j));
+                        turn(row(query_slopes, j), angles, first + j, -scale, false, row(ASKED(dq), j));
                 }
             for (Index place = 0; dq.values && place < length; place++) {
-                turn(row(key_slopes, place), angles, place, -1, 1, place < shared, KEYED(dk));
+                turn(row(key_slopes, place), angles, place, -1, place < shared, KEYED(dk));
                 EACH(j, width) KEYED(dv)[j] = row(value_slopes, place)[j] + (place < shared ? KEYED(dv)[j] : 0);
             }
         }

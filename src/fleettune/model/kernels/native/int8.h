@@ -19,6 +19,11 @@
 #else
 #define TOP 127
 #endif
+/* Widening such sums takes a second multiplication, so AVX2 does it once for a chain: the same half of the same lane in
+   up to CHAIN vectors of words. A row's scale keeps the length of each chain's levels under twice the top level, plus
+   two. So two chains' dot product is under 128 * 256, whatever the values are. In short rows it would not pay. */
+#define CHAIN 12
+#define IS_CHAINED(values) (LANES == 8 && (values) >= 512)
 #ifdef __ARM_FEATURE_DOTPROD
 #include <arm_neon.h>
 #endif
@@ -43,15 +48,30 @@ INLINE Integers add_dots(Integers sums, Words panel, Words operand) {
 
 INLINE Index depth_of(Matrix operand) { return operand.columns - 2; }
 INLINE float scale_of(Matrix operand, Index i) { return row(operand, i)[depth_of(operand)]; }
+INLINE bool has_blocks(Matrix operand) { return depth_of(operand) > 0 && 4 * depth_of(operand) % BLOCK == 0; }
 INLINE bool is_operand(Matrix m, Index rows, Index values) {
     return values % BLOCK == 0 && has_shape(m, rows, values / 4 + 2);
 }
 
 INLINE int32_t sum_of_levels(Integers sums) { return sum_of(__builtin_convertvector(sums, Vector)); }
 
+/* The value that a row's top level stands for. */
+INLINE float range_of(const float *values, Index count) {
+    const float peak = peak_of(values, count), inverse = 1 / peak;
+    if (!IS_CHAINED(count)) return peak;
+    Integers longest = {0};
+    for (Index first = 0; first < count; first += 4 * LANES * CHAIN) {
+        Vector squares[4] = {0}, x;
+        for (Index j = first; j < LESSER(count, first + 4 * LANES * CHAIN); j += 4 * LANES)
+            UNROLLED(v, 4) x = ((const Vector *)(values + j))[v] * inverse, squares[v] += x * x;
+        UNROLLED(v, 2) longest = larger(longest, (Integers)(squares[2 * v] + squares[2 * v + 1]));
+    }
+    return peak * GREATER(1, sqrtf(peak_of((float *)&longest, LANES)) / 1.98f);
+}
+
 /* One row of an operand. Each four vectors become one of words, in an order that only `interleave` has to know. */
 INLINE void round_row(const float *values, Index count, float top, float *to) {
-    const float scale = peak_of(values, count) * (1 / top), inverse = 1 / scale;
+    const float scale = range_of(values, count) * (1 / top), inverse = 1 / scale;
     Integers sums = {0};
     for (Index j = 0; j < count; j += 4 * LANES) {
         Words words = {0};
@@ -103,37 +123,61 @@ static void interleave(Matrix operand, Matrix panels, float *scales) {
         }
 }
 
-/* Panels for a product with this matrix's transpose. Columns beyond its rows are zero. */
-static const char *pack_panels(Matrix m, Matrix panels) {
-    const Index depth = m.columns / 4;
-    SCRATCH(rounded, LANES, depth + 2);
-    SCRATCH(spare, 1, m.columns);
-    for (Index j = 0; j < panels.rows; j++) {
-        const Index count = GREATER(0, LESSER(LANES, m.rows - j * LANES));
-        for (Index i = 0; i < count; i++)
-            rotate_and_round(row(m, j * LANES + i), m.columns, 127, row(rounded, i), spare.values);
-        transpose((Matrix){rounded.values, count, depth, rounded.down}, row(panels, j), LANES);
-        for (Index k = 0; k < depth; k++) *(Words *)&vectors(panels, j)[k] ^= OFFSET * 0x01010101;
-        for (Index i = 0; i < LANES; i++) row(panels, j)[depth * LANES + i] = i < count ? scale_of(rounded, i) : 0;
+/* `offsets` has, for each row and chain, what takes OFFSET out again. Without them, each word's sums are widened. */
+typedef struct {
+    Matrix operand, panels, offsets;
+} Product;
+
+#if LANES == 8
+/* A tile's sums. A chain may wrap around on its way. They are kept in memory, since the chains fill the registers. */
+static __attribute__((noinline)) void sum_chains(const Word **words, const float *offsets, const Words *panel,
+                                                 Index depth, const float *ahead, Index pace, volatile Integers *sums) {
+    const Index down = rounded_up(depth, CHAIN * LANES) / CHAIN;
+    UNROLLED(r, HEIGHT) UNROLLED(v, WIDTH) sums[r * WIDTH + v] = (Integers){0};
+    for (size_t chain = 0; chain < down; chain++) {
+        const Index first = chain / LANES * LANES * CHAIN + chain % LANES;
+        const Words *columns[] = {panel + first, panel + first + depth + 1};
+        const Word *rows[HEIGHT];
+        Words halves[HEIGHT][WIDTH], word, pairs;
+        UNROLLED(r, HEIGHT) UNROLLED(v, WIDTH) halves[r][v] = (Words){0} + ((const Word *)offsets)[r * down + chain];
+        UNROLLED(r, HEIGHT) __asm__("" : "=r"(rows[r]) : "0"(words[r] + first)); /* or GCC adds in each link */
+        UNROLLED(link, CHAIN) {
+            if (link && link % 2 == 0 && link * LANES >= depth - first) break;
+            if (link % 2 == 0) __builtin_prefetch(ahead += 2 * pace, 0, 2);
+            UNROLLED(r, HEIGHT) {
+                __asm__ volatile("vbroadcastss %1, %0" : "=v"(word) : "m"(rows[r][link * LANES]));
+                UNROLLED(v, WIDTH)
+                    __asm__ volatile("vpmaddubsw %3, %2, %1; vpaddw %1, %0, %0"
+                                     : "+v"(halves[r][v]), "=&v"(pairs) : "v"(columns[v][link * LANES]), "v"(word));
+            }
+        }
+        UNROLLED(r, HEIGHT) UNROLLED(v, WIDTH) sums[r * WIDTH + v] += WIDENED(halves[r][v]);
     }
-    return NULL;
 }
+#endif
 
 /* One tile of out = start + operand @ panels. Meanwhile it fetches from `ahead` on, `pace` floats at each turn. */
-INLINE void tile(const Matrix *operand, const Matrix *panels, const Matrix *start, const Matrix *out, Index i, Index j,
-                 const float *ahead, Index pace, int width) {
-    const Index depth = depth_of(*operand), height = LESSER(HEIGHT, out->rows - i), down = panels->down;
-    const float *panel = row(*panels, j);
+INLINE void tile(const Product *p, const Matrix *start, const Matrix *out, Index i, Index j, const float *ahead,
+                 Index pace, int width) {
+    Index depth = depth_of(p->operand), height = LESSER(HEIGHT, out->rows - i), down = p->panels.down, k = 0;
+    const float *panel = row(p->panels, j);
     const Word *words[HEIGHT];
     Integers sums[HEIGHT][WIDTH];
     UNROLLED(r, HEIGHT) {
-        words[r] = (const Word *)row(*operand, i + LESSER(r, height - 1));
+        words[r] = (const Word *)row(p->operand, i + LESSER(r, height - 1));
         UNROLLED(v, width) {
             sums[r][v] = (Integers)((Words){0} - OFFSET * words[r][depth + 1]);
             __builtin_prefetch(vectors(*out, i + r) + j + v, 1);
         }
     }
-    for (Index k = 0; k < depth; k++) {
+#if LANES == 8
+    if (p->offsets.rows) {
+        Integers found[HEIGHT * WIDTH];
+        sum_chains(words, row(p->offsets, i), (const Words *)panel, k = depth, ahead, pace, found);
+        UNROLLED(r, HEIGHT) UNROLLED(v, width) sums[r][v] = found[r * WIDTH + v];
+    }
+#endif
+    for (; k < depth; k++) {
         Words loaded[WIDTH];
         __builtin_prefetch(ahead += pace, 0, 2);
         UNROLLED(v, width) loaded[v] = ((const Words *)(panel + v * down))[k];
@@ -151,14 +195,22 @@ INLINE void tile(const Matrix *operand, const Matrix *panels, const Matrix *star
     }
 }
 
-typedef struct {
-    Matrix operand, panels;
-} Product;
-
 /* out = start + the products. A column of tiles reads the same panels, and meanwhile fetches the next column's at an
-   even pace. The last column fetches `then`, if there is one. */
-static void add_products(const Product *products, int count, Matrix start, Matrix out, const float *then) {
+   even pace. The last column fetches `then`, if there is one. Both sides of the first must be from `round_row`. */
+static const char *add_products(Product *products, int count, Matrix start, Matrix out, const float *then) {
     const Index pace = LESSER(16, WIDTH * LANES * HEIGHT / GREATER(1, rounded_up(out.rows, HEIGHT)) + 1);
+#if LANES == 8
+    const Matrix x = products->operand;
+    SCRATCH(offsets, IS_CHAINED(4 * depth_of(x)) ? x.rows + HEIGHT : 0, rounded_up(depth_of(x), CHAIN * LANES) / CHAIN);
+    for (Index i = 0; offsets.rows && i < x.rows; i++)
+        for (Index first = 0; first < depth_of(x) / LANES; first += CHAIN) {
+            Integers sums = {0};
+            for (Index k = first; k < LESSER(depth_of(x) / LANES, first + CHAIN); k++)
+                sums = X86("vpsubw", sums, X86("vpmaddubsw", (Words){0} + OFFSET * 0x01010101, vectors(x, i)[k]));
+            vectors(offsets, i)[first / CHAIN] = (Vector)sums;
+        }
+    products->offsets = offsets;
+#endif
     for (Index j = 0; j < out.columns / LANES; j += WIDTH)
         for (Index i = 0; i < out.rows; i += HEIGHT)
             for (const Product *p = products; p < products + count; p++) {
@@ -166,8 +218,9 @@ static void add_products(const Product *products, int count, Matrix start, Matri
                 const float *ahead = next + i / HEIGHT * pace * depth_of(p->operand);
                 const Matrix *from = p == products ? &start : &out;
                 if ((j + WIDTH) * LANES <= out.columns)
-                    tile(&p->operand, &p->panels, from, &out, i, j, ahead, pace, WIDTH);
+                    tile(p, from, &out, i, j, ahead, pace, WIDTH);
                 else
-                    tile(&p->operand, &p->panels, from, &out, i, j, ahead, pace, 2);
+                    tile(p, from, &out, i, j, ahead, pace, 2);
             }
+    return NULL;
 }

@@ -4,27 +4,16 @@
 #include "attention.h"
 #include "products.h"
 
-KERNEL(normalize, "rrnw") {
-    const Matrix x = arguments[0], gain = arguments[1], out = arguments[3];
-    REQUIRE(has_shape(gain, 1, x.columns) && alike(x, out));
+/* Forward, or backward if there is a gradient. */
+KERNEL(normalize, "rrnrrw") {
+    const Matrix x = arguments[0], gain = arguments[1], given = arguments[3], start = arguments[4], out = arguments[5];
+    REQUIRE(has_shape(gain, 1, x.columns) && alike(x, out) && none_or_alike(given, x) && none_or_alike(start, x));
     for (Index i = 0; i < x.rows; i++) {
         const float inverse = 1 / sqrtf(dot(row(x, i), row(x, i), x.columns) / x.columns + *arguments[2].values);
-        EACH(j, x.columns) row(out, i)[j] = row(x, i)[j] * inverse * gain.values[j];
-    }
-    return NULL;
-}
-
-KERNEL(normalize_gradient, "rrnrrw") {
-    const Matrix x = arguments[0], gain = arguments[1], gradient = arguments[3], start = arguments[4],
-                 out = arguments[5];
-    REQUIRE(has_shape(gain, 1, x.columns) && alike(x, gradient) && alike(x, out) && (!start.values || alike(x, start)));
-    for (Index i = 0; i < x.rows; i++) {
-        const float inverse = 1 / sqrtf(dot(row(x, i), row(x, i), x.columns) / x.columns + *arguments[2].values);
-        EACH(j, x.columns) row(out, i)[j] = row(gradient, i)[j] * gain.values[j];
+        EACH(j, x.columns) row(out, i)[j] = row(given.values ? given : x, i)[j] * inverse * gain.values[j];
+        if (!given.values) continue;
         const float along = dot(row(out, i), row(x, i), x.columns) * inverse * inverse / x.columns;
-        EACH(j, x.columns) row(out, i)[j] = (row(out, i)[j] - row(x, i)[j] * along) * inverse;
-        if (start.values)
-            EACH(j, x.columns) row(out, i)[j] += row(start, i)[j];
+        EACH(j, x.columns) row(out, i)[j] -= row(x, i)[j] * along - (start.values ? row(start, i)[j] : 0);
     }
     return NULL;
 }

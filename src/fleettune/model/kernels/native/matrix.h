@@ -65,6 +65,7 @@ INLINE float *row(Matrix m, Index i) { return m.values + i * m.down; }
 INLINE Vector *vectors(Matrix m, Index i) { return (Vector *)row(m, i); }
 INLINE bool has_shape(Matrix m, Index rows, Index columns) { return m.rows == rows && m.columns == columns; }
 INLINE bool alike(Matrix a, Matrix b) { return has_shape(a, b.rows, b.columns); }
+INLINE bool none_or_alike(Matrix a, Matrix b) { return !a.values || alike(a, b); }
 INLINE Index rounded_up(Index count, Index unit) { return (count + unit - 1) / unit * unit; }
 
 /* So many rows, or as many as are left. */
@@ -80,12 +81,12 @@ INLINE Matrix rows_of(Matrix m, Index first, Index rows) {
 #define REQUIRE(condition) \
     if (!(condition)) return #condition
 
-static void free_scratch(Matrix *m) { free(m->values); }
+static void free_scratch(void **memory) { free(*memory); }
 
-/* Declares a matrix that lasts until the kernel returns. */
-#define SCRATCH(name, height, width)                                                                     \
-    __attribute__((cleanup(free_scratch)))                                                               \
-    Matrix name = {aligned_alloc(64, rounded_up(4 * (height) * (width) + 1, 64)), height, width, width}; \
+/* Declares a matrix that lasts until the kernel returns. It is aligned by hand, since `aligned_alloc` is slow. */
+#define SCRATCH(name, height, width)                                                                  \
+    __attribute__((cleanup(free_scratch))) void *name##_memory = malloc(4 * (height) * (width) + 64); \
+    Matrix name = {name##_memory + -(uintptr_t)name##_memory % 64, height, width, width};             \
     if (!name.values) return "more memory"
 
 /* Turns over LANES rows, or fewer and then zeros, into as many columns of `to`. */
@@ -104,7 +105,7 @@ static void transpose(Matrix from, float *to, Index to_down) {
     }
 }
 
-INLINE uint32_t bits_of(float x) { return *(Word *)&x; }
+INLINE uint32_t bits_of(float x) { return (union { float value; uint32_t bits; }){x}.bits; }
 INLINE float float_of(uint32_t x) { return (union { uint32_t bits; float value; }){x}.value; }
 
 #define ROUNDER 0x1.8p23f /* adding it leaves a small number, rounded, in the low bits */

@@ -6,9 +6,7 @@
 
 #include "matrix.h"
 
-#if defined(__x86_64__)
-#include <xmmintrin.h>
-#elif defined(__aarch64__) && defined(__linux__)
+#if defined(__aarch64__) && defined(__linux__)
 #include <sys/auxv.h>
 #endif
 
@@ -25,12 +23,12 @@ static const char *view(PyObject *object, char letter, Py_buffer *buffer, Matrix
 static const char *run(const char *(*kernel)(const Matrix *), const Matrix *arguments) {
     PyThreadState *thread = PyEval_SaveThread();
 #ifdef __x86_64__ /* a subnormal result costs a hundred cycles here, so it is made zero */
-    const unsigned mode = _mm_getcsr();
-    _mm_setcsr(mode | _MM_FLUSH_ZERO_ON);
+    const unsigned mode = __builtin_ia32_stmxcsr();
+    __builtin_ia32_ldmxcsr(mode | 1 << 15);
 #endif
     const char *need = kernel(arguments);
 #ifdef __x86_64__
-    _mm_setcsr(mode);
+    __builtin_ia32_ldmxcsr(mode);
 #endif
     PyEval_RestoreThread(thread);
     return need;
@@ -46,9 +44,7 @@ static PyObject *call(const char *(*kernel)(const Matrix *), const char *letters
         if (letters[i] == 'n') {
             numbers[i] = PyFloat_AsDouble(objects[i]), arguments[i] = (Matrix){&numbers[i], 1, 1, 1};
             if (PyErr_Occurred()) need = "a number";
-        } else if (objects[i] != Py_None) {
-            need = view(objects[i], letters[i], &buffers[i], &arguments[i]);
-        }
+        } else if (objects[i] != Py_None) need = view(objects[i], letters[i], &buffers[i], &arguments[i]);
     if (!need) need = run(kernel, arguments);
     for (Index i = 0; i < MOST_ARGUMENTS; i++) PyBuffer_Release(&buffers[i]);
     return need ? PyErr_Format(PyExc_ValueError, "a kernel needs %s", need) : Py_NewRef(Py_None);

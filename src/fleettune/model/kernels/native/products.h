@@ -16,25 +16,36 @@ KERNEL(operand, "rw") {
 /* Python knows nothing of lanes, so it holds panels with a row for each column. */
 INLINE Matrix as_panels(Matrix m) { return (Matrix){m.values, m.rows / LANES, m.columns * LANES, m.columns * LANES}; }
 
+/* Panels for a product with this matrix's transpose. Columns beyond its rows are zero. */
 KERNEL(pack, "rw") {
-    const Matrix m = arguments[0], out = arguments[1];
-    REQUIRE(m.columns % BLOCK == 0 && out.rows % THIN == 0 && out.rows >= m.rows && out.columns == m.columns / 4 + 1);
-    return pack_panels(m, as_panels(out));
+    const Matrix m = arguments[0], out = arguments[1], panels = as_panels(out);
+    const Index depth = m.columns / 4;
+    REQUIRE(m.columns % BLOCK == 0 && out.rows % THIN == 0 && out.rows >= m.rows && out.columns == depth + 1);
+    SCRATCH(rounded, LANES, depth + 2);
+    SCRATCH(spare, 1, m.columns);
+    for (Index j = 0; j < panels.rows; j++) {
+        const Index count = GREATER(0, LESSER(LANES, m.rows - j * LANES));
+        for (Index i = 0; i < count; i++)
+            rotate_and_round(row(m, j * LANES + i), m.columns, 127, row(rounded, i), spare.values);
+        transpose((Matrix){rounded.values, count, depth, rounded.down}, row(panels, j), LANES);
+        for (Index k = 0; k < depth; k++) *(Words *)&vectors(panels, j)[k] ^= OFFSET * 0x01010101;
+        for (Index i = 0; i < LANES; i++) row(panels, j)[depth * LANES + i] = i < count ? scale_of(rounded, i) : 0;
+    }
+    return NULL;
 }
 
 KERNEL(multiply, "rrrw") {
     const Matrix x = arguments[0], packed = arguments[1], start = arguments[2], out = arguments[3];
-    REQUIRE(x.columns > 2 && out.columns % THIN == 0 && out.rows == x.rows && (!start.values || alike(start, out)));
+    REQUIRE(has_blocks(x) && out.columns % THIN == 0 && out.rows == x.rows && none_or_alike(start, out));
     REQUIRE(has_shape(packed, out.columns, depth_of(x) + 1));
-    add_products(&(Product){x, as_panels(packed)}, 1, start, out, NULL);
-    return NULL;
+    return add_products(&(Product){x, as_panels(packed)}, 1, start, out, NULL);
 }
 
 /* Panels for a product with this matrix itself, not its transpose, and the scales of its rows. */
 KERNEL(pack_upright, "rww") {
     const Matrix m = arguments[0], out = arguments[1], scales = arguments[2];
     const Index rank = rounded_up(m.rows, THIN);
-    REQUIRE(rank > 0 && m.columns % BLOCK == 0 && has_shape(out, m.columns, rank / 4 + 1) && has_shape(scales, 1, rank));
+    REQUIRE(rank && m.columns % BLOCK == 0 && has_shape(out, m.columns, rank / 4 + 1) && has_shape(scales, 1, rank));
     SCRATCH(rounded, m.rows, m.columns / 4 + 2);
     for (Index i = 0; i < m.rows; i++) round_row(row(m, i), m.columns, 127, row(rounded, i));
     interleave(rounded, as_panels(out), scales.values);
@@ -46,20 +57,21 @@ KERNEL(multiply_adapted, "rrrrrrww") {
     const Matrix x = arguments[0], packed = arguments[1], down = arguments[2], up = arguments[3], scales = arguments[4];
     const Matrix start = arguments[5], thin = arguments[6], out = arguments[7];
     const Index rank = down.rows, outputs = out.columns;
-    REQUIRE(rank > 0 && rank % THIN == 0 && x.columns > 2 && has_shape(thin, x.rows, rank) && outputs % BLOCK == 0);
+    REQUIRE(rank > 0 && rank % THIN == 0 && has_blocks(x) && has_shape(thin, x.rows, rank) && outputs % BLOCK == 0);
     REQUIRE(has_shape(packed, outputs, depth_of(x) + 1) && down.columns == packed.columns);
     REQUIRE(!up.values || (has_shape(up, outputs, rank / 4 + 1) && has_shape(scales, 1, rank)));
-    REQUIRE(out.rows == x.rows && (!start.values || alike(start, out)));
+    REQUIRE(out.rows == x.rows && none_or_alike(start, out));
     /* A matrix that stays in the cache meets a few rows at a time, and a larger one is read as seldom as may be. */
     const Index most = packed.rows * packed.columns <= 1 << 16 ? 48 : 512, blocks = x.rows / most + 1;
     const Index height = rounded_up(x.rows / blocks + 1, HEIGHT);
     SCRATCH(weights, height, rank / 4 + 2);
     SCRATCH(spare, 1, rank);
     for (Index i = 0; i < x.rows; i += height) {
-        const Product products[] = {{rows_of(x, i, height), as_panels(packed)}, {weights, as_panels(up)}};
-        add_products(&(Product){products[0].operand, as_panels(down)}, 1, NONE, rows_of(thin, i, height), packed.values);
+        const Matrix some = rows_of(x, i, height);
+        Product products[] = {{some, as_panels(packed)}, {weights, as_panels(up)}};
+        TRY(add_products(&(Product){some, as_panels(down)}, 1, NONE, rows_of(thin, i, height), packed.values));
         if (up.values) round_weights(rows_of(thin, i, height), scales.values, weights, spare.values);
-        add_products(products, up.values ? 2 : 1, rows_of(start, i, height), rows_of(out, i, height), NULL);
+        TRY(add_products(products, up.values ? 2 : 1, rows_of(start, i, height), rows_of(out, i, height), NULL));
     }
     return NULL;
 }
@@ -135,30 +147,18 @@ static const char *outer(Matrix thin, Matrix x, Use *use) {
 
 KERNEL(sum_outer, "rrw") { return outer(arguments[0], arguments[1], &(Use){NONE, arguments[2], 1}); }
 
-/* Of one span of the first two arguments' rows. Spans share no scale, so none can blur another. */
-static const char *outer_of_span(const Matrix *arguments, Index p, Use *use) {
-    const Matrix thin = arguments[0], x = arguments[1];
-    const float *span = row(arguments[2], p);
-    REQUIRE(arguments[2].columns == 2 && 0 <= span[0] && span[0] < span[1] && span[1] <= LESSER(x.rows, thin.rows));
-    return outer(rows_of(thin, span[0], span[1] - span[0]), rows_of(x, span[0], span[1] - span[0]), use);
-}
-
-KERNEL(add_squares, "rrrw") {
-    const Matrix squares = arguments[3];
-    REQUIRE(has_shape(squares, 1, arguments[2].rows) && arguments[1].columns > 2);
-    for (Index p = 0; p < squares.columns; p++) {
-        Use measure = {.out = {NULL, arguments[0].columns, 4 * depth_of(arguments[1])}};
-        TRY(outer_of_span(arguments, p, &measure));
-        UNROLLED(v, WIDTH) squares.values[p] += sum_of(measure.squares[v]);
+/* Adds each span of the rows at its scale, or without an `out`, adds to its square. Spans share no rounding. */
+KERNEL(outers, "rrrwrw") {
+    const Matrix thin = arguments[0], x = arguments[1], spans = arguments[2], each = arguments[3];
+    const Matrix start = arguments[4], out = arguments[5], shape = {NULL, thin.columns, 4 * depth_of(x)};
+    REQUIRE(has_shape(each, 1, spans.rows) && spans.columns == 2 && has_blocks(x) && none_or_alike(start, out));
+    for (Index p = 0; p < spans.rows; p++) {
+        const float first = row(spans, p)[0], end = row(spans, p)[1];
+        REQUIRE(0 <= first && first < end && end <= LESSER(x.rows, thin.rows));
+        Use use = {p ? out : start, out.values ? out : shape, each.values[p]};
+        TRY(outer(rows_of(thin, first, end - first), rows_of(x, first, end - first), &use));
+        UNROLLED(v, WIDTH) each.values[p] += sum_of(use.squares[v]);
     }
-    return NULL;
-}
-
-KERNEL(add_outers, "rrrrrw") {
-    const Matrix scales = arguments[3], start = arguments[4], out = arguments[5];
-    REQUIRE(scales.columns > 0 && has_shape(scales, 1, arguments[2].rows) && (!start.values || alike(start, out)));
-    for (Index p = 0; p < scales.columns; p++)
-        TRY(outer_of_span(arguments, p, &(Use){p ? out : start, out, scales.values[p]}));
     return NULL;
 }
 

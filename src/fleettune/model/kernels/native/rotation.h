@@ -4,20 +4,17 @@
 #include "matrix.h"
 
 #define BLOCK 64
-#define SIGN(j) (0x9E3779B97F4A7C15 >> (j)&1 ? -0.125f : 0.125f)
-#define SIGNS_4(j) SIGN(j), SIGN(j + 1), SIGN(j + 2), SIGN(j + 3)
-#define SIGNS_16(j) SIGNS_4(j), SIGNS_4(j + 4), SIGNS_4(j + 8), SIGNS_4(j + 12)
+#define SIGN(n, j) (0x9E3779B97F4A7C15 >> (n + j) & 1 ? -0.125f : 0.125f)
+#define SIGNS_16(n) FOUR(SIGN, n, 0), FOUR(SIGN, n, 4), FOUR(SIGN, n, 8), FOUR(SIGN, n, 12)
 static const float SIGNS[BLOCK] = {SIGNS_16(0), SIGNS_16(16), SIGNS_16(32), SIGNS_16(48)};
 
 /* Signs and then Hadamard's matrix, or back. Each round turns pairs of values into their sum and difference. */
 INLINE void rotate(const float *from, float *to, Index count, bool back) {
     enum { COUNT = BLOCK / LANES };
-    const Vector *signs = (const Vector *)SIGNS;
+    const Vector *signs = (const Vector *)SIGNS, ones = (Vector){0} + 1;
     for (Index j = 0; j < count; j += BLOCK) {
         Vector block[COUNT];
-        UNROLLED(v, COUNT) block[v] = ((const Vector *)(from + j))[v];
-        if (!back)
-            UNROLLED(v, COUNT) block[v] *= signs[v];
+        UNROLLED(v, COUNT) block[v] = ((const Vector *)(from + j))[v] * (back ? ones : signs[v]);
 #define SIDE(bit, lane) ((lane) & (bit) ? -1 : 1)
 #define WITHIN_VECTORS(bit) \
     UNROLLED(v, COUNT) block[v] = SWAPPED(block[v], bit) + block[v] * (Vector){BY_LANE(SIDE, bit)};
@@ -28,9 +25,7 @@ INLINE void rotate(const float *from, float *to, Index count, bool back) {
                 const Vector first = block[v], second = block[v + (1 << round)];
                 block[v] = first + second, block[v + (1 << round)] = first - second;
             }
-        if (back)
-            UNROLLED(v, COUNT) block[v] *= signs[v];
-        UNROLLED(v, COUNT) ((Vector *)(to + j))[v] = block[v];
+        UNROLLED(v, COUNT) ((Vector *)(to + j))[v] = block[v] * (back ? signs[v] : ones);
     }
 }
 
