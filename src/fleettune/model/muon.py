@@ -7,6 +7,7 @@ blocks, and each step refreshes a few blocks of every layer, so that no step or 
 import math
 from copy import copy
 from functools import cached_property
+from itertools import accumulate, pairwise
 
 import numpy as np
 
@@ -41,14 +42,14 @@ class Muon:
         """Gradients are laid out as this adapter, flattened."""
         self._layers = len({layer for layer, _ in adapter})
         shapes = [x.shape for factors in list(adapter.values())[: len(adapter) // self._layers] for x in factors]
-        self._rank, self._ends = shapes[0][0], np.cumsum([rank * width for rank, width in shapes])[:-1]
+        self._rank, self._ends = shapes[0][0], [0, *accumulate(rank * width for rank, width in shapes)]
         widest = SMALL_BLOCK if self._layers * sum(width for _, width in shapes) > MANY_COLUMNS else BLOCK
         blocks = {width: max(size for size in range(1, widest + 1) if width % size == 0) for _, width in shapes}
         self._blocks = [(width, blocks[width]) for _, width in shapes]
         self._sizes = [self._rank**2 + width * block for width, block in self._blocks]
         self.state_floats = sum(self._sizes)
         """The size of one layer's covariances, and also of their roots."""
-        self.layer_floats = sum(rank * width for rank, width in shapes)
+        self.layer_floats = self._ends[-1]
         self.steps = 0
 
     def over(self, roots_LS: Floats, covariances_LS: Floats, steps: int) -> "Muon":
@@ -78,9 +79,13 @@ class Muon:
             first, end = first - size, end - size
 
     def direction(self, gradient: Floats) -> Floats:
+        pairs = zip(self._factors, self._split(gradient), strict=True)
+        whites, grams = zip(*(factor.whitened(gradient_LRW) for factor, gradient_LRW in pairs), strict=True)
+        roots_FLRR = np.array([factor.row_root_LRR for factor in self._factors])
+        turns_FLRR = roots_FLRR @ _orthogonalizer(roots_FLRR @ np.array(grams) @ roots_FLRR) @ roots_FLRR
         direction = np.empty_like(gradient)
-        for factor, x_LRW, out_LRW in zip(self._factors, self._split(gradient), self._split(direction), strict=True):
-            out_LRW[:] = factor.direction(x_LRW)
+        for turn_LRR, white_LRW, out_LRW in zip(turns_FLRR, whites, self._split(direction), strict=True):
+            _normalized(turn_LRR @ white_LRW, out_LRW)
         return direction
 
     def copy(self) -> "Muon":
@@ -95,14 +100,14 @@ class Muon:
 
     @cached_property
     def _factors(self) -> list["_Whitener"]:
-        roots, covariances = (np.split(x_LS, np.cumsum(self._sizes)[:-1], axis=1) for x_LS in self._state)
         return [
-            _Whitener(self._rank, *sizes, *own) for sizes, *own in zip(self._blocks, roots, covariances, strict=True)
+            _Whitener(self._rank, *sizes, *(x_LS[:, first:end] for x_LS in self._state))
+            for sizes, (first, end) in zip(self._blocks, pairwise(accumulate(self._sizes, initial=0)), strict=True)
         ]
 
     def _split(self, flat: Floats) -> list[Floats]:
-        parts = np.split(flat.reshape(layers := len(self._state[0]), -1), self._ends, axis=1)
-        return [part.reshape(layers, self._rank, -1) for part in parts]
+        flat_LN = flat.reshape(layers := len(self._state[0]), -1)
+        return [flat_LN[:, first:end].reshape(layers, self._rank, -1) for first, end in pairwise(self._ends)]
 
 
 class _Whitener:
@@ -115,12 +120,12 @@ class _Whitener:
 
         self._block = block
         self._rows_LRR, self._columns_LNBB = sides(covariances_LS)
-        self._row_root_LRR, self._column_root_LNBB = sides(roots_LS)
+        self.row_root_LRR, self._column_root_LNBB = sides(roots_LS)
 
     def observe(self, gradient_LRW: Floats, blend: float) -> None:
         """Each side is measured with the other whitened, as in KL-Shampoo."""
         gradient_LRW = _normalized(gradient_LRW)
-        x_LNRB = self._in_blocks(self._row_root_LRR @ (self._row_root_LRR @ gradient_LRW))
+        x_LNRB = self._in_blocks(self.row_root_LRR @ self.row_root_LRR @ gradient_LRW)
         self._columns_LNBB *= 1 - blend
         self._columns_LNBB += (x_LNRB.mT * np.float32(blend / x_LNRB.shape[2])) @ x_LNRB
         y_LRW = self._whiten_columns(gradient_LRW)
@@ -129,16 +134,15 @@ class _Whitener:
     def refresh(self, first: int, end: int) -> None:
         """Works out anew the roots that begin in that range of each layer's state."""
         if first <= 0 < end:
-            self._row_root_LRR[:] = _inverse_root(self._rows_LRR, 0.25)
+            self.row_root_LRR[:] = _inverse_root(self._rows_LRR, 0.25)
         some = slice(*(max(0, math.ceil((x - self._rows_LRR[0].size) / self._block**2)) for x in (first, end)))
         if (columns_LNBB := self._columns_LNBB[:, some]).size:
             self._column_root_LNBB[:, some] = _inverse_root(columns_LNBB, 0.5)
 
-    def direction(self, gradient_LRW: Floats) -> Floats:
-        gradient_LRW = _normalized(gradient_LRW)
-        root_LRR, white_LRW = self._row_root_LRR, self._whiten_columns(gradient_LRW)
-        turn_LRR = _orthogonalizer(root_LRR @ (white_LRW @ gradient_LRW.mT) @ root_LRR)
-        return _normalized(root_LRR @ turn_LRR @ root_LRR @ white_LRW)
+    def whitened(self, gradient_LRW: Floats) -> tuple[Floats, Floats]:
+        """The gradient with its columns whitened, and its rows' Gram matrix in that metric."""
+        white_LRW = self._whiten_columns(gradient_LRW := _normalized(gradient_LRW))
+        return white_LRW, white_LRW @ gradient_LRW.mT
 
     def _whiten_columns(self, x_LRW: Floats) -> Floats:
         white_LRW = np.empty(x_LRW.shape, np.float32)
@@ -156,18 +160,20 @@ def _inverse_root(covariance: Floats, power: float) -> Floats:
     return (vectors * values[..., None, :] ** -power) @ vectors.mT
 
 
-def _orthogonalizer(gram_LRR: Floats) -> Floats:
-    """A multiple of the matrix that makes rows with this Gram matrix nearly orthonormal."""
-    gram_LRR = gram_LRR / (np.einsum("lrr->l", gram_LRR)[:, None, None] + 1e-30)
-    turn_LRR = identity_RR = np.eye(gram_LRR.shape[1], dtype=np.float32)
+def _orthogonalizer(gram_RR: Floats) -> Floats:
+    """For each Gram matrix of a stack, a multiple of the matrix that makes such rows nearly orthonormal."""
+    gram_RR = gram_RR / (np.linalg.trace(gram_RR)[..., None, None] + 1e-30)
+    turn_RR = identity_RR = np.eye(gram_RR.shape[-1], dtype=np.float32)
     a, b, c = NEWTON_SCHULZ
     for _ in range(ITERATIONS):
-        factor_LRR = a * identity_RR + (b * identity_RR + c * gram_LRR) @ gram_LRR
-        turn_LRR, gram_LRR = factor_LRR @ turn_LRR, factor_LRR @ gram_LRR @ factor_LRR
-    return turn_LRR
+        note_progress()
+        factor_RR = a * identity_RR + (b * identity_RR + c * gram_RR) @ gram_RR
+        turn_RR, gram_RR = factor_RR @ turn_RR, factor_RR @ gram_RR @ factor_RR
+    return turn_RR
 
 
-def _normalized(x_LRW: Floats) -> Floats:
+def _normalized(x_LRW: Floats, out_LRW: Floats | None = None) -> Floats:
     note_progress()
-    mean_square_L = np.einsum("lrw,lrw->l", x_LRW, x_LRW) / x_LRW[0].size
-    return x_LRW / (np.sqrt(mean_square_L)[:, None, None] + 1e-20)
+    x_L1N = x_LRW.reshape(len(x_LRW), 1, -1)
+    root_mean_square_L11 = np.sqrt(x_L1N @ x_L1N.mT / x_L1N.shape[2])
+    return np.multiply(x_LRW, 1 / (root_mean_square_L11 + 1e-20), out=out_LRW)
