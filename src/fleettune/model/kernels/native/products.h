@@ -80,6 +80,7 @@ KERNEL(multiply_adapted, "rrrrrrww") {
 typedef struct {
     Matrix start, out;
     float scale;
+    const float *ahead; /* the next span's rows, which are fetched meanwhile */
     Vector squares[WIDTH];
 } Use;
 
@@ -94,6 +95,7 @@ static void use_rows(Matrix weights, Matrix panels, Matrix before, Index i, Use 
         Index k = 0;
         do {
             Words loaded[WIDTH];
+            __builtin_prefetch(u.ahead += WIDTH * LANES / 8, 0, 2);
             UNROLLED(v, WIDTH) loaded[v] = ((const Words *)row(panels, j + v))[k];
             UNROLLED(r, 4) {
                 const Words word = (Words){0} + ((Word *)row(weights, i + r))[k];
@@ -131,7 +133,7 @@ static const char *outer(Matrix thin, Matrix x, Use *use) {
     SCRATCH(weights, rank, RUN / 4 + 2);
     SCRATCH(panels, width / LANES, (LESSER(RUN, x.rows + 3) / 4 + 1) * LANES);
     SCRATCH(so_far, x.rows > RUN ? rank : 0, width);
-    Use keep = {NONE, so_far, 1};
+    Use keep = {NONE, so_far, 1, row(x, RUN)};
     for (Index first = 0; first < x.rows; first += RUN) {
         const Index depth = LESSER(RUN, x.rows - first + 3) / 4, count = rounded_up(4 * depth, LANES);
         float scales[RUN] = {0}, spare[RUN];
@@ -145,7 +147,7 @@ static const char *outer(Matrix thin, Matrix x, Use *use) {
     return NULL;
 }
 
-KERNEL(sum_outer, "rrw") { return outer(arguments[0], arguments[1], &(Use){NONE, arguments[2], 1}); }
+KERNEL(sum_outer, "rrw") { return outer(*arguments, arguments[1], &(Use){NONE, arguments[2], 1, arguments->values}); }
 
 /* Adds each span of the rows at its scale, or without an `out`, adds to its square. Spans share no rounding. */
 KERNEL(outers, "rrrwrw") {
@@ -155,7 +157,7 @@ KERNEL(outers, "rrrwrw") {
     for (Index p = 0; p < spans.rows; p++) {
         const float first = row(spans, p)[0], end = row(spans, p)[1];
         REQUIRE(0 <= first && first < end && end <= LESSER(x.rows, thin.rows));
-        Use use = {p ? out : start, out.values ? out : shape, each.values[p]};
+        Use use = {p ? out : start, out.values ? out : shape, each.values[p], row(x, end)};
         TRY(outer(rows_of(thin, first, end - first), rows_of(x, first, end - first), &use));
         UNROLLED(v, WIDTH) each.values[p] += sum_of(use.squares[v]);
     }
