@@ -87,7 +87,7 @@ def milliseconds_by_kernel(build: ModuleType, step: Callable[[], None], repeats:
 
         return call
 
-    vars(build).update({name: timed(x) for name, x in vars(build).items() if callable(x) and name != "misalignment"})
+    vars(build).update({name: timed(x) for name, x in vars(build).items() if callable(x) and name != "room"})
     for _ in range(repeats):
         timed(step)()
     spent["python and numpy"] = 2 * spent["step"] - spent.total()

@@ -24,7 +24,7 @@ class ArmBuild:
         subprocess.run(command, check=True)
         command = [EMULATOR, "-cpu", "cortex-a76", self.program]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        self.__name__, self.misalignment = "_dotprod", lambda _: 0
+        self.__name__, self.room = "_dotprod", lambda size: (bytearray(size), 0)
         text = "".join(path.read_text() for path in _SOURCES.glob("*.h"))
         for name, letters in re.findall(r'KERNEL\((\w+), "(\w+)"\)', text):
             setattr(self, name, partial(self._call, name, letters))

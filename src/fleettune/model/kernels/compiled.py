@@ -11,7 +11,7 @@ from fleettune.model.arrays import Floats
 from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.kernels.portable import BLOCK, Heads, Kernels, Norm
 
-_CACHE_LINE = 16  # floats
+_FLOAT = np.dtype(np.float32)
 
 
 def suits(config: ModelConfig) -> bool:
@@ -31,7 +31,7 @@ def _load(name: str) -> ModuleType | None:
 
 class Compiled(Kernels):
     def __init__(self, build: ModuleType) -> None:
-        if not hasattr(build, "outers"):
+        if not hasattr(build, "room"):
             raise ImportError(f"{build.__file__} was built from older sources: run `make install` again.")
         self._build = build
 
@@ -70,5 +70,4 @@ class Compiled(Kernels):
 
     def empty(self, rows: int, columns: int) -> Floats:
         """Starts on a cache line, which numpy's own arrays do not: a vector that straddles two costs two loads."""
-        memory = np.empty(rows * columns + _CACHE_LINE, np.float32)
-        return np.ndarray((rows, columns), np.float32, memory, 4 * self._build.misalignment(memory))
+        return np.ndarray((rows, columns), _FLOAT, *self._build.room(4 * rows * columns))

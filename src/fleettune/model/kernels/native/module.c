@@ -12,10 +12,10 @@
 
 static const char *view(PyObject *object, char letter, Py_buffer *buffer, Matrix *m) {
     const int writable = letter == 'w' || letter == 'W' ? PyBUF_WRITABLE : 0;
-    if (PyObject_GetBuffer(object, buffer, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT | writable) < 0)
+    if (PyObject_GetBuffer(object, buffer, PyBUF_C_CONTIGUOUS | writable) < 0)
         return "a contiguous array";
     if (letter == 'R' || letter == 'W') return *m = (Matrix){buffer->buf, 1, buffer->len, 0}, NULL;
-    REQUIRE(strcmp(buffer->format, "f") == 0 && (buffer->ndim == 1 || buffer->ndim == 2));
+    REQUIRE(buffer->itemsize == sizeof(float) && (buffer->ndim == 1 || buffer->ndim == 2));
     const Index columns = buffer->shape[buffer->ndim - 1];
     return *m = (Matrix){buffer->buf, buffer->ndim == 2 ? buffer->shape[0] : 1, columns, columns}, NULL;
 }
@@ -50,12 +50,11 @@ static PyObject *call(const char *(*kernel)(const Matrix *), const char *letters
     return need ? PyErr_Format(PyExc_ValueError, "a kernel needs %s", need) : Py_NewRef(Py_None);
 }
 
-/* How many floats to skip to reach the start of a cache line. */
-static PyObject *misalignment(PyObject *module, PyObject *array) {
-    Py_buffer buffer;
-    if (PyObject_GetBuffer(array, &buffer, PyBUF_SIMPLE) < 0) return NULL;
-    const size_t floats = -(uintptr_t)buffer.buf % 64 / sizeof(float);
-    return PyBuffer_Release(&buffer), PyLong_FromSize_t(floats);
+/* A bytearray, not cleared, and the place of its first cache line, from which it has so many bytes. */
+static PyObject *room(PyObject *module, PyObject *size) {
+    const Index bytes = PyNumber_AsSsize_t(size, PyExc_OverflowError);
+    PyObject *made = PyErr_Occurred() ? NULL : PyByteArray_FromStringAndSize(NULL, (size_t)bytes + 64);
+    return made ? Py_BuildValue("Nn", made, -(uintptr_t)PyByteArray_AsString(made) % 64) : NULL;
 }
 
 /* Whether this processor can run each build, fastest first. Ask the baseline build. */
@@ -71,7 +70,7 @@ static PyObject *runnable(PyObject *module, PyObject *nothing) {
 #endif
 }
 
-static PyMethodDef methods[64] = {{"misalignment", misalignment, METH_O}, {"runnable", runnable, METH_NOARGS}};
+static PyMethodDef methods[64] = {{"room", room, METH_O}, {"runnable", runnable, METH_NOARGS}};
 #define KERNEL(name, letters)                                                                   \
     static const char *name(const Matrix *arguments);                                           \
     static PyObject *py_##name(PyObject *module, PyObject *const *objects, Py_ssize_t count) {  \
