@@ -8,7 +8,9 @@ from transformers import AutoModelForCausalLM
 
 from fleettune.errors import UserError
 from fleettune.lab.audit.promises.arithmetic import _probe_of_export
+from fleettune.lab.scoring.whole_model import WholeModel
 from fleettune.model.base import BaseModel
+from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec
 from fleettune.model.export import export_peft, import_peft
 from fleettune.model.gpu.engine import Gpu
@@ -53,10 +55,17 @@ def test_pefts_own_adapter_of_fused_matrices_is_imported_with_each_ones_alpha(tm
             np.testing.assert_allclose(change, model.get_submodule(name).get_delta_weight("default")[rows], atol=1e-6)
 
 
-def test_the_audit_reads_an_export_of_fused_matrices(tmp_path):
-    config = BaseModel(random_model(tmp_path / "base", "phi3")).config
+def test_the_audit_and_the_scorer_read_an_export_of_fused_matrices(tmp_path):
+    config = (base := BaseModel(random_model(tmp_path / "base", "phi3"))).config
     export_peft(adapter := random_adapter(config, 4), config, tmp_path)
     np.testing.assert_allclose(_probe_of_export(tmp_path / "adapter_model.safetensors"), probe(adapter))
+    batch, models = (
+        Batch.of([(np.arange(9), 3)]),
+        (WholeModel(base, x) for x in (adapter, import_peft(tmp_path, config))),
+    )
+    np.testing.assert_allclose(
+        *(x.stack.forward(base.embed(batch.inputs_T), batch.layout)[0] for x in models), atol=1e-4
+    )
 
 
 def test_gemma_2_learns_in_a_night_on_the_light_plan(tmp_path):

@@ -74,7 +74,7 @@ class WholeModel:
     def __init__(self, base: BaseModel, adapter: Adapter, exact: bool = True) -> None:
         self._base, self._run = base, kernels.for_model(base.config, exact)
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
-        rank = len(adapter[0, "q"].a_RI)
+        rank = min(len(a_RI) for a_RI, _ in adapter.values())  # an export of fused matrices has several
         self.stack = Stack(Start(base, adapter, rank), range(base.config.layers), self._run)
 
     def loss(self, corpus: Corpus, rows: Indices) -> float:
