@@ -26,6 +26,11 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The promise check](promise-check.md): two lists and two harnesses become one, and its runs. Before that: [runs](promise-runs.md) and [results](promise-results.md).
 - [A second reading](second-reading.md): where that check had become looser, and an upgrade tried by the manual alone.
 
+## For users
+
+- [From a model's name to an answer on a device](answers-on-the-device.md): the Hub, GGUF, a slow `ask`, and what soft caps do to the split.
+- [A record of each night, and a higher rank](records.md): who knows a night's settings, and why old versions keep their rank.
+
 ## Learning
 
 - [No step is one device's](company.md): a quorum and rehearsal in place of cautious steps.
