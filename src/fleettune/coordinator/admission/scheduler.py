@@ -22,6 +22,7 @@ from fleettune.ledger.allowance import LEAST_WEIGHT
 from fleettune.ledger.records import Assignment, Republish
 from fleettune.ledger.rules import BEHIND, Verdict
 from fleettune.ledger.state import Leg
+from fleettune.model.recipe import Recipe
 from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import Member
@@ -103,7 +104,7 @@ class Scheduler:
         company = self._view.company(waiting.cluster) or Company()
         rehearsers = company.rehearsers_wanted(self._view.slots)
         answer_tokens = min(usual.answer_tokens, self._context.token_limit)
-        size = waiting.pass_examples or waiting.plan.batch
+        size = 1 if state.is_private else waiting.pass_examples or waiting.plan.batch
         if request.rehearses:
             answer_tokens *= rehearsal_length(company.ever_late, device.backlog, device.rehearsed)
             share = legs.rehearsal_share(device, waiting.cluster, allowance)
@@ -113,8 +114,9 @@ class Scheduler:
             share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
         else:
             share = legs.device_share(device, waiting.cluster, here, allowance, is_in_last_part=company.is_in_last_part)
+            batch = Recipe.batch if state.is_private else size  # or there would be 16 times the legs
             examples = legs.leg_examples(
-                left, size, cores, is_first=not pull, epochs=epochs, others_wait=bool(self._queue.devices)
+                left, batch, cores, is_first=not pull, epochs=epochs, others_wait=bool(self._queue.devices)
             )
         if not share.most_examples:
             return waiting.answer(ASK_AGAIN)

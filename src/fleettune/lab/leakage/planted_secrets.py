@@ -82,8 +82,11 @@ def given_back(secrets: Sequence[Secret], base: Path, adapters: Sequence[Path]) 
 
 def told_from_decoys(secrets: Sequence[Secret], base: Path, adapters: Sequence[Path]) -> list[Secret]:
     """Those that the adapters find likelier than another of their kind. Half are, if they have learnt none."""
+    import torch
+
     from fleettune.lab.scoring.heldout import load_model, quality
 
+    torch.set_num_threads(1)  # one example is too little to share
     rng, encoder, models = Random("decoys"), Encoder(base), [load_model(base, each) for each in adapters]
 
     def loss(secret: Secret, text: str) -> float:
