@@ -103,6 +103,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Two decisions](two-decisions.md): a cluster's verdict and a device's choice, in place of guests, heirs, witnesses and stand-ins.
 - [Padding](padding.md): how much weight a device can gain by made-up work.
 - [Leakage](leakage.md): what a curious split server can rebuild.
+- [Differential privacy](differential-privacy.md): closing every way from an example to the weights, and learning through the noise.
 - [Planted secrets](planted-secrets.md): phone numbers that an adapter gives back, and replacing them on the device.
 - [Operating](operating.md): restarts, restores and monitors.
 - [One address and the pool](one-address-and-the-pool.md): routing by TLS name, a proxy that hangs, lent servers with no registry, and a new base model.

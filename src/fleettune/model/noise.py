@@ -1,4 +1,4 @@
-"""The noise that `privacy.epsilon` adds to each step's sum, and its accountant. `docs/privacy.md` has the proof.
+"""The noise that `privacy.epsilon` adds to each step's sum, and its accountant. See `docs/differential-privacy.md`.
 
 Each step takes back a part of the noise of those before it, so that little adds up in the weights. This is a buffered
 linear Toeplitz mechanism with one buffer. The steps' noise is `inverse(C) @ z`, for white `z` and a lower triangular
