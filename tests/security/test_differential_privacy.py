@@ -105,6 +105,26 @@ async def test_no_example_is_trained_twice_after_a_kill_in_mid_leg(tmp_path, the
         assert history(servers, "a", "read")[-1]["unsure"] == parked
 
 
+async def test_a_clone_that_is_behind_parks_the_examples_that_it_had_begun_on(tmp_path):
+    """The ledger forgets their passes once the other disk has trained."""
+    async with running_servers(tmp_path) as servers:
+        servers.recipe, servers.guarantee = Recipe(batch=1), noise.Guarantee(4, 1e-8)
+        await servers.start_all(codec="exact")
+        await servers.open_round(["a"])
+        with pytest.raises(Killed):
+            await night(servers.device("a", sums(EXAMPLES), link := Watched(servers)))
+        (tmp_path / "a").rename(tmp_path / "first disk")
+        for tonight, count in enumerate((1, 5), 1):
+            await night(servers.device("a", sums(count, seed=100), link), after=tonight - 1)
+            await servers.ledger.propose(records.CloseRound(tonight, "it would wait for the first disk"))
+            await servers.until(lambda: servers.ledger.state.reviewed)
+            await servers.open_round(["a"])
+        shutil.rmtree(tmp_path / "a")
+        (tmp_path / "first disk").rename(tmp_path / "a")
+        await night(servers.device("a", sums(EXAMPLES), link))
+        assert (len(link.trained), history(servers, "a", "read")[-1]["unsure"]) == (3 + 4, EXAMPLES)
+
+
 def test_a_deployment_keeps_its_guarantee_through_the_operators_commands(tmp_path):
     config = BaseModel(SMALL_MODEL).config
     with running_site(tmp_path, "privacy.epsilon=4") as site:
