@@ -58,7 +58,9 @@ async def test_an_owner_ends_with_its_term_even_if_nothing_cancels_it(monkeypatc
     async def load(_):
         await loaded.wait()
         parent = script.state.clusters["c1"].head.generation
-        stepper = Mock(run=step, unstored_legs=0, is_lost=False, holders=Mock(are_leaving=False))
+        stepper = Mock(
+            run=step, wait_for_step=asyncio.sleep, unstored_legs=0, is_lost=False, holders=Mock(are_leaving=False)
+        )
         return SimpleNamespace(parent=parent, weights={}, stepper=stepper, night=Mock(round=script.state.round.number))
 
     monkeypatch.setattr(Owner, "_load", load)

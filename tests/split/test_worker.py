@@ -230,9 +230,9 @@ async def test_a_sum_counts_only_if_the_owner_has_heard_of_its_passes(bench, is_
 async def test_a_sum_moves_the_weights_once_however_often_that_is_ordered(bench):
     owner, callees = bench.owner(), [Callee(bench.split.name, bench.split.peer_address, [])]
     own = {"collected": (await collected(bench, owner))[0].number, "move": Move(0.01, 1, 0, is_slow=False)}
-    apply, read = Apply(**owner.heading(), **own), Read(**owner.heading(), weights=1)
+    apply, read = Apply(**owner.heading(), **own), Read(**owner.heading(), weights=1, layer=0)
     first = [await owner.tree.call(order, callees) for order in (apply, read)]
-    assert first[0].probe and first[1].stored
+    assert first[0].probe and first[1].stored.mean
     for weights in 0, 1:
         assert not (await owner.tree.call(Apply(**owner.heading(), weights=weights, **own), callees)).done
     assert [await owner.tree.call(order, callees) for order in (apply, read)] == first

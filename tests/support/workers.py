@@ -107,9 +107,7 @@ class PlainWorkers:
                 outcome.probe = self._apply(order)
             case Read():
                 assert order.weights == self._held[0][0]
-                outcome.stored, outcome.probes = zip(
-                    *(self.codec.store(*each) for each in self._by_layer()), strict=True
-                )
+                outcome.stored, *outcome.probes = self.codec.store(*[*self._by_layer()][order.layer])
         self._copies |= {(callees[0].name, lane): weights for lane, (weights, _) in self._held.items()}
         return outcome
 

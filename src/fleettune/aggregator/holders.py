@@ -10,7 +10,7 @@ import math
 import time
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -136,9 +136,10 @@ class Holders:
         return np.sum([each.probe for each in outcomes], axis=0)
 
     async def read(self) -> list[StoredLayer]:
-        outcomes = await self._tell_all(lambda *_: Read(**self.heading()))
+        parts = [(holder, range(layer, layer + 1)) for holder, own in self._layers.items() for layer in own]
+        outcomes = await self._tell_all(lambda _, own: Read(**self.heading(), layer=own.start), parts=parts)
         self.probes = Probes.total([layer for each in outcomes for layer in each.probes])
-        return [layer for each in outcomes for layer in each.stored]
+        return [each.stored for each in outcomes]
 
     async def _found_once(self) -> None:
         async with self._founding:
@@ -174,8 +175,10 @@ class Holders:
     def _note_changed(self, lane: int) -> None:
         self._supplied[lane] = set(self._layers) if len(self._layers) == 1 else set()
 
-    async def _tell_all(self, order: Callable[[int, range], AnyOrder], others: Passes = NONE) -> list[Outcome]:
-        """Each holder passes its order on to the `others`."""
+    async def _tell_all(
+        self, order: Callable[[int, range], AnyOrder], others: Passes = NONE, parts: Sequence[tuple[int, range]] = ()
+    ) -> list[Outcome]:
+        """Each holder passes its order on to the `others`. With `parts`, it gets an order for each of its own."""
         servers = defaultdict[int, list[tuple[int, Member]]](list)
         for place, server in sorted(enumerate(self._workers.roster.alive()), key=lambda x: self._failed_at(x[1])):
             servers[server.worker].append((place, server))
@@ -198,7 +201,9 @@ class Holders:
                     break
             raise ReplicaLost(f"a holder did not carry out {type(order).__name__}")
 
-        return await asyncio.gather(*(tell(holder, order(holder, own)) for holder, own in self._layers.items()))
+        return await asyncio.gather(
+            *(tell(holder, order(holder, own)) for holder, own in parts or self._layers.items())
+        )
 
     def _failed_at(self, server: Member) -> float:
         failed_at = self._workers.tree.failed_at.get(server.name, 0.0)

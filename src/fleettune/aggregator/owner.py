@@ -117,7 +117,7 @@ class Owner:
                 if isinstance(error, BlobMissing):
                     await asyncio.sleep(MISSING_RETRY_S if self._cluster.head == head else 0)
             self.stepper = None
-            await asyncio.sleep(0.05)
+            await asyncio.sleep(POLL_S)
 
     async def _publish_from_head(self) -> None:
         """Publishes version after version, until the head is one that it did not make, or the night's last is out."""
@@ -156,7 +156,7 @@ class Owner:
                         return_freed_memory()
                 if is_moving:
                     break
-                await asyncio.sleep(POLL_S)
+                await stepper.wait_for_step(POLL_S)
         return True
 
     @property

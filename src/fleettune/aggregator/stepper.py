@@ -124,6 +124,7 @@ class Stepper:
         """Held while lane 0 has a step open, and by a slow lane that moves the weights."""
         self._fixed = asyncio.Lock()
         """Held by whoever moves or reads the weights."""
+        self._stepped = asyncio.Event()
         self._dismissed: set[SteppingLeg] = set()
         """Legs that found no company. They end once their earlier passes are stored."""
         self._settled = Counter[str]()
@@ -178,6 +179,13 @@ class Stepper:
     def note_stored(self, asking: Container[int]) -> None:
         """A version is published. Those legs hear so at once, and not only with their next step."""
         self._to_tell.put_nowait(asking)
+
+    async def wait_for_step(self, timeout_s: float) -> None:
+        """As one ends, its closing legs begin to wait for a version, and the engines are free to encode it."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self._stepped.wait()
+        self._stepped.clear()
 
     async def run(self) -> None:
         """A bare task group, once cancelled, would leave the replica in a cycle of references (Python 3.11)."""
@@ -318,6 +326,7 @@ class Stepper:
                     raise
                 self._schedule.note_taken(move, probe)
         lane.gathered, lane.beside = Gathered(), {}
+        self._stepped.set()
 
     async def _run_slow_lane(self, lane: Lane) -> NoReturn:
         while True:

@@ -93,7 +93,9 @@ class Apply(Order, kw_only=True):
 
 
 class Read(Order, kw_only=True):
-    """Asks a holder for its layers, as a version stores them."""
+    """Asks a holder for one layer, as a version stores it. So one layer travels while another is being encoded."""
+
+    layer: int
 
 
 class Step(Order, kw_only=True):
@@ -141,7 +143,7 @@ class Outcome(Struct, omit_defaults=True):
     layers: list[bytes] = []
     probe: list[float] = []
     """Of an `Apply`: the flat probe of the change."""
-    stored: list[StoredLayer] = []
+    stored: StoredLayer = StoredLayer()
     """Of a `Read`."""
     probes: list[Probes] = []
     """Of a `Found` or a `Read`: each layer's."""

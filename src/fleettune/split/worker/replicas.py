@@ -38,7 +38,7 @@ class Lane:
 
 
 class ReplicaHere:
-    """Carries out its owner's orders, one at a time."""
+    """Carries out its owner's orders. Those that change anything go one at a time."""
 
     def __init__(self, engine: Engine, engines: Engines, new_sum: NewSum) -> None:
         self._engine, self._engines, self._memory, self._new_sum = engine, engines, engine.memory, new_sum
@@ -49,11 +49,14 @@ class ReplicaHere:
         self.used_at = time.monotonic()
         self.unread_at = -math.inf
         """When it last took a step, unless the owner has read its layers since."""
+        self._unread: set[int] = set()
         self.number = self._founded = self._lineage = self._held_weights = -1
         self._applied, self._as_founded = (-1, Outcome()), Outcome()
 
     async def obey(self, order: Order, below: list[list[bytes]]) -> Outcome:
         """`below` has other machines' sums, for a `Collect`. Raises `Lacking` or `EngineLost` if it is not done."""
+        if isinstance(order, Read):
+            return await self._read(order)
         async with self.turn:
             if order.replica > self.number:
                 self.drop_lanes()
@@ -81,11 +84,6 @@ class ReplicaHere:
                     return await self._collect(order, lane, below)
                 case Apply():
                     return self._applied[1] if order.number == self._applied[0] else await self._apply(order, lane)
-                case Read():
-                    shard, run = self._holding(order.weights), self._engines.run
-                    layers = await all_of(run(Engine.store_held, shard, layer) for layer in _layers_of(shard))
-                    self.unread_at = -math.inf
-                    return Outcome(stored=[each for each, _ in layers], probes=[each for _, each in layers])
             return Outcome()
 
     def drop_lanes(self) -> None:
@@ -207,8 +205,18 @@ class ReplicaHere:
         self.shard = shard._replace(values=shard.spare, spare=shard.values, steps=shard.steps + (not order.lane))
         self._held_weights, self._applied = order.weights + 1, (order.number, Outcome(probe=np.sum(probes, 0).tolist()))
         usual.names |= dict.fromkeys(_layers_of(shard), self._held_weights)
-        self.unread_at = time.monotonic()
+        self.unread_at, self._unread = time.monotonic(), {*_layers_of(shard)}
         return self._applied[1]
+
+    async def _read(self, order: Read) -> Outcome:
+        """It takes no turn, so that no step waits for it. It fails if the weights have changed meanwhile."""
+        shard, founded = self._holding(order.weights), self._founded
+        _require(order.number > founded and order.layer in _layers_of(shard))
+        stored, probes = await self._engines.run(Engine.store_held, shard, order.layer)
+        _require((self.number, self._founded, self._held_weights) == (order.replica, founded, order.weights))
+        self._unread.discard(order.layer)
+        self.unread_at = self.unread_at if self._unread else -math.inf
+        return Outcome(stored=stored, probes=[probes])
 
     @property
     def _form(self) -> Form:
