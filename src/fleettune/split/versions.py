@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import Concatenate, ParamSpec, TypeVar
 
 from fleettune.model.adapter import initial_bytes
+from fleettune.model.heap import return_freed_memory
 from fleettune.split.worker.head import Head
 from fleettune.split.worker.link import WorkerLink
 from fleettune.split.worker.replicas import Lacking
@@ -53,11 +54,11 @@ class VersionCache:
             try:
                 return await self._worker.call(job, weights, *given, **_)
             except Lacking:
-                is_first = not self._fixing.locked()
+                is_first, layers = not self._fixing.locked(), self._context.base.config.layers
                 async with self._fixing:
-                    if is_first:
-                        stored = await self._load(weights, self._context.base.config.layers)
-                        await self._worker.call(Head.fix, weights, rank, stored)
+                    if is_first and await self._worker.call(Head.needs, weights):
+                        await self._worker.call(Head.fix, weights, rank, await self._load(weights, layers))
+                        return_freed_memory()
 
     async def _load(self, weights: str, layers: int) -> bytes:
         """That blob, or so many layers of the initial adapter, which has none."""

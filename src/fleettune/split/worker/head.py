@@ -80,6 +80,7 @@ class Head:
         self._blocks = SumBlocks(self._engines, self._layers - engine.setup.cut, engine.optimizer.layer_floats)
         self._replicas: dict[str, ReplicaHere] = defaultdict(lambda: ReplicaHere(engine, self._engines, self._new_sum))
         self._versions: dict[str, FixedVersion] = {}
+        self._awaited_until: dict[str, float] = {}
         self._cores: dict[str, int] = {}
         self._staying_until: dict[str, float] = {}
         self._callers = 0
@@ -131,6 +132,14 @@ class Head:
         self, into: SumKey, key: PassKey, gradient: Floats | None, weight: float
     ) -> bytes | BadTensor | None:
         return await own.backward(key, gradient, weight) if (own := self._sum(into)) else None
+
+    async def needs(self, weights: str) -> bool:
+        """Whether the caller is to `fix` that version. The first to ask gets a start, so that only one reads it."""
+        if (until := self._awaited_until.get(weights)) is None:
+            self._awaited_until[weights] = time.monotonic() + LATE_AFTER_S
+        while until and weights not in self._versions and time.monotonic() < until:
+            await asyncio.sleep(0.01)
+        return weights not in self._versions
 
     async def fix(self, weights: str, rank: int, stored: bytes) -> None:
         """Keeps a version for `predict` and `mark`, which raise `Lacking` without it."""
@@ -223,6 +232,7 @@ class Head:
     def _tidy(self, now: float) -> None:
         self._engines.end_the_stopped()
         self._blocks.free_idle(now - KEEP_S)
+        self._awaited_until = {name: until for name, until in self._awaited_until.items() if now < until}
         for name, version in list(self._versions.items()):
             if not version.users and now > version.used_at + KEEP_S:
                 self._engines.free(self._versions.pop(name).stored, *version.blocks)
