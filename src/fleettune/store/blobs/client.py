@@ -63,7 +63,6 @@ class Blobs:
         key, place = await key_of(label, data), await self.place()
         group, name = self._group_of(key), self._name(key) + (f"@{secrets.token_hex(8)}" if place == NODES else "")
         async with self._writing:
-            group.append(group.pop(0))  # where one node takes a blob, they share out those that come together
             await self._write(group, Request("put", place, name, size=len(data)), data)
         if place == NODES:  # the first could have lost its disk, and compared lists, before any peer had the blob
             await self._write(group, Request("has", place, name))
