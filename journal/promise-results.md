@@ -122,7 +122,7 @@ is how many cases were judged. Bugs are numbered as in [the journal](bugs/README
 
 ## Where the documents promise less than the brief, or admit a breach, on 850ef65
 
-[The journal](known-faults.md) says what became of each, and the README's [known issues](../README.md#known-issues) what is still open.
+[The journal](known-faults.md) says what became of each, and [the known issues](../docs/known-issues.md) what is still open.
 
 | Id | The promise | What the documents allow or admit | Source | Rows |
 | --- | --- | --- | --- | --- |

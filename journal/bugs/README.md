@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each: how it showed, its cause, the fix, the test, and what the fix cost. Bugs 1 to 77 were reproduced on `850ef65`.
-The rest were found while those were mended, or were known limits. What is open is also among [the known issues](../../README.md#known-issues).
+The rest were found while those were mended, or were known limits. What is open is also among [the known issues](../../docs/known-issues.md).
 
 | | Bug | State |
 | --- | --- | --- |
