@@ -45,3 +45,19 @@ since, is sent one device at a time. Legs on their way are counted by device, or
 
 A coordinator holds the 256 most urgent callers. The rest are sent away for a random time, such that they come back twice as fast as legs have been
 starting that night. The night's mean is used, since the rate of the last seconds is far too high at the opening and zero in an outage.
+
+## The rules in detail
+
+Nothing is forecast. Each split server says in its heartbeat how many more legs it wants: some while it has idle time, and none
+once it is busy or out of memory. Passes that find no room in a step count against that. Any coordinator fills that, less the devices that are
+on their way. It keeps a place for 3 s. A server at which devices do not arrive is sent one at a time, until one does.
+
+A cluster begins with [a roll call](../docs/learning.md#the-allowance), since its passes and its allowance go by the count.
+Every device gets a short first leg before any gets a second, so a night that has room for those leaves out no task for being small.
+Then the device that needs longest goes first, for about half of what it has left. So a cluster's devices take turns and finish together.
+One that has had several times the usual number of legs goes last, whatever it claims.
+
+A flood waits on the devices. A coordinator holds a bounded number of callers and tells the rest when to call again. Beyond
+a bounded number of connections, new ones wait before their handshake, each address in its turn, for the place of one that is doing no work.
+If there is none they are closed, and their devices back off. An owner that is
+behind with its sums sends new updates on to its peers.

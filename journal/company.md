@@ -84,3 +84,26 @@ The worse of the two timings fell from 0.90 to 0.39. What the quorum, the passes
 - A first night that most of the fleet begins after the first leg has the least allowance, so large devices train at a low weight, and steps are shorter.
 - The rule for the last 2% of a large cluster has been run with one late thief among 100, and otherwise only on the ledger's rules.
 - A night of a few examples a device still takes steps that can make the adapter worse. The verdict holds it.
+
+## The rules in detail
+
+- **Pacing.** A pass grows with the root of the cluster's examples, in proportion to the device's own, so that all finish together.
+- **Quorum.** A step needs passes from `coordinator.quorum` devices (3), or half of the cluster's if that is fewer. Neighbouring steps of two lanes count each other's.
+  After about 10 s without them its passes are dropped, and its legs end.
+- **Rehearsal.** While fewer than 16 devices have new examples, finished ones pass over tonight's again. That trains only the replica, and acknowledges nothing.
+  About 64 of a cluster stand by, drawn by lot. They take turns, or the model would overfit a few devices' examples. Each rehearses at most twice its examples (or 100), within its allowance and half of its byte cap.
+  Slow devices do not, and nobody does after a rollback in mid-round.
+- **Latecomers** have over half of their examples left when three quarters of the cluster have finished. Together they get about a ninth of each step, or more where few can rehearse.
+  They stop when the rehearsal runs out. Steps are shorter where several come, and the more the reserve has rehearsed, or free text would overfit.
+
+So **leave devices on until the round closes**. One that finds no company says so in its log:
+
+| It finds | It waits | Then |
+| --- | --- | --- |
+| Nobody has trained yet, and others are absent | 2% of the window: 5 minutes as shipped | Those present train, as a first shift |
+| Others have trained, and more may come | The same | It is refused with `no_company` |
+| All others have finished, and too few can rehearse | 30 s | It is refused with `too_late` |
+| The others are at work in another cluster | Until they finish, or wait too | They rehearse for it |
+
+Nobody waits for a device that missed the last round. The last 2% of a cluster are no company for one another.
+A refused device first trains its other tasks, and keeps the rest. If it finds no company in its next round either, it trains alone, and so on until it finds some.

@@ -100,3 +100,31 @@ Now steps shorten as tokens add up, and a mean is published. Of 100 simulated ni
 - That every step should count towards the usual step's size. A slow lane's steps are several times as large, so they made every quick step look small, and shortened it: 2.169 against 2.153 at 985,000.
 - That twice the steps must help. With steps of 500 examples in place of 1,000, and the slow lane as often, Python ended at 2.166 against 2.156. The slow lane then takes more of the early night.
 - One run with 150 legs reached 2.142, but there the slow devices were most of the legs, and the simulation stepped them as quick ones. It shows nothing.
+
+## The rules in detail
+
+The replica:
+
+1. **A pass's gradient** is scaled to the size of its error at the head, and at most to the root of its examples.
+2. **The direction** of a step is Muon's on each factor, with momentum, after the correlations between the gradient's rows, and within blocks of its columns, have been taken out.
+3. **The length** is `recipe.rate` times the root of the usual step's scored tokens, over the fourth root of all scored so far, on all nights.
+   Each example counts for as many tokens as one of the median device's, so padding gains nothing. A step of over 4,096 tokens is no longer than one of so many,
+   a wider model takes shorter steps, and a step smaller than the usual is shortened in proportion.
+4. **A slow lane is a replica of its own.** It copies the weights and the optimizer, takes one step without momentum, and half of its change is merged.
+   If the others have taken over 2,048 steps since, it is dropped, and its devices take those passes again.
+5. **What is published is a running mean** of the weights, which holds less noise than the last step. It covers about the last tenth of a first night, and two thirds of a hundredth.
+6. **Every step is in the version that names it**, so a night can end at any time. A quarter of a step enters the mean at once, and nearly all of a night that is small beside the earlier ones.
+   The rest is the weights' *lead*, which the mean takes in as later steps come.
+
+A version stores the mean and the lead, as the holders' engines encode them (`model/stored_layer.py`). One with no new steps shares its parent's lead. Optimizers stay in memory from round to round: the replica's at its holders, and the merge's at the owner. A new one of those, or
+[a new lineage](../docs/protocol.md#lineages), learns them again in a few dozen steps.
+
+The devices' layers:
+
+1. **A leg** trains as many of the version's directions as the device's memory allows, others in each leg. It adds up its gradients at the version's weights.
+   A device that stepped after each pass would teach its layer its own favourite label.
+2. **Its update** has twice that rank: the part of the whole matrix's gradient that those directions can follow.
+3. **The merge** scales it to the root of its examples, whatever the device sent, stacks updates of all ranks, and projects their product on the version's own factors.
+4. **It steps** with the replica's kind of optimizer, at a tenth of the speed. These gradients are a leg old, and a quicker layer oscillates.
+
+`python -m benchmarks.quality.simulation WORKLOAD TASK` runs the recipe without servers.

@@ -71,3 +71,23 @@ A small fleet on a real model [lost a fifth of its speed](against-flower.md). Th
 - I sized a device's passes by what it had left, against its cluster's whole night. They dwindled to one example, and a night of 500 devices slowed to a sixth. They are now sized by its whole night.
 - I ranked waiting devices by examples left. Small slow devices then started last, with tiny passes, and took 110 s of a 296 s night. They are now ranked by passes, and slow ones join twelve.
 - A replica's number was to be unique, but three clusters begin at one place in the ledger. The audit caught it on the first run.
+
+## The rules of a step in detail
+
+An engine that dies or is paused is replaced. So is one that waits, as on a GPU that hangs, for 15 s, or spins for 15 s beyond what the largest matrix or attention could take a slow core.
+
+There is a holder for each 4 MiB of weights, while there are workers and layers enough. The owner reads the weights only for a version.
+
+- **Promise 3.** A prediction's stamp names the replica and its step. A gradient that comes after that step's deadline, or after the weights have changed, is
+  refused, and the device sends the same activations again.
+- **A step moves the weights by exactly the passes that it names.** A server that does not answer within seconds is left out, and so is a sum with any pass that the owner has not heard of.
+  Those devices are sent back to take their passes again.
+- **A step may take as long as it needs.** Its owner meanwhile calls the roll of its legs, which keeps their slots.
+- **Two owners**, as after a partition, cannot share a leg: workers answer only the later replica, and the ledger takes
+  versions only from it.
+- **Slow devices** would hold up every step, so they have **lanes** of their own. A slow lane is a replica of its own: it copies the weights
+  and the optimizer, takes one step, and its change is merged between two steps of the others. The ledger names the step that it began
+  from, which is at most 2,048 old. A device is slow if its gradients take three
+  times as long as is usual in its cluster, or over 21 s, or if, pass after pass, it is among the last eighth and well behind all the rest. Nothing else decides that.
+
+An owner that cannot store its versions stops stepping, so its legs end and their devices try elsewhere.

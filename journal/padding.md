@@ -52,3 +52,18 @@ limit is still four times the median weight, so an honest leg may have sixteen t
 
 **This bounds the harm and does not end it.** A liar at the limit still spoils a small cluster, and the remedy is to revoke it and roll
 back. [The threat model](../docs/threat-model.md) lists what else remains.
+
+## The rules in detail
+
+A device's *pull* on a cluster is its examples in the replica, rehearsed ones too, each times its leg's weight.
+Its allowance for a night is **four times the examples of the cluster's median device** (the lower of two), taken as at least 100.
+
+- **A roll call fixes it before the cluster's first leg.** It counts each device that last chose the cluster or trained there in its latest round, at tonight's examples of all its tasks.
+  One that has yet to call counts as what it last had, and one with none does not count. The ledger's `roll_call` line names them.
+- **The fleet's median bounds it too**, if at most 16 are counted and as many have no cluster yet. There, a device that has never called counts as empty.
+- **The roll call comes** once missing devices could no longer double the median, or after 20 s as shipped (40 with a schedule). A new fleet has longer while more of it keeps calling.
+- **A device with more examples trains them all at a lower weight**, on three quarters of its allowance. No leg weighs under a hundredth.
+  Once the allowance is spent the device is refused with `allowance_spent`, and keeps the rest.
+- **The night's last third has a third of the allowance**, for new examples. It runs from a device's first leg after most of its cluster have trained two thirds of theirs.
+  So nobody can save up for the end: a latecomer or a slow device spreads what it has left over one median device's pull, and one that keeps pace loses nothing.
+- **A device that loses eight legs in a row**, each of which moved the replica, sits out the night as `legs_lost`.

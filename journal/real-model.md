@@ -1,9 +1,9 @@
 # SmolLM2-135M across a fleet
 
-These nights were of the first design, whose cycles have been removed. [The guide](../docs/real-model.md) has the present steps.
+These nights were of the first design, whose cycles have been removed. [The guide](../docs/models.md) has the present steps.
 
 **The problem.** Every default was tuned on a model of 6 layers and width 128, whose step takes milliseconds. SmolLM2 has 30
-layers of width 576, and a step takes a core 4 s. [The command](../docs/real-model.md) runs 24 devices and 4,546 examples
+layers of width 576, and a step takes a core 4 s. [The command](../docs/models.md) runs 24 devices and 4,546 examples
 on 4 cores. All figures are measured, in single runs with one seed, on cores that other work often shared.
 
 ## What broke

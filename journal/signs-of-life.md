@@ -46,3 +46,14 @@ The figure is the longest time that any device went without an acknowledgement, 
 | With one replica and legs of 9 s, first run | 11 s | 19 s | 21 s |
 | Second run | 9 s | 42 s | 12 s |
 | Once split servers too turn new legs away | 8 s | 19 s | 12 s |
+
+## The rules in detail
+
+A device waits for a reply for as long as the server shows signs of life: a frame, or progress in a transfer. After 4 s without
+one it sends an HTTP/2 ping, and after 8 s it gives the server up. A coordinator or an aggregator that has lost the store answers
+`UNAVAILABLE`, also to the calls that it holds, so that its devices go on to another. A split server does that for `Open`.
+
+Every call is safe to repeat. A message larger than its role's limit is rejected from its length alone, with
+`RESOURCE_EXHAUSTED`. A split server reads a tensor only from a device that has a slot, and an aggregator reads an update
+only when it has the memory for it. A device may have four calls at once on a server, and an upload that takes too long
+gets no answer.
