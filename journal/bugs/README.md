@@ -335,3 +335,4 @@ The rest were found while those were mended, or were known limits. What is open 
 | 412 | [Latecomers use up the reserve, though other devices could rehearse](412-latecomers-use-up-the-reserve.md) | open |
 | 481 | [A GPU's engine had 15 s to begin, and calls waited for it](481-a-gpu-that-was-beginning.md) | mended |
 | 473 | [Each new replica put off the merge of acknowledged updates](473-each-new-replica-put-off-the-merge.md) | mended |
+| 520 | [A late job could write into another step's sum](520-a-late-job-could-write-into-another-steps-sum.md) | mended |

@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
+from typing import Any
 
 from fleettune.model.arrays import Floats
 from fleettune.model.codec import BadTensor
@@ -67,27 +68,34 @@ class EngineSum:
     passes: set[PassKey] = field(default_factory=set)
     unfinished: int = 0
     """The backward jobs that have not answered. If their engine is lost, they never do."""
+    jobs: list[asyncio.Future[Any]] = field(default_factory=list)
+    """All that write to its block."""
     has_gradient: bool = False
     is_on_gpu: bool = False
     """Whether it has yet to be written to its block."""
 
 
 class SumBlocks:
-    """An engine gets its own blocks again: it has their pages mapped, and no other is still writing to them."""
+    """The memory of sums, which engines share. Each prefers one that it had last, since it has those pages mapped."""
 
     def __init__(self, engines: Engines, layers: int, layer_floats: int) -> None:
         self._engines, self._shape = engines, (layers, layer_floats)
-        self._spare: dict[Process, list[Block]] = defaultdict(list)
+        self._spare: dict[Block, tuple[Process, float]] = {}
+        """Each one's last engine, and when that gave it back."""
 
     def take(self, process: Process) -> Block:
-        return self._spare[process].pop() if self._spare[process] else self._engines.memory.new(*self._shape)
+        if not self._spare:
+            return self._engines.memory.new(*self._shape)
+        del self._spare[block := max(reversed(self._spare), key=lambda each: self._spare[each][0] is process)]
+        return block
 
     def give_back(self, process: Process, block: Block) -> None:
-        self._spare[process].append(block)
+        """No job may still be queued or running that writes to it."""
+        self._spare[block] = process, time.monotonic()
 
     def free_idle(self, since: float) -> None:
-        for process in [each for each in self._spare if each.is_gone or (not each.running and each.since < since)]:
-            self._engines.free(*self._spare.pop(process))
+        self._engines.free(*(block for block, (_, at) in self._spare.items() if at < since))
+        self._spare = {block: use for block, use in self._spare.items() if use[1] >= since}
 
 
 @dataclass(eq=False, kw_only=True)
@@ -164,17 +172,24 @@ class OpenSum:
         """As `seal`, with every sum in its block. One that is lost with its GPU's engine is left out."""
         wanted, submit = self.seal(heard), self.engines.submit
         unwritten = {process: own for process, own in self._sums.items() if own.is_on_gpu and own in wanted}
-        for process, job in [(each, submit(each, -1, Engine.write_sum, self.weights.block)) for each in unwritten]:
+        for process, own in unwritten.items():
+            own.jobs.append(submit(process, -1, Engine.write_sum, self.weights.block))
+        for own in unwritten.values():
             with suppress(EngineLost):
-                await job
-                unwritten[process].is_on_gpu = False
+                await own.jobs[-1]
+                own.is_on_gpu = False
         return [own for own in wanted if not own.is_on_gpu]
 
     def release(self) -> None:
         self.seal(())
         self.sealed = []
         while self._sums:
-            process, own = self._sums.popitem()
+            self._give_back(*self._sums.popitem())
+
+    def _give_back(self, process: Process, own: EngineSum) -> None:
+        if writing := [job for job in own.jobs if not job.done()]:
+            writing[0].add_done_callback(lambda _: self._give_back(process, own))
+        else:
             self.blocks.give_back(process, own.block)
 
     def _linger(self, left_s: float = GPU_LINGER_S) -> None:
@@ -233,7 +248,8 @@ class OpenSum:
         own = self._sums[process] = EngineSum(new, is_on_gpu=self.engines.on_gpus) if new else self._sums[process]
         gradients, weights = [trip.gradient.result() for trip in group], [trip.weight for trip in group]
         own.unfinished += 1
-        _, results = await self.engines.submit(process, 1 + self.lane, Engine.backward, number, gradients, weights, new)
+        own.jobs.append(self.engines.submit(process, 1 + self.lane, Engine.backward, number, gradients, weights, new))
+        _, results = await own.jobs[-1]
         own.unfinished -= 1
         for trip, gradient, result in zip(group, gradients, results, strict=True):
             if isinstance(result, bytes) and trip.weight and gradient is not None:

@@ -1,0 +1,3 @@
+# A light owner
+
+## Memory
