@@ -87,3 +87,19 @@ a tenth of the samples were in its handlers. Passes over every leg or device too
 ledger 17%. At five for each device the night needs about 830 check-ins a second, so nine coordinators (projected). That scales only while each has
 time to spare after reading every record: at 21% of a core here, the end is near five times this fleet. An aggregator
 also passes over every leg for each version, and may well give out sooner.
+
+## Snapshots and trimming in detail
+
+A snapshot is the ledger's state as one blob. A reader loads the newest, however long that takes, and replays the log
+from there. If it is damaged, the reader tries the one before. One is taken when a round closes, and the first
+aggregator takes one every 32 MB or 100,000 records: less often in a huge fleet, and more often under a small quota.
+
+`fleettune status` reads none of it: it asks the coordinators, which have. If none answers, it starts from the newest snapshot, and
+counts refusals and versions from there. The dashboard reads the whole round once as it starts, which takes minutes at 40,000 devices.
+
+The first aggregator trims the log behind a snapshot. It keeps the records of the latest `aggregator.ledger_rounds`
+rounds and the last snapshot of each, but never more than 70% of the log's quota. The two newest snapshots are always kept.
+
+- A server that falls behind the trim ends, and `fleettune up` starts it again from a snapshot.
+- A reader that finds the log full takes a snapshot and trims it, so a deployment can always be started.
+- `fleettune trim` drops every past record, and works on a store that takes no writes.

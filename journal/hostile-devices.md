@@ -115,3 +115,33 @@ cause is its limit on memory. The aggregator keeps what it frees, and its size r
 
 An owner now returns its freed memory whenever it begins again. In twelve runs without that, the aggregator ended between 1 MB under that peak and 12 MB over it;
 in six with it, between 13 MB under and 1 MB over. None of these failed, so that this was the cause is not proven.
+
+## The defences in detail
+
+- **From strangers.** Only the joining port answers without a certificate. It takes 256 connections at a time, each for
+  seconds, and requests of 512 bytes. A wrong token causes no write and no signature. A flood there can keep new
+  devices out and take processor time from its machine; close the port when nobody is joining.
+- **From anyone who hoards connections.** A server has a bounded number of places, and a caller gets none until it has begun a handshake.
+  When they are short, addresses take turns, and a place is taken from whoever is not being served. One device has a claim to one. A device's first message
+  has a knock that only the fleet knows, and goes before all that have none. So a stranger keeps none out of a server. A hoarder who has overheard the knock, or stolen it,
+  competes only with callers at its own address, and to crowd those it needs several times as many connections as there are places,
+  each begun anew every few seconds.
+- **From a device that wastes slots.** Once a server is half full, a leg that has not moved on for 30 s loses its slot, however often it calls.
+  A wide model's legs get as long as a slow link needs for their tensors: four minutes at 1B.
+- **From a device.** It cannot reach the store, act as a server or another device, use another's leg, or claim work that a
+  split server did not count. Sizes are checked before anything is read. Values that are not finite are refused, and huge
+  ones are clipped. It has four calls at a time on a server, unread replies included, each with a time limit on its upload.
+  What it claims of its backlog is believed only within a multiple of the fleet's median. Every call is fuzzed
+  ([the journal](hostile-devices.md)).
+- **From a device that spoils a shared step.** A gradient larger than any label could give ends its leg. Any other is scaled
+  to at most a constant length, and all of a device's passes for a cluster in a night count for at most four of its median devices,
+  [whoever calls first](../docs/learning.md#the-allowance).
+  A device that stalls a step costs it one deadline, and is then moved to a slower lane. One that has steps to itself gains
+  little, since a small step is short in proportion, even after the owner has failed. Its examples count for the cluster's
+  usual number of tokens, however it pads them. [The trials](seams.md) have what such devices cost.
+- **From a device that pads its own update.** Only its direction counts: the merge sets its length from the examples in its receipt.
+- **From a lost key.** It is refused as a revoked one is, once a new key has joined under its name. A restored backup does not bring it back.
+- **From a revoked device.** It gets no ticket and no piece of the model, and no update of its is saved or merged from then on.
+  An aggregator refuses it before it takes a place, and gives no depot over three quarters of its places. A
+  slot or a ticket that it has lasts some seconds more. Its name is never used again, and a restored backup does not bring it
+  back. Its certificate still passes the TLS handshake, but gives it no claim to a connection.

@@ -129,3 +129,25 @@ Going through it file by file, I found some 400 more lines that could go with no
 | Holes in segments, for SQLite and a disk that is sound or empty | 150 | Disks that are damaged in different places mending each other |
 | Each put's ID and the tombstones, leaving all to the sweep | 110 | A deleted blob staying deleted |
 | The blobs' own calls, for aiohttp | 45 | Nothing, but the frames and the limit on silence would stay |
+
+## The log's contract, and the gate in detail
+
+| Call | Promise |
+| --- | --- |
+| `log.append(data)` | Returns once the entry is *confirmed*: synced on two nodes. It lands once, however often it was resent. After 30 s it raises `StoreUnavailable`, and the entry may still land. |
+| `log.follow(after)` | Every confirmed entry, in one order, with no gap and no repeat. It raises `Trimmed` if the next is gone. |
+| `bus.publish` | Best effort, at most once, in each sender's order. |
+
+A resent append is recognised for 15 minutes or 128 MB. The ledger judges a later copy like any late record.
+
+A node takes three ports in a row. The first is for clients and peers, and needs a server's certificate. The second is for
+its peers' NATS routes. Only the node itself uses the third.
+
+A node that returns with an old disk cannot tell, so no node trusts its disk at a start:
+
+1. **Both peers are running.** It joins once both hold everything without it.
+2. **All three are stopped.** They compare disks, and begin a new *generation* from the newest log.
+3. **Otherwise it waits**, and logs why.
+
+Running nodes also begin a generation if nothing is confirmed for 18 s. With the third silent, two do so alone after 10 s.
+Each new generation interrupts the bus for a few seconds.

@@ -84,3 +84,14 @@ An owner no longer trims it while legs are asking for versions.
 - *A device that begins its next leg before it has its receipt* would end the trade. It needs two legs a device in the ledger. Not built: one leg at a time is how the ledger counts each example once.
 - *Legs that end at a version*: the owner says which step precedes one, and any leg past its least length closes there. Nobody would wait. Not built.
 - *Moving the lead's rounding into the published weights* would allow eight bits with no loss. But the audit bounds the lead's change exactly, and would have to be told of it. Not built.
+
+## The rules in detail
+
+The next version comes at the first of these:
+
+- A leg waits for its receipt, and fewer than eight others are at work.
+- Three steps have been taken, and about an eighth of the legs wait. In a cluster of up to 16, one is enough.
+- A leg waits, and the budget, `aggregator.version_mb_s`, has saved up for a version.
+- The budget has earned three versions since the last.
+- 40 s have passed, so that a failover repeats under a minute of steps.
+- The round has closed, and every update is stacked.
