@@ -71,3 +71,17 @@ that I had missed: a leg that begins before a gap and is saved inside it.
 For lost lines I thought of marking each start of a device in its history, so that a hole could be told from a lie. That fails
 when the mark is lost too. So a line that is absent proves nothing, unless the emulator knows that the machine never failed. The
 price is that a real audit cannot show that the ledger invented an update. What a device did write is checked as strictly as before.
+
+## The checks in detail
+
+| Promise | What is checked |
+| --- | --- |
+| 1 | Each acknowledged update was saved once, as it was sent, and is in exactly one version of its cluster. So is each replica's update, and those that hold a leg's steps were saved before it, each step once: they are its device's first batches, in order. A revocation or a rollback mutes all the work that it should, and a revocation no other. No replica that a revoked device has trained goes on. A hold or a rollback counts exactly the examples that it sets aside. No two updates of a device cover the same example. No saved leg weighs under a hundredth, no device passes [its allowance](../docs/learning.md#the-allowance), and none loses leg after leg all night. Each merge's sum is redone on linear probes, and its step followed to the exported adapters. That step is as long as its updates are worth. A quarter or more of a replica's steps is in the version that names them, and no later replica drops the rest. No rehearsal is acknowledged, and each step has its quorum. |
+| 2 | Each cluster's versions rise. So do those handed to each device, across moves, nights and restarts. What a device fetches to use was released, and is no older than what it has trained on or has fetched of that cluster. No ticket is older than what it has fetched. No held weights are released, unless by hand. |
+| 3 | The stamps on the gradients that a device applied are its ticket's leg and version, with steps 0, 1, 2..., of which none is skipped. The server logged the same version, and no fewer steps. The ledger has each gradient in the very step of the replica that made its prediction. A step that others overtook is a slow replica's, of bounded age. Each old tensor that the emulator sent again was refused. |
+| 4 | Each update that was sent got an answer, always the same one, and the ledger agrees with it. One saved after its round closed was called carried, and a later round merged it. |
+| 5 | Each request, before encryption, has only the protocol's fields. No canary is in a request, or in a server's files, as text (UTF-8, UTF-16, escaped, hexadecimal, base64) or as token ids (16, 32 or 64 bits, floats, varints, decimal). |
+
+What cannot be known is "not checked", and never a breach: work that began in records that were trimmed, an update whose version
+is yet to come, what a restore undid, a file that cannot be read, and a line that a history lacks, since a full or an old disk may have taken it.
+A history is synced line by line, and `fleettune up` syncs its split servers' logs each second, so a power cut takes little of either.

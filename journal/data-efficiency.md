@@ -77,3 +77,17 @@ always computed in float32.
 
 Every worker keeps the whole adapter and takes the same step on the summed gradient, which needs one barrier a step and no parameter server.
 Sizes are trained from small to large, because the small ones cost little, give the next its rate, and show where to stop.
+
+## The references in detail
+
+A reference is one shuffled pass over 1, 1/2, 1/4, ... of a task's usable examples, of all nights. It trains every projection of
+every layer with AdamW, clipping, a warm-up and a linear decay, in batches of an eighth of the root of its size. Its rate is
+doubled and halved until both neighbours are worse, so a run that diverges is never the reference. It shares the product's kernels,
+which a test holds to PEFT, and none of its recipe. `score` also prints the figure against a second
+reference, which has the fleet's own optimizer in AdamW's place, in batches four times as large. The first says what the fleet is worth
+to someone who would otherwise train as usual, and the second what training apart costs. `--optimizer` chooses one of them.
+
+- **Depots differ.** A depot takes 70% of its look-ups from its own part of each table, or all its lines from its own packages.
+  With `--depots 1` devices do not differ.
+- **Prompts begin with a fixed instruction**, as an application builds them. `--instruction none` leaves it out, and
+  `--instruction long` makes it half of each example. `--code` has none unless asked.

@@ -64,3 +64,24 @@ the crowding of the emulating machine, so a busier machine would emulate a slowe
 We first replaced `time.time` for the whole process. The skewed device never made a call: gRPC's Python layer takes its
 deadline from `time.time`, and its C core compares that with the true clock. A real skew moves both. We put the clock
 right for the length of each call, until the threadless client made that needless.
+
+## The emulator in detail
+
+A device's writable memory is limited by `RLIMIT_DATA`, to the sum of:
+
+- the runtime's fixed cost: Python, numpy and the tokenizer as measured at the start, 2 MB for buffers, and room
+  for the night's examples;
+- its allowance, which is all that the planner is told of: `memory_mb`, scaled so that 1,024 MB is a quarter more than
+  the model's smallest plan needs.
+
+So scanners, tablets and boxes get different plans on a model of any size. A device that exceeds its cap ends for good,
+and is listed under `ended` in `emulation.json`.
+
+A device costs about 10 MB of private memory, since the rest is shared with the parent that forked it. It has one thread.
+
+CPU time runs from a round's opening until it has closed and has its last versions. It includes the NATS servers and
+processes that were killed. Workers and engines count under `split`. The emulator's own, relays and the search included, is given apart.
+
+After the last night, late devices get their answers, and one more round is opened and closed to merge what was carried.
+
+The round is kept open for a device whose `join_s` is inside the window. The emulator closes a round once only those are left that it has silenced for the night, that hold an update back, or whose process or machine is gone.

@@ -106,3 +106,14 @@ Comparing each night with the last *approved* version would make a hold throw aw
 - **An unmeasured night that the operator released in mid-round was judged again against itself**, and came out `unmeasured` while released. The state machine found it. A head with its release's weights is no longer measured.
 - **Keeping a device's latest four nights** let unmeasured ones push out the released ones, after which nothing could pass. The coordinator now says what to keep.
 - **The link moved on the third night even from a task with an evaluation set.** It now asks the operator about any cluster that was found late.
+
+## The rules and figures in detail
+
+The verdict comes when all have voted, soon after
+half have, or at `coordinator.measure_s`.
+
+"No worse" allows 1% of a short answer's probability or a long one's loss, plus twice the votes' standard error, up to 3%. That counts from the best release, so small losses do not add up.
+A small fleet's noise can be larger, so about one of its sound nights in seven ends `unmeasured`, and more once its task is learnt. The next night builds on it.
+
+In replays of real nights, 5% and 3% of sound ones were not released in two fleets that were still learning, and 23% in one whose task was learnt but for wrong labels. Few of those were held.
+`python -m benchmarks.quality.honest_nights` measures this.
