@@ -64,16 +64,11 @@ def divide(group: Points, fewest: int, most: int) -> list[Points]:
     todo = [group]
     while todo and len(done) + len(todo) < most:
         piece = todo.pop(0)
-        if cuts := [cut for cut in _cuts(piece, FORM, fewest) if cut.is_beyond_luck(FORM) and cut.parts_forms()]:
+        if cuts := [cut for cut in _cuts(piece, FORM, fewest) if cut.parts_forms()]:
             todo += max(cuts, key=lambda cut: cut.evidence(FORM))
         else:
             done.append(piece)
     return done + todo
-
-
-def sides(group: Points) -> list[Points]:
-    """The sides of its likeliest cut by form, if it has any, though noise alone may have made it."""
-    return [*max(_cuts(group, FORM, 1), key=lambda cut: cut.evidence(FORM), default=())]
 
 
 def twins(group: Points) -> list[Points]:
@@ -87,7 +82,7 @@ def twins(group: Points) -> list[Points]:
         return [group]
     measured = replace(group, noise_ND=group.noise_ND.copy())
     measured.noise_ND[:, PAIRING] *= excess_N[:, None]
-    cuts = [cut for cut in _cuts(measured, PAIRING, FEWEST_TWINS) if cut.is_beyond_luck(PAIRING) and cut.parts_twins()]
+    cuts = [cut for cut in _cuts(measured, PAIRING, FEWEST_TWINS) if cut.parts_twins()]
     return list(max(cuts, key=lambda cut: cut.evidence(PAIRING))) if cuts else [group]
 
 
@@ -163,4 +158,6 @@ def _cuts(group: Points, part: slice, fewest: int) -> Iterator[_Bisection]:
             means_2D = sides_2N @ centred_ND / np.maximum(sides_2N.sum(axis=1, keepdims=True), 1e-9)
             cut_N = squared_distances(centred_ND, means_2D).argmin(axis=1) == 0
         if fewest <= cut_N.sum() <= len(group) - fewest:
-            yield _Bisection(group[cut_N], group[~cut_N])
+            cut = _Bisection(group[cut_N], group[~cut_N])
+            if cut.is_beyond_luck(part):
+                yield cut

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from fleettune.coordinator.clusters.bisection import blur_of, divide, mean_of, sides
+from fleettune.coordinator.clusters.bisection import blur_of, divide, mean_of
 from fleettune.wire import fingerprint as wire
 from fleettune.wire.fingerprint import Points
 
@@ -22,18 +22,16 @@ def quorum(fleet_size: float) -> int:
 
 
 def propose(fingerprints: Iterable[bytes]) -> list[bytes]:
-    """The means of the groups that differ by more than noise, of each free-text group's two sides, and then the
-    sharpest single fingerprints.
+    """The means of the groups that differ by more than noise, and then the sharpest single fingerprints.
 
-    Noise can hide from the coordinator that a group has two tasks. Their devices can tell, so each chooses the side or
-    a fingerprint of its own task instead. The order of the fingerprints does not matter.
+    Noise can hide from the coordinator that a group has two tasks. Their devices can tell, so each chooses a
+    fingerprint of its own task instead. The order of the fingerprints does not matter.
     """
     strays = distinct(fingerprints)
     singles = (strays[np.array([row])] for row in np.argsort(-strays.examples_N, kind="stable")[:MOST_PROPOSED])
     is_labelled_N = strays.means_ND[:, wire.REPEATS.start] > wire.LABELLED
     kinds = (kind for kind in (strays[is_labelled_N], strays[~is_labelled_N]) if len(kind))
-    groups = [group for kind in kinds for group in divide(kind, 1, MOST_PROPOSED // 3)]
-    groups += [side for group in groups if mean_of(group)[wire.REPEATS.start] <= wire.LABELLED for side in sides(group)]
+    groups = (group for kind in kinds for group in divide(kind, 1, MOST_PROPOSED // 3))
     return [*dict.fromkeys(map(centre_of, [*groups, *singles]))][:MOST_PROPOSED]
 
 

@@ -42,7 +42,10 @@ def evidence(forms_EF: np.ndarray, labels_E: np.ndarray, centres_CD: np.ndarray,
     variances_CK = noise_C1 + CONCENTRATIONS_K * wire.NORMS_D[wire.LABELS.start] ** 2 / favoured_CH.shape[1]
     by_repeats_CK = -((centres_CD[:, wire.REPEATS] - REPEATS_K) ** 2) / (noise_C1 + 0.05**2) / 2
     weights_CK = by_repeats_CK + _log_normal(favoured_CH[:, None], variances_CK[..., None])
-    same_CK, other_CK = _by_form(forms_EF[firsts_L].astype(np.float32), centres_CD[:, wire.OWN_FORM], noise_C1)
+    same_CK, other_CK = (
+        _by_form(forms_EF[firsts_L].astype(np.float32), centres_CD[:, wire.OWN_FORM], noise_C1, distances)
+        for distances in (SAME_TASK, OTHER_TASK)
+    )
     rest_E = labels_E[~np.isin(labels_E, labels_L[counts_L.argsort()[-2:]])]
     own, least = repeats(labels_E) / len(labels_E), repeats(rest_E) / max(1, len(rest_E))
     alike_K = np.where(REPEATS_K.clip(least) > wire.LABELLED, *ALIKE)
@@ -52,20 +55,16 @@ def evidence(forms_EF: np.ndarray, labels_E: np.ndarray, centres_CD: np.ndarray,
     return odds_C + _by_repeats(own, least, len(labels_E), centres_CD[:, wire.REPEATS], noise_C1)
 
 
-def _by_form(forms_LF: np.ndarray, centres_CF: np.ndarray, noise_C1: np.ndarray) -> np.ndarray:
-    """2 x C x K: the log-likelihood of each centre's form, if it is of the run's task and if it is of another.
-
-    Depots differ in which of a task's answers they give, so they lie closer where its answers are more alike.
-    """
+def _by_form(forms_LF: np.ndarray, centres_CF: np.ndarray, noise_C1: np.ndarray, distances: tuple) -> np.ndarray:
+    """C x K: the log-likelihood of each centre's form, if its task's mean is at one of these distances."""
     count, mean_F = len(forms_LF), forms_LF.mean(axis=0)
     spread_FF = (forms_LF - mean_F).T @ (forms_LF - mean_F) + PRIOR_ANSWERS * _covariance(*ONE_ANSWER)
-    spread_FF /= count - 1 + PRIOR_ANSWERS
-    chance_KFF = (CONCENTRATIONS_K + 1 / count)[:, None, None] * spread_FF
-    variety, likelihoods = np.sqrt(spread_FF[wire.ANSWERS, wire.ANSWERS].trace()) / ONE_ANSWER[0], []
-    for each in (*np.multiply(SAME_TASK, (variety, 1, 1)), *OTHER_TASK):
+    chance_KFF = (CONCENTRATIONS_K + 1 / count)[:, None, None] * spread_FF / (count - 1 + PRIOR_ANSWERS)
+    likelihoods = []
+    for each in distances:
         variances_KF, axes_KFF = np.linalg.eigh(chance_KFF + _covariance(*each))
         likelihoods.append(_log_normal((centres_CF - mean_F) @ axes_KFF, variances_KF[:, None] + noise_C1).T)
-    return np.logaddexp(likelihoods[::2], likelihoods[1::2])
+    return np.logaddexp.reduce(likelihoods)
 
 
 def _covariance(answers: float, answer_length: float, prompt_length: float) -> np.ndarray:
