@@ -95,9 +95,14 @@ class Dictionary:
         return {f"{task}{self._seed}.{row}": day() for row in range(devices)}
 
 
-@pytest.mark.parametrize("labels", [26, 60])
-def test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers(labels):
-    for source in map(Dictionary, range(10)):
+MISPLACED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="draws 12 and 26 misplace some examples")
+
+
+@pytest.mark.parametrize(
+    ("labels", "seeds"), [(26, range(10)), (60, range(10)), pytest.param(60, range(10, 32), marks=MISPLACED)], ids=str
+)
+def test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers(labels, seeds):
+    for source in map(Dictionary, seeds):
         free, weights = source.days("free", 30, source.words), [1 / (1 + rank) for rank in range(labels)]
         night = Fleet().night(free | source.days("label", 10, source.words[:labels], weights))
         assert night.together == 1 and not night.misplaced

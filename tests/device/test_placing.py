@@ -59,42 +59,48 @@ def history(folder: Path) -> list[dict]:
 
 
 @pytest.fixture(autouse=True)
-def seeded_votes(monkeypatch):
-    """A vote has its full noise, which depends on its examples alone, whichever device's thread comes first."""
-    elect, winner, own = voting.Ballots.elect, voting.winner, threading.local()
+def upsets(monkeypatch) -> list[bool]:
+    """For each vote so far, whether noise overturned it. The noise is full, and depends on the examples alone."""
+    elect, winner, own, upsets = voting.Ballots.elect, voting.winner, threading.local(), []
 
     def seeded(self, digests, *others):
         own.dice = Random(sum(digests))
         return elect(self, digests, *others)
 
+    def watched(votes, clusters, _):
+        elected = winner(votes, clusters, own.dice)
+        upsets.append(votes.count(elected) < max(map(votes.count, clusters)))
+        return elected
+
     monkeypatch.setattr(voting.Ballots, "elect", seeded)
-    monkeypatch.setattr(voting, "winner", lambda votes, clusters, _: winner(votes, clusters, own.dice))
+    monkeypatch.setattr(voting, "winner", watched)
+    return upsets
 
 
-def assert_at_home(servers, few: dict) -> int:
+def assert_at_home(servers, few: dict, upsets: list[bool]) -> int:
     """The even ones belong in c1, and the odd in c2. Returns how many more are in c1 than belong there.
 
-    Noise misplaces 0.9% of votes, and so two of a dozen one time in 200.
+    Only noise may misplace one. It overturns 0.9% of votes, and so two of a dozen one time in 200.
     """
     homes = [servers.ledger.state.devices[name].cluster for name in few]
-    assert sum(home != f"c{1 + row % 2}" for row, home in enumerate(homes)) <= 1
+    assert sum(home != f"c{1 + row % 2}" for row, home in enumerate(homes)) == sum(upsets) <= 1
     return homes.count("c1") - len(few) // 2
 
 
 A_DOZEN = {f"few{row}": (sums, chats)[row % 2](4, 100 + 10 * row) for row in range(12)}
 
 
-async def test_four_examples_train_in_their_tasks_cluster_and_a_quiet_day_moves_no_device(tmp_path):
+async def test_four_examples_train_in_their_tasks_cluster_and_a_quiet_day_moves_no_device(tmp_path, upsets):
     async with two_tasks(tmp_path) as servers:
         trained = await night(servers, few=sums(4), fewer=chats(3, 300), busy=chats(60), **A_DOZEN)
-        moved = 4 * assert_at_home(servers, A_DOZEN)
+        moved = 4 * assert_at_home(servers, A_DOZEN, upsets)
         assert trained == {"c1": 28 + moved, "c2": 84 - moved}
         assert servers.ledger.state.devices["fewer"].excuse == "too_few_examples"
         assert await night(servers, few=sums(5), fewer=chats(4, 300), busy=chats(62), **A_DOZEN) == {"c1": 1, "c2": 6}
     assert not (tmp_path / "few/fingerprint").exists()
 
 
-async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_followed_within_the_round(tmp_path):
+async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_followed_within_the_round(tmp_path, upsets):
     def notes(is_twin: bool, count: int, seed: int) -> list[tuple[str, str]]:
         dice, desks = Random(seed), ["red", "blue"][:: -1 if is_twin else 1]
         picks = ((dice.randrange(1000), dice.randrange(2)) for _ in range(count))
@@ -108,7 +114,7 @@ async def test_twins_are_placed_by_loss_from_four_examples_and_a_change_is_follo
         few = {f"few{row}": notes(row % 2 == 1, 4, 10 + row) for row in range(12)}
         grown = notes(False, 600, 1) + notes(False, 128, 3) + notes(True, 128, 4)
         trained = await night(servers, a=grown, b=[], **few)
-        moved = 4 * assert_at_home(servers, few)
+        moved = 4 * assert_at_home(servers, few, upsets)
         assert trained == {"c1": 152 + moved, "c2": 152 - moved} and servers.ledger.state.devices["a"].cluster == "c2"
     for row, name in enumerate(few):
         (losses,) = (line["losses"] for line in history(tmp_path / name) if line["event"] == "compared")
@@ -135,7 +141,7 @@ async def test_a_device_ends_in_the_cluster_of_its_latest_work_though_earlier_wo
         assert servers.ledger.state.devices["van"].cluster == "c1"
 
 
-async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path, monkeypatch):
+async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path, monkeypatch, upsets):
     def unreachable(*_, **__):
         failures.append(TryAgain("no split server answers"))
         raise failures[-1]
@@ -147,7 +153,7 @@ async def test_sketches_decide_while_no_split_server_can_measure_a_loss(tmp_path
         monkeypatch.setattr(placing, "TRIES", 2)
         monkeypatch.setattr(placing, "losses_under", unreachable)
         trained = await night(servers, van=sums(40), desk=chats(40), **A_DOZEN)
-        moved = 4 * assert_at_home(servers, A_DOZEN)
+        moved = 4 * assert_at_home(servers, A_DOZEN, upsets)
         assert trained == {"c1": 24 + moved, "c2": 24 - moved} and failures
 
 
