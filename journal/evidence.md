@@ -75,3 +75,44 @@ XQuAD alone, on 13 devices in one cluster for three nights, with the small model
 
 The gap is real, though the reference moves nine points with its shuffle. Fewer steps explain little of it. The fleet's optimizer shows it with no fleet at all, and a larger rate trades loss for ROUGE-L.
 One small, repeated corpus is no ground for retuning, so nothing was changed. [The fresh text's figures](../benchmarks/results/clusters/evidence.md) are within a point or better at 300 devices, and up to six under with 70 examples a device on SmolLM2.
+
+## The rules and figures in detail
+
+Choosing a cluster:
+
+1. Each cluster has *centres*, which are means of fingerprints. The device weighs each: how much likelier it is to be of the run's task than of another, allowing for its noise and for favourite answers.
+2. Among up to four clusters within 20 to 1 of the best, **loss decides**: eight examples go forward under each one's release, and the losses stay on the device, as `compared` events.
+   A long run is placed in up to eight pieces, so a change between look-alikes is followed within the round.
+3. Sketches decide if the likeliest has no release, or no split server answers for half a minute.
+
+**Under 16 examples vote**, each by its own loss or sketch, and [the tally gets noise](../docs/clusters.md#the-guarantee). That alone misplaces 2% of devices with four examples among three clusters, and 0.03% with eight.
+Under four stay in the device's last cluster, or the only one. Failing that, they wait as `too_few_examples`.
+
+A census:
+
+1. The leading coordinator waits until every enrolled device has called, or 2,000 have, or 20 s have passed. A first census also waits while new devices keep calling, for a tenth of the window at most.
+2. It proposes up to 40 centres: the means of groups of strays' fingerprints, and the sharpest single ones.
+3. Each stray sends its odds for each centre. One that is silent for 20 s is passed over.
+4. Groups are joined until the odds are 55 to 1 that any two are different tasks. One record founds all the new clusters, each from the nearest one's adapter, so the order of calling does not matter.
+
+A new cluster needs **100 examples**, from two devices and **1.5% of the fleet**. One device is enough in a fleet of ten or fewer with no declared task.
+A fleet with no cluster gets one for its largest group. Clusters have 48 centres in all, and a device's word counts towards three foundings a night.
+
+**Work that is surely of no cluster, and founds none, is not trained in another's.** The device trains its other work, and waits while the round stays open for others that might join it.
+It is then refused as `fits_no_cluster`, and keeps those examples until there are enough or you declare the task. That takes a run of 16 examples with more than one answer.
+New labels for a labelling cluster's own prompts are not such work.
+
+Devices in their task's cluster on night 3, by `python -m benchmarks.clusters.fleets --data FOLDER --fresh`: the product's decisions without servers, by sketches alone, on the small model and on public text that shaped nothing.
+Devices are uneven, with a median of 120 examples, and each depot takes 80% of them from two labels or topics.
+
+| Tasks | 10 devices | 40 |
+| --- | --- | --- |
+| Summaries, questions and 64 labels | 100% | 100% |
+| ... with a median of 30 examples | 84% | 96% |
+| ... switched on in waves | 99% | 100% |
+| ... of which 30% change task each night | 99% | 100% |
+| ... and a second labelling task | 94% | 100% |
+| 64 labels alone, dealt by Dirichlet(0.1) | 100% | 100% |
+
+Through real servers, all of 300 devices were in their task's cluster on night 2, and their adapters were at most 0.2 points under pooled LoRA. Ten devices of 70 examples on SmolLM2 were all placed rightly,
+and were 1 to 6 points under. Each is one run. [Raw figures](../benchmarks/results/clusters/evidence.md).
