@@ -186,19 +186,23 @@ async def measure(trial: Trial, servers: list[Member], processes: list[psutil.Pr
             if (await asyncio.wait([clusters], timeout=0.1))[0]:
                 clusters.result()
     (head,) = (child for each in processes for child in each.children())
-    parts = {"front_ends": processes, "head": [head], "engines": head.children()}
+    gpus = [each for each in head.children() if any("libtorch" in x.path for x in each.memory_maps())]
+    parts = {"front_ends": processes, "head": [head], "engines": gpus, "optimizer": {*head.children()} - {*gpus}}
     first, before_s = len(steps), {each: sum(each.cpu_times()[:2]) for part in parts.values() for each in part}
     with suppress(TimeoutError):
         await asyncio.wait_for(clusters, trial.seconds)
     # Only whole steps count, each cluster's over their own time.
     owners, tokens, took_s = np.transpose(steps[first:])
+    rate = sum(tokens[owners == x].sum() / took_s[owners == x].sum() for x in set(owners))
+    cores = {
+        name: [(sum(each.cpu_times()[:2]) - before_s[each]) / trial.seconds for each in part]
+        for name, part in parts.items()
+    }
     return {
-        "tokens_per_s": round(sum(tokens[owners == x].sum() / took_s[owners == x].sum() for x in set(owners))),
+        "tokens_per_s": round(rate),
         "tokens_a_step": round(tokens.mean()),
-        "cores": {
-            name: [round((sum(each.cpu_times()[:2]) - before_s[each]) / trial.seconds, 2) for each in part]
-            for name, part in parts.items()
-        },
+        "cpu_us_a_token": {name: round(1e6 * sum(part) / rate, 2) for name, part in cores.items()},
+        "cores": {name: np.round(part, 2).tolist() for name, part in cores.items()},
     }
 
 
