@@ -9,7 +9,7 @@ With STAND_IN_OVERLAPS set, it stands for an engine that issues its next job whi
 
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -33,16 +33,6 @@ def _issue(share: float) -> None:
         x.add_(sum(range(1000)))  # some Python, and then a call that lets go of the interpreter's lock
 
 
-class _Later:
-    """Pickles as the list that it then makes."""
-
-    def __init__(self, make: Callable[[], list]) -> None:
-        self._make = make
-
-    def __reduce__(self) -> tuple:
-        return list, (self._make(),)
-
-
 class SleepingGpu(Gpu):
     """Has none of the model's weights."""
 
@@ -58,11 +48,11 @@ class SleepingGpu(Gpu):
         ready_at = self._free_at = max(time.monotonic(), self._free_at) + seconds
 
         def then(make: Callable[[], list]) -> Any:
-            def wait_and_make() -> list:
+            def wait_and_make() -> Iterator:
                 time.sleep(max(0.0, ready_at - time.monotonic()))
-                return make()
+                yield from make()
 
-            return _Later(wait_and_make) if os.environ.get("STAND_IN_OVERLAPS") else wait_and_make()
+            return wait_and_make() if os.environ.get("STAND_IN_OVERLAPS") else [*wait_and_make()]
 
         return then
 

@@ -20,6 +20,7 @@ from fleettune.model.muon import flatten, unflatten
 from fleettune.model.replica import Move, Schedule
 from fleettune.split import slot
 from fleettune.split.orders import Orders
+from fleettune.split.worker.trays import LEAST_BYTES, Trays
 from fleettune.store.context import Context, running
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
@@ -53,6 +54,12 @@ async def bench(tmp_path_factory, mishaps):
         start = bench.servers.start
         await asyncio.gather(start("split", "left", "wide", cores=2), start("split", "right", "wide"))
         yield bench
+
+
+@pytest.fixture(autouse=True)
+def every_other_pass_on_a_tray(monkeypatch):
+    sizes = itertools.cycle([LEAST_BYTES, 0])
+    monkeypatch.setattr(Trays, "lease", lambda trays, _, lease=Trays.lease: lease(trays, next(sizes)))
 
 
 class Cluster:

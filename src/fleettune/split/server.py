@@ -5,6 +5,7 @@ It keeps nothing durable and never logs a tensor. If it dies, its devices get th
 
 import asyncio
 import dataclasses
+import operator
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Coroutine
@@ -31,6 +32,7 @@ from fleettune.split.slot import Exchange, Slot
 from fleettune.split.versions import VersionCache
 from fleettune.split.worker.engine import Setup
 from fleettune.split.worker.link import LOOK_EVERY_S, WorkerLink
+from fleettune.split.worker.trays import OnArrival
 from fleettune.store.context import Context, check_terms, running
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, beat
@@ -268,14 +270,14 @@ class SplitServer:
         return pb.OpenReply(stamp=slot.stamp, adapter=packed[:below_cut])
 
     async def _backward(self, slot: Slot, exchange: Exchange, request: pb.BackwardRequest) -> pb.BackwardReply:
-        work = exchange.work
-        gradient_AD = decode(request.gradient, (work.layout.answer_positions, self._config.width), work.codec)
-        if not is_possible_gradient(gradient_AD, self.worker.status.longest_head_row):
+        encoded = request.gradient, (exchange.work.layout.answer_positions, self._config.width), exchange.work.codec
+        if not is_possible_gradient(decode(*encoded), self.worker.status.longest_head_row):
             raise Refused(Reason.IMPOSSIBLE_GRADIENT, "no label gives a gradient so large")
         slot.note_gradient(exchange)
         if exchange.gradient.done():
             raise Refused(Reason.LATE_GRADIENT, "the replica's step has closed: send the activations again")
-        exchange.gradient.set_result(gradient_AD * ERROR_GAIN if self._context.guarantee else gradient_AD)
+        gradient, is_private = OnArrival(decode, *encoded), self._context.guarantee
+        exchange.gradient.set_result(OnArrival(operator.mul, gradient, ERROR_GAIN) if is_private else gradient)
         if isinstance(result := await exchange.result, Refused):
             raise Refused(result.reason, result.why)
         receipt = self._context.seal.sign(slot.receipt) if slot.receipt.steps else None

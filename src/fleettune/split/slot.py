@@ -12,10 +12,10 @@ from typing import Any, TypeVar
 
 from google.protobuf.message import Message
 
-from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
 from fleettune.model.codec import Codec
 from fleettune.model.server_half import Pass
+from fleettune.split.worker.trays import OnArrival
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.steps import CountedPass, LegProgress, Step
@@ -39,8 +39,8 @@ class Exchange:
     work: Pass
     is_repeat: bool = False
     prediction: asyncio.Future[pb.ForwardReply] = field(default_factory=asyncio.Future)
-    gradient: asyncio.Future[Floats | None] = field(default_factory=asyncio.Future)
-    """The device's gradient, or None once its step has stopped waiting."""
+    gradient: asyncio.Future[OnArrival | None] = field(default_factory=asyncio.Future)
+    """The device's gradient, which the engine decodes, or None once its step has stopped waiting."""
     result: asyncio.Future[bytes | Refused] = field(default_factory=asyncio.Future)
     """The gradient at the cut."""
     arrived_at: float = field(default_factory=time.monotonic)

@@ -15,6 +15,7 @@ from fleettune.split.slot import Exchange, Slot
 from fleettune.split.worker.engines import EngineLost
 from fleettune.split.worker.head import Head, SumKey
 from fleettune.split.worker.link import WorkerLink
+from fleettune.split.worker.trays import Lease, pack, unpack
 from fleettune.store.context import Context
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
@@ -111,38 +112,40 @@ class ServerStep:
 
     async def _take_through(self, slot: Slot, exchange: Exchange, held_bytes: int) -> None:
         """If the worker loses the pass, `run` puts it back or calls its gradient late."""
-        with suppress(EngineLost):
-            if await self._forward(slot, exchange):
-                await self._backward(slot, exchange)
+        with suppress(EngineLost), self._worker.trays.lease(len(exchange.work.hidden)) as lease:
+            if await self._forward(slot, exchange, lease):
+                await self._backward(slot, exchange, lease)
         self._hold(-held_bytes)
         self._stirred.set()
 
-    async def _forward(self, slot: Slot, exchange: Exchange) -> bool:
-        step, work = self._step, exchange.work
+    async def _forward(self, slot: Slot, exchange: Exchange, lease: Lease) -> bool:
+        step, work, positions = self._step, pack(exchange.work, lease.tray), exchange.work.layout.positions
         key, expected = (slot.ticket.leg, step.number), step.callees[0].expected
-        prediction = await self._worker.call(Head.forward, self._sum, key, work, expected, step.patience_s)
-        self._positions_going_forward -= work.layout.positions
+        prediction = await self._worker.call(Head.forward, self._sum, key, work, positions, expected, step.patience_s)
+        self._positions_going_forward -= positions
         self._stirred.set()
         if isinstance(prediction, BadTensor):
             exchange.prediction.set_exception(refusal_of(prediction))
         elif prediction:
             stamp = slot.stamp
             stamp.replica, stamp.replica_step = step.replica, step.number
-            slot.await_gradient(exchange, pb.ForwardReply(stamp=stamp, **prediction._asdict()))
+            slot.await_gradient(exchange, pb.ForwardReply(stamp=stamp, **unpack(prediction)._asdict()))
             return True
         return False
 
-    async def _backward(self, slot: Slot, exchange: Exchange) -> None:
+    async def _backward(self, slot: Slot, exchange: Exchange, lease: Lease) -> None:
         await asyncio.wait([exchange.gradient], timeout=self._step.patience_s)
         if not exchange.gradient.done():
             exchange.gradient.set_result(None)
         key, weight = (slot.ticket.leg, self._step.number), self._weight(slot, exchange)
-        result = await self._worker.call(Head.backward, self._sum, key, exchange.gradient.result(), weight)
+        gradient = pack(given, lease.tray) if (given := exchange.gradient.result()) else None
+        result = await self._worker.call(Head.backward, self._sum, key, gradient, weight)
+        lease.is_answered = result is not None
         if isinstance(result, BadTensor):
             exchange.result.set_result(refusal_of(result))
         elif result is not None:
             self.passes.append(slot.count_step(exchange))
-            exchange.result.set_result(result)
+            exchange.result.set_result(unpack(result))
 
     def _hold(self, size: int) -> None:
         self._held_bytes += size

@@ -5,7 +5,7 @@ import os
 import socket
 import time
 import traceback
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from functools import cache, partial
 from threading import Thread
@@ -24,13 +24,14 @@ from fleettune.model.gpu.claim import claim_gpu
 from fleettune.model.gpu.plain import PlainHalf
 from fleettune.model.marking import InPieces, Mark, Marker, Question
 from fleettune.model.muon import Muon, flatten
-from fleettune.model.prediction import EncodedPrediction, Prediction
+from fleettune.model.prediction import Prediction
 from fleettune.model.probe import flat_probe
 from fleettune.model.replica import Move
 from fleettune.model.server_half import Activations, Pass, ServerHalf, blank_adapter, warm_up
 from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
 from fleettune.split.worker.frames import framed, read
 from fleettune.split.worker.memory import Block, SharedMemory
+from fleettune.split.worker.trays import Parcel, Tray, pack
 from fleettune.threads import WatchedThreads
 
 LOOK_EVERY_S = 0.5
@@ -85,10 +86,19 @@ class Gradient(NamedTuple):
     encoded: Sequence[bytes]
 
 
+def _listed(result: object) -> object:
+    """A product's replies are made only as they are sent, so that the next job need not wait for that."""
+    return [*result] if isinstance(result, Iterator) else result
+
+
+def _packed(reply: object, tray: Tray | None) -> Parcel | BadTensor | None:
+    return reply if reply is None or isinstance(reply, BadTensor) else pack(reply, tray)
+
+
 def _answer(head: socket.socket, job: Future[object]) -> None:
     """Replies are matched to jobs by their order, so none may follow one that could not be sent."""
     try:
-        head.sendall(b"".join(framed((error, None) if (error := job.exception()) else (None, job.result()))))
+        head.sendall(b"".join(framed((error, None) if (error := job.exception()) else (None, _listed(job.result())))))
     except ConnectionError:
         os._exit(os.EX_OK)
     except Exception:
@@ -156,8 +166,8 @@ class Engine:
         self._markings.pop(number, None)
 
     def forward(
-        self, number: int, weights: Weights, passes: list[Pass], shared_bytes: int
-    ) -> list[EncodedPrediction | BadTensor]:
+        self, number: int, weights: Weights, passes: list[Pass], shared_bytes: int, trays: list[Tray | None]
+    ) -> Iterable[Parcel | BadTensor | None]:
         """A graph that does not fit beside a core's part of the shared memory is worked out a second time."""
         half = self._half(weights)
         size = half.graph_bytes([each.layout for each in passes])
@@ -165,15 +175,22 @@ class Engine:
         keeps = size + sum(kept for _, _, kept in self._graphs.values()) <= room_bytes
         predictions, activations = half.forward(passes, keeps)
         self._graphs[number] = half, activations, size * keeps
-        return predictions
+        return map(_packed, predictions, trays)
 
     def backward(
-        self, number: int, gradients: list[Floats | None], weights: list[float], new_sum: Block | None
-    ) -> list[bytes | BadTensor | None]:
+        self,
+        number: int,
+        gradients: list[Floats | None],
+        weights: list[float],
+        new_sum: Block | None,
+        trays: list[Tray | None],
+    ) -> Iterable[tuple[Parcel | BadTensor | None, bool]]:
+        """Each pass's reply, and whether its gradient was other than zero."""
         half, activations, _ = self._graphs.pop(number)
         if new_sum:
             half.begin_sum(self.memory[new_sum].ravel())
-        return half.backward(activations, gradients, weights)
+        replies = map(_packed, half.backward(activations, gradients, weights), trays)
+        return zip(replies, (each is not None and bool(each.any()) for each in gradients), strict=True)
 
     def write_sum(self, weights: Block) -> None:
         self._halves[weights][0].write_sum()

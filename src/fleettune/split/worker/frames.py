@@ -16,6 +16,23 @@ def framed(message: object) -> tuple[bytes, bytes]:
     return _LENGTH.pack(len(data)), data
 
 
+class Outbox:
+    """Sends the messages of one turn of the event loop as one list."""
+
+    def __init__(self, writer: asyncio.StreamWriter) -> None:
+        self.writer, self._messages = writer, list[object]()
+
+    def send(self, *message: object) -> None:
+        if not self._messages:
+            asyncio.get_running_loop().call_soon(self._flush)
+        self._messages.append(message)
+
+    def _flush(self) -> None:
+        messages, self._messages = self._messages, []
+        if not self.writer.is_closing():
+            self.writer.writelines(framed(messages))
+
+
 async def receive(reader: asyncio.StreamReader) -> Any:
     """Raises `EOFError` or `OSError` once the other end has gone."""
     return pickle.loads(await reader.readexactly(*_LENGTH.unpack(await reader.readexactly(_LENGTH.size))))

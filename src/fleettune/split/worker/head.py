@@ -6,9 +6,10 @@ import secrets
 import socket
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Iterator
+from collections.abc import Awaitable, Collection, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,14 +20,15 @@ from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
 from fleettune.model.codec import BadTensor
 from fleettune.model.marking import Mark, Question
-from fleettune.model.prediction import EncodedPrediction, Prediction
-from fleettune.model.server_half import Pass, longest_row
+from fleettune.model.prediction import Prediction
+from fleettune.model.server_half import longest_row
 from fleettune.split.worker.engine import Engine, Form, Weights
 from fleettune.split.worker.engines import EngineLost, Engines, all_of
-from fleettune.split.worker.frames import BUFFER_BYTES, framed, peer_of, receive
+from fleettune.split.worker.frames import BUFFER_BYTES, Outbox, peer_of, receive
 from fleettune.split.worker.memory import Block
 from fleettune.split.worker.replicas import Lacking, ReplicaHere
-from fleettune.split.worker.sums import OpenSum, Pace, PassKey, SumBlocks, new_number
+from fleettune.split.worker.sums import OpenSum, Pace, PassKey, Reply, SumBlocks, Trip, new_number, no_reply
+from fleettune.split.worker.trays import Parcel
 from fleettune.store.presence import LATE_AFTER_S
 from fleettune.wire.steps import LONGEST_UNSTORED_S, Collect, Order, Outcome, Step
 
@@ -118,20 +120,18 @@ class Head:
         except (Lacking, EngineLost):
             return Outcome()
 
-    async def forward(
-        self, into: SumKey, key: PassKey, work: Pass, expected: int, patience_s: float
-    ) -> EncodedPrediction | BadTensor | None:
-        return await own.forward(key, work, expected, patience_s) if (own := self._sum(into)) else None
+    def forward(
+        self, into: SumKey, key: PassKey, work: Parcel, positions: int, expected: int, patience_s: float
+    ) -> Reply:
+        return own.forward(Trip(key, work, positions), expected, patience_s) if (own := self._sum(into)) else no_reply()
 
     async def excuse(self, into: SumKey, step: int, legs: int, expected: int) -> None:
         """So many of a step's legs will send no pass, so the others need not wait for them."""
         if own := self._sum(into):
             own.count_off(step, legs, expected)
 
-    async def backward(
-        self, into: SumKey, key: PassKey, gradient: Floats | None, weight: float
-    ) -> bytes | BadTensor | None:
-        return await own.backward(key, gradient, weight) if (own := self._sum(into)) else None
+    def backward(self, into: SumKey, key: PassKey, gradient: Parcel | None, weight: float) -> Reply:
+        return own.backward(key, gradient, weight) if (own := self._sum(into)) else no_reply()
 
     async def needs(self, weights: str) -> bool:
         """Whether the caller is to `fix` that version. The first to ask gets a start, so that only one reads it."""
@@ -172,19 +172,25 @@ class Head:
     async def _hear(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """A call goes on if its caller dies, since another split server may repeat it."""
 
-        async def answer(number: int, method: Callable[..., Awaitable[Any]], given: tuple[Any, ...]) -> None:
+        async def answer(number: int, result: Awaitable[Any]) -> None:
             try:
-                reply: object = number, None, await method(self, *given)
+                outbox.send(number, None, await result)
             except (Lacking, EngineLost, BadTensor) as error:
-                reply = number, error, None
-            if not writer.is_closing():
-                writer.writelines(framed(reply))
+                outbox.send(number, error, None)
 
+        def pass_on(number: int, reply: Reply) -> None:
+            outbox.send(number, None, reply.result())
+
+        outbox = Outbox(writer)
         self._callers += 1
         with closing(writer), suppress(EOFError, OSError):
             peer_of(writer)
             while True:
-                self._tasks.create_task(answer(*await receive(reader)))
+                for number, method, given in await receive(reader):
+                    if isinstance(result := method(self, *given), asyncio.Future):  # a pass, which is spared a task
+                        result.add_done_callback(partial(pass_on, number))
+                    else:
+                        self._tasks.create_task(answer(number, result))
         self._callers -= 1
 
     def _sum(self, key: SumKey) -> OpenSum | None:

@@ -17,8 +17,9 @@ import psutil
 
 from fleettune.split.worker.engine import Setup
 from fleettune.split.worker.engines import EngineLost
-from fleettune.split.worker.frames import BUFFER_BYTES, framed, peer_of, receive
+from fleettune.split.worker.frames import BUFFER_BYTES, Outbox, peer_of, receive
 from fleettune.split.worker.head import Head, Status
+from fleettune.split.worker.trays import Trays
 from fleettune.store.context import Context, running
 from fleettune.threads import STUCK_S
 
@@ -30,25 +31,26 @@ LOOK_EVERY_S = 0.25
 
 class WorkerLink:
     def __init__(self, context: Context, setup: Setup) -> None:
-        self.status, self.cores = Status(), context.cores
+        self.status, self.cores, self.trays = Status(), context.cores, Trays()
         self._context, self._setup = context, msgspec.json.encode(setup).decode()
         facts = self._setup, context.machine, context.store.identity, Path(__file__).stat().st_mtime_ns
         self._address = "\0fleettune-" + hmac.digest(context.seal.key, repr(facts).encode(), "sha256").hex()
         """Of the code too, so that servers which restart on a new release get a new worker."""
-        self._writer: asyncio.StreamWriter | None = None
+        self._outbox: Outbox | None = None
         self._calls: dict[int, asyncio.Future[Any]] = {}
         self._started: psutil.Popen | None = None
         self._numbers = itertools.count()
 
     async def call(self, method: Callable[Concatenate[Head, P], Awaitable[T]], *given: P.args, **_: P.kwargs) -> T:
         """Raises `EngineLost` also if the whole worker is, or is still starting: no step may wait for that."""
-        if not self._writer or self._writer.is_closing() or not (self.status.boot or method is Head.status):
+        if not self._outbox or self._outbox.writer.is_closing() or not (self.status.boot or method is Head.status):
             raise EngineLost
         reply = self._calls[number := next(self._numbers)] = asyncio.Future[T]()
-        self._writer.writelines(framed((number, method, given)))
+        self._outbox.send(number, method, given)
         return await reply
 
     async def look(self) -> None:
+        self.trays.shrink()
         with suppress(EngineLost):
             self.status = await self.call(Head.status, self._context.name, self.cores)
 
@@ -59,7 +61,7 @@ class WorkerLink:
                 own.connect(self._address)  # uvloop cannot dial an abstract name
                 reader, writer = await asyncio.open_unix_connection(sock=own.dup(), limit=BUFFER_BYTES)
                 with closing(writer):
-                    pid, self._writer = peer_of(writer), writer
+                    pid, self._outbox = peer_of(writer), Outbox(writer)
                     async with running(self._watch(pid)):
                         await self._hear_replies(reader)
             self.status = self.status._replace(boot=0, engines=0)
@@ -71,9 +73,9 @@ class WorkerLink:
     async def _hear_replies(self, reader: asyncio.StreamReader) -> None:
         with suppress(EOFError, OSError):
             while True:
-                number, error, result = await receive(reader)
-                if not (reply := self._calls.pop(number)).done():
-                    reply.set_exception(error) if error else reply.set_result(result)
+                for number, error, result in await receive(reader):
+                    if not (reply := self._calls.pop(number)).done():
+                        reply.set_exception(error) if error else reply.set_result(result)
 
     async def _watch(self, pid: int) -> None:
         """Ends a worker that is paused, or has gone silent. It counts looks, so a pause of its own blames nobody."""

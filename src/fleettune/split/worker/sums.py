@@ -14,13 +14,13 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from fleettune.model.arrays import Floats
-from fleettune.model.codec import BadTensor
-from fleettune.model.prediction import EncodedPrediction
+from fleettune.model.batch import Layout
+from fleettune.model.codec import BadTensor, Codec
 from fleettune.model.server_half import Pass
 from fleettune.split.worker.engine import Engine, Weights
 from fleettune.split.worker.engines import EngineLost, Engines, Process
 from fleettune.split.worker.memory import Block
+from fleettune.split.worker.trays import OnArrival, Parcel, Tray, unpack
 
 LINGER_SHARE = 0.5
 """A pass waits for those still expected for this share of a forward product's time, since a product of its own would
@@ -31,7 +31,15 @@ SPARE_S = 1.0
 
 PassKey = tuple[int, int]
 """A leg, and the number of the `Step` that took its pass."""
+Reply = asyncio.Future[Parcel | BadTensor | None]
+_WITHDRAWN = Pass(Layout((1,), (1,)), b"", b"", Codec.EXACT, with_loss=False)
+"""Stands for a pass whose split server has given it up, or died. An engine refuses it."""
 _numbers = itertools.count(1)
+
+
+def no_reply() -> Reply:
+    (reply := Reply()).set_result(None)
+    return reply
 
 
 def new_number() -> int:
@@ -50,11 +58,16 @@ class Pace:
 @dataclass(eq=False)
 class Trip:
     key: PassKey
-    work: Pass
-    prediction: asyncio.Future[EncodedPrediction | BadTensor | None] = field(default_factory=asyncio.Future)
-    gradient: asyncio.Future[Floats | None] = field(default_factory=asyncio.Future)
+    work: Parcel
+    positions: int
+    prediction: Reply = field(default_factory=asyncio.Future)
+    gradient: asyncio.Future[Parcel | None] = field(default_factory=asyncio.Future)
     weight: float = 0.0
-    result: asyncio.Future[bytes | BadTensor | None] = field(default_factory=asyncio.Future)
+    result: Reply = field(default_factory=asyncio.Future)
+
+    @property
+    def tray(self) -> Tray | None:
+        return None if isinstance(self.work, bytes) else self.work
 
     def give_up(self) -> None:
         for future in self.prediction, self.gradient, self.result:
@@ -126,23 +139,21 @@ class OpenSum:
         """About how many this step has here, if any are under way."""
         return max(self._positions, self.pace.positions) if self._trips else 0
 
-    async def forward(
-        self, key: PassKey, work: Pass, expected: int, patience_s: float
-    ) -> EncodedPrediction | BadTensor | None:
-        """None if the pass must wait for another step."""
+    def forward(self, trip: Trip, expected: int, patience_s: float) -> Reply:
+        """The prediction, or None if the pass must wait for another step."""
         if self.sealed is not None:
-            return None
-        trip = self._trips[key] = Trip(key, work)
+            return no_reply()
+        self._trips[trip.key] = trip
         self._undealt.append(trip)
-        self._positions += work.layout.positions
-        self._undealt_positions += work.layout.positions
+        self._positions += trip.positions
+        self._undealt_positions += trip.positions
         self._patience_s, self.used_at = patience_s, time.monotonic()
-        self.count_off(key[1], 1, expected)
+        self.count_off(trip.key[1], 1, expected)
         if self._undealt_positions >= len(self.engines.ready) * self.engines.group_positions:
             self._deal()
         elif self._undealt and not self._timer:
             self._timer = asyncio.get_running_loop().call_later(LINGER_SHARE * self.pace.forward_s, self._linger)
-        return await asyncio.shield(trip.prediction)
+        return trip.prediction
 
     def count_off(self, step: int, legs: int, expected: int) -> None:
         """So many of the legs that a `Step` named have sent their passes, or will send none."""
@@ -151,13 +162,13 @@ class OpenSum:
             self.pace.positions = self._positions
             self._deal()
 
-    async def backward(self, key: PassKey, gradient: Floats | None, weight: float) -> bytes | BadTensor | None:
-        """None if the gradient is in no sum."""
+    def backward(self, key: PassKey, gradient: Parcel | None, weight: float) -> Reply:
+        """The gradient at the cut, or None if the pass is in no sum."""
         if (trip := self._trips.get(key)) is None or trip.gradient.done():
-            return None
+            return no_reply()
         trip.weight = weight
         trip.gradient.set_result(gradient)
-        return None if gradient is None else await asyncio.shield(trip.result)
+        return no_reply() if gradient is None else trip.result
 
     def seal(self, heard: Collection[PassKey]) -> list[EngineSum]:
         """Takes no more passes. Returns the sums that are whole, and have only passes that were heard of."""
@@ -212,16 +223,16 @@ class OpenSum:
         share = positions * max(engines / max(self.all_positions(), 1), idle / max(self.positions, 1))
         count = min(len(trips), max(round(share), math.ceil(positions / self.engines.group_positions)))
         sizes, groups = [0] * count, [list[Trip]() for _ in range(count)]
-        for trip in sorted(trips, key=lambda trip: -trip.work.layout.positions):
+        for trip in sorted(trips, key=lambda trip: -trip.positions):
             groups[least := sizes.index(min(sizes))].append(trip)
-            sizes[least] += trip.work.layout.positions
+            sizes[least] += trip.positions
         for group in groups:
             self.tasks.create_task(self._take_through(group))
 
     async def _take_through(self, group: list[Trip]) -> None:
-        number, passes = new_number(), [trip.work for trip in group]
+        number, passes = new_number(), [OnArrival(unpack, trip.work, _WITHDRAWN) for trip in group]
         with suppress(EngineLost):
-            given = number, self.weights, passes, self.engines.shared_bytes
+            given = number, self.weights, passes, self.engines.shared_bytes, [trip.tray for trip in group]
             process, replies = await self.engines.submit(None, self.lane, Engine.forward, *given)
             self.pace.forward_s += (process.took_s - self.pace.forward_s) / 8
             process.claims += 1
@@ -246,14 +257,15 @@ class OpenSum:
         """A pass of weight zero adds nothing, so the owner need not name it."""
         new = None if process in self._sums else self.blocks.take(process)
         own = self._sums[process] = EngineSum(new, is_on_gpu=self.engines.on_gpus) if new else self._sums[process]
-        gradients, weights = [trip.gradient.result() for trip in group], [trip.weight for trip in group]
+        gradients = [(parcel := trip.gradient.result()) and OnArrival(unpack, parcel) for trip in group]
+        given = number, gradients, [trip.weight for trip in group], new, [trip.tray for trip in group]
         own.unfinished += 1
-        own.jobs.append(self.engines.submit(process, 1 + self.lane, Engine.backward, number, gradients, weights, new))
+        own.jobs.append(self.engines.submit(process, 1 + self.lane, Engine.backward, *given))
         _, results = await own.jobs[-1]
         own.unfinished -= 1
-        for trip, gradient, result in zip(group, gradients, results, strict=True):
-            if isinstance(result, bytes) and trip.weight and gradient is not None:
+        for trip, (result, has_gradient) in zip(group, results, strict=True):
+            if result and not isinstance(result, BadTensor) and trip.weight:
                 own.passes.add(trip.key)
-                own.has_gradient = own.has_gradient or bool(gradient.any())
+                own.has_gradient |= has_gradient
             if not trip.result.done():
                 trip.result.set_result(result)

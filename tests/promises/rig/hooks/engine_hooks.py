@@ -57,8 +57,9 @@ class Witness:
         prepared, predicted_at, passes = self._graphs.pop(number)
         into = self._sums[prepared.block] = new_sum or self._sums[prepared.block]
         self._write(adding=into.offset, is_new=bool(new_sum))
-        results = job()
-        added = [each for each, w, got in zip(passes, weights, results, strict=True) if w and type(got) is bytes]
+        results = [*job()]
+        replies = [got and not isinstance(got, Exception) for got, _ in results]
+        added = [each for each, w, got in zip(passes, weights, replies, strict=True) if w and got]
         length = float(np.linalg.norm(engine.memory[into]))
         self._write(added=into.offset, passes=added, at=[predicted_at, _layers(engine, prepared)], length=length)
         return results
