@@ -85,6 +85,10 @@ TINY = {
     "speed.fleet_size": Tiny("--devices=4", "EXAMPLES = 12"),
     "speed.gpu": Tiny("{model} --device=cpu --step=4 --examples=2 --steps=1", "PEFT_BATCH = 4"),
     "speed.host": Tiny("{model} --devices=4 --device-processes=1 --clusters=1 --examples=1 --seconds=1"),
+    "speed.replayed_night": Tiny(
+        "{model} {out} --engines=cores --split=1 --tasks=1 --devices=4 --real=1 --processes=1 "
+        "--examples=32 --turnaround=0"
+    ),
     "speed.slowest": Tiny(
         "--devices=4",
         "EXAMPLES, WINDOW_S, workloads = 12, 20, lambda *given, whole=workloads: dict([[*whole(*given).items()][1]])",
@@ -114,6 +118,7 @@ ONLY_IMPORTED = {
     "speed.flower_baseline": "it needs an environment of its own",
     "speed.libraries": "it needs the libraries that were turned down",
     "speed.real_size": "it is about a model of 2.5 GB",
+    "speed.replaying": "replayed_night runs it",
     "store.power_cuts": "it mounts file systems, as root",
 }
 

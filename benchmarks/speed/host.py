@@ -78,6 +78,15 @@ class Trial(NamedTuple):
         return leg // self.clusters % self.front_ends
 
 
+def stand_in_environment(gpu_tflops: str) -> dict[str, str]:
+    paths = Path(__file__).with_name("standing_in"), Path(__file__).parents[2], os.environ.get("PYTHONPATH", ".")
+    return {"PYTHONPATH": os.pathsep.join(map(str, paths)), "STAND_IN_TFLOPS": gpu_tflops}
+
+
+def has_a_gpu(engine: psutil.Process) -> bool:
+    return "libtorch" in Path(f"/proc/{engine.pid}/maps").read_text()
+
+
 async def _no_blob(key: str) -> bytes:
     raise BlobMissing(key)
 
@@ -186,7 +195,7 @@ async def measure(trial: Trial, servers: list[Member], processes: list[psutil.Pr
             if (await asyncio.wait([clusters], timeout=0.1))[0]:
                 clusters.result()
     (head,) = (child for each in processes for child in each.children())
-    gpus = [each for each in head.children() if any("libtorch" in x.path for x in each.memory_maps())]
+    gpus = [*filter(has_a_gpu, head.children())]
     parts = {"front_ends": processes, "head": [head], "engines": gpus, "optimizer": {*head.children()} - {*gpus}}
     first, before_s = len(steps), {each: sum(each.cpu_times()[:2]) for part in parts.values() for each in part}
     with suppress(TimeoutError):
@@ -221,9 +230,7 @@ async def measure(trial: Trial, servers: list[Member], processes: list[psutil.Pr
 @click.option("--seconds", default=30.0)
 def main(folder: Path, gpu_tflops: str, real: bool, **options: Any) -> None:
     os.environ.update(MANY_ARENAS | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"} | os.environ)
-    if not real:
-        paths = Path(__file__).with_name("standing_in"), Path(__file__).parents[2], os.environ.get("PYTHONPATH", ".")
-        os.environ.update(PYTHONPATH=os.pathsep.join(map(str, paths)), STAND_IN_TFLOPS=gpu_tflops)
+    os.environ.update({} if real else stand_in_environment(gpu_tflops))
     spawn = multiprocessing.get_context("spawn")
     with tempfile.TemporaryDirectory() as scratch, free_ports() as port:
         trial = Trial(folder=write_model(folder), keys=Path(scratch) / "keys", port=port, **options)

@@ -1,0 +1,153 @@
+"""An audited night of replaying devices and a few real ones, on a whole deployment that the real commands run.
+
+    python -m benchmarks.speed.replayed_night MODEL OUT [--gpu-tflops N | --engines gpus | --engines cores]
+
+MODEL has a model, or gets Llama 3.2 1B's shape with 2.5 GB of random weights. OUT keeps the deployment, the histories
+and the recording. The rate is of acknowledged tokens, from the first ticket to the last acknowledgement.
+"""
+
+import json
+import os
+import pickle
+import random
+import subprocess
+import sys
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import click
+import psutil
+
+from benchmarks.speed.host import has_a_gpu, stand_in_environment
+from benchmarks.speed.llama_shape import WORDS, write_model
+from benchmarks.speed.replaying import ANSWER, record
+from fleettune.lab.emulator.sizing import free_ports
+from fleettune.model.base import BaseModel
+from tests.support.site import FLEETTUNE, Site, until
+
+DECLARING, REAL_EXAMPLES = 20, 32
+
+
+def pairs(task: int, count: int) -> list[tuple[str, str]]:
+    words = WORDS[100 * task : 100 * task + 100]
+    return [(" ".join(random.sample(words, ANSWER)), " ".join(random.sample(words, 4))) for _ in range(count)]
+
+
+def cpu_seconds(site: Site) -> dict[tuple[str, int], float]:
+    """By each living process's part and id."""
+    seconds = {}
+    for name, started in site.processes.items():
+        with suppress(psutil.Error):
+            for each in (root := psutil.Process(started.pid)), *root.children(recursive=True):
+                words = " ".join(each.cmdline()[1:])
+                if "split.worker" not in words:
+                    roles = (role for role in ("split", "aggregator", "coordinator", "store") if f"{role}-" in words)
+                    part = next(roles, name.partition("-")[0])
+                else:
+                    part = "head" if each.children() else "gpu_engines" if has_a_gpu(each) else "core_engines"
+                seconds[part, each.pid] = sum(each.cpu_times()[:2])
+    return seconds
+
+
+def start_devices(site: Site, tasks: int, real: int, devices: int, processes: int, **each_device: Any) -> None:
+    histories, deployment = site.folder / "devices", site.deployment
+    histories.mkdir()
+    for task in range(tasks):
+        site.write(f"tasks/{task}.jsonl", pairs(task, DECLARING))
+        site.run("task", f"task{task}", f"tasks/{task}.jsonl")
+    (site.folder / "recording").write_bytes(
+        pickle.dumps((*record(BaseModel(deployment.model_folder), deployment.recipe),))
+    )
+    options = [f"--token={site.run('enroll', 'replayer', '--depot', devices)}"]
+    options += [f"--task=task{task}" for task in range(tasks)] + [f"--{x}={y}" for x, y in each_device.items()]
+    for at in range(processes):
+        own, command = len(range(at, devices, processes)), [sys.executable, "-m", "benchmarks.speed.replaying"]
+        site.start(f"replayers-{at}", "recording", histories, f"--devices={own}", *options, command=command)
+    for at in range(real):
+        site.write(f"real-{at}/day.jsonl", pairs(at % tasks, REAL_EXAMPLES))
+        site.device(f"real-{at}", f"--task=task{at % tasks}", "--memory-mb=1024")
+        (histories / f"real-{at}").symlink_to(site.folder / f"real-{at}")
+    until(lambda: check_devices(site) or len([*histories.iterdir()]) == devices + real, 3600)
+
+
+def check_devices(site: Site) -> None:
+    for name in (name for name, process in site.processes.items() if process.poll()):
+        raise click.ClickException(f"{name} failed: {site.log(name)[-2000:]}")
+
+
+def run_round(site: Site, window_s: int) -> dict[str, Any]:
+    before, after = cpu_seconds(site), {}
+    waiting = site.start("open", "open", f"--window={window_s}s", "--wait", "--json")
+    while waiting.poll() is None:
+        with suppress(subprocess.TimeoutExpired):
+            waiting.wait(2)
+        check_devices(site)
+        after |= cpu_seconds(site)
+    paths = [*site.folder.glob("devices/replayer*/history.jsonl"), *site.folder.glob("real-*/.fleettune/history.jsonl")]
+    counts, spent, times = Counter[str](), Counter[str](), []
+    for path in paths:
+        for line in map(json.loads, path.read_text().splitlines()):
+            counts.update({line["event"]: 1, "late": line.get("late", 0)})
+            times += [line["t"]] if line["event"] in ("handed", "acked") and "to_use" not in line else []
+            if line["event"] == "sent":
+                sent = line
+            elif line["event"] == "acked":
+                counts.update(tokens=sent["tokens"], passes=sent["steps"], acked_real=path.parent.name == ".fleettune")
+    for (part, pid), seconds in after.items():
+        spent[part] += seconds - before.get((part, pid), 0.0)
+    return {
+        "round": json.loads(site.log("open").splitlines()[-1]),
+        "counts": counts,
+        "seconds": round(max(times) - min(times), 1),
+        "tokens_per_s": round(counts["tokens"] / (max(times) - min(times))),
+        "cpu_us_a_token": {part: round(1e6 * seconds / counts["tokens"], 2) for part, seconds in spent.items()},
+    }
+
+
+@click.command(help=__doc__, context_settings={"show_default": True})
+@click.argument("model", type=click.Path(path_type=Path, resolve_path=True))
+@click.argument("out", type=click.Path(path_type=Path, resolve_path=True))
+@click.option("--engines", type=click.Choice(["stand-ins", "gpus", "cores"]), default="stand-ins")
+@click.option("--split", default=4, help="How many of those.")
+@click.option("--gpu-tflops", default="500", help="The useful rate of each GPU that is stood in for.")
+@click.option("--tasks", default=3)
+@click.option("--devices", default=2000, help="Those that replay.")
+@click.option("--real", default=3, help="Real devices beside them.")
+@click.option("--processes", default=4, help="Of replaying devices.")
+@click.option("--examples", default=1000, help="Each replaying device's.")
+@click.option("--turnaround", default=2.0, help="Its seconds from a prediction to its gradient.")
+@click.option("--window", default=3600, help="The round's, in seconds.")
+@click.option("--set", "settings", multiple=True, metavar="KEY=VALUE")
+def main(
+    model: Path,
+    out: Path,
+    engines: str,
+    split: int,
+    gpu_tflops: str,
+    window: int,
+    settings: tuple[str, ...],
+    **fleet: Any,
+) -> None:
+    os.environ.update(PYTHONPATH=os.pathsep.join([str(Path(__file__).parents[2]), os.environ.get("PYTHONPATH", ".")]))
+    os.environ.update(stand_in_environment(gpu_tflops) if engines == "stand-ins" else {})
+    settings = "coordinator.idle_call_s=2", f"split.gpu={json.dumps(engines != 'cores')}", *settings
+    out.mkdir(parents=True)
+    site = Site(out)
+    with free_ports() as port:
+        site.run("init", "--port", port, "--model", write_model(model), *(f"--set={each}" for each in settings))
+        site.edit(f"\nsplit = {site.deployment.machines[0].split}\n", f"\nsplit = {split}\n")
+        try:
+            site.up()
+            start_devices(site, **fleet)
+            click.echo(json.dumps({"engines": engines, "split": split} | fleet | run_round(site, window)))
+            audit = subprocess.run([*FLEETTUNE, "audit", "--devices=devices", "--servers=servers"], cwd=out)
+        finally:
+            for process in site.processes.values():
+                process.kill()
+    sys.exit(audit.returncode)
+
+
+if __name__ == "__main__":
+    main()
