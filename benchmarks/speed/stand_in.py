@@ -10,6 +10,7 @@ With STAND_IN_OVERLAPS set, it stands for an engine that issues its next job whi
 import os
 import time
 from collections.abc import Callable, Iterator, Sequence
+from itertools import chain
 from typing import Any
 
 import numpy as np
@@ -77,10 +78,11 @@ class StandIn(GpuHalf):
         return Prediction(zeros_AD, zeros_AD, np.ones(len(zeros_AD), np.float32))
 
     def forward(self, passes: Sequence[Pass], keep_graph: bool) -> tuple[list[EncodedPrediction], object]:
-        codec, whole = passes[0].codec, Layout.joined([each.layout for each in passes])
+        whole = Layout.joined([each.layout for each in passes])
         columns = [decode(each.columns, (2, self.width), Codec.HALF) for each in passes if each.columns]
-        blocks = Blocks.join([each.hidden for each in passes], self.width, codec)
-        for uploaded in *blocks, *columns:
+        codecs = {each.codec for each in passes} & {Codec.INT8, Codec.INT4}
+        blocks = [Blocks.join([each.hidden for each in passes if each.codec == x], self.width, x) for x in codecs]
+        for uploaded in chain(*blocks, columns):
             uploaded.copy()
         when_done = self._gpu.busy_for(self._gpu_s(whole) / 2)
         _issue(0.5)
@@ -111,9 +113,9 @@ class StandIn(GpuHalf):
 
         @when_done
         def replies() -> list[bytes | None]:
-            blocks = self._download(whole.positions * any(each.with_loss for each in passes), passes[0].codec)
+            blocks = {x: self._download(whole.positions, x) for x in {each.codec for each in passes if each.with_loss}}
             return [
-                None if gradient is None else blocks.bytes_of(rows) if each.with_loss else b""
+                None if gradient is None else blocks[each.codec].bytes_of(rows) if each.with_loss else b""
                 for (each, rows, _), gradient in zip(with_rows(passes), gradients, strict=True)
             ]
 
