@@ -232,7 +232,7 @@ class OpenSum:
     async def _take_through(self, group: list[Trip]) -> None:
         number, passes = new_number(), [OnArrival(unpack, trip.work, _WITHDRAWN) for trip in group]
         with suppress(EngineLost):
-            given = number, self.weights, passes, self.engines.shared_bytes, [trip.tray for trip in group]
+            given: Any = number, self.weights, passes, self.engines.shared_bytes, [trip.tray for trip in group]
             process, replies = await self.engines.submit(None, self.lane, Engine.forward, *given)
             self.pace.forward_s += (process.took_s - self.pace.forward_s) / 8
             process.claims += 1
@@ -258,7 +258,7 @@ class OpenSum:
         new = None if process in self._sums else self.blocks.take(process)
         own = self._sums[process] = EngineSum(new, is_on_gpu=self.engines.on_gpus) if new else self._sums[process]
         gradients = [(parcel := trip.gradient.result()) and OnArrival(unpack, parcel) for trip in group]
-        given = number, gradients, [trip.weight for trip in group], new, [trip.tray for trip in group]
+        given: Any = number, gradients, [trip.weight for trip in group], new, [trip.tray for trip in group]
         own.unfinished += 1
         own.jobs.append(self.engines.submit(process, 1 + self.lane, Engine.backward, *given))
         _, results = await own.jobs[-1]
