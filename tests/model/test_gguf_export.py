@@ -1,13 +1,14 @@
 """llama.cpp computes from the GGUF files what transformers and PEFT do from the folders."""
 
 import json
+import re
 from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 from peft import PeftModel
-from tokenizers import Tokenizer, models, pre_tokenizers, processors, trainers
+from tokenizers import AddedToken, Tokenizer, models, pre_tokenizers, processors, trainers
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from fleettune.errors import UserError
@@ -16,6 +17,7 @@ from fleettune.model.base import SMALL_MODEL
 from fleettune.model.export import export_peft
 from fleettune.model.gguf_export import export_base, export_gguf
 from fleettune.model.tokenizer_settings import words_pattern
+from fleettune.model.tokens import Encoder
 from tests.support import llama_cpp
 from tests.support.models import GEMMA_2, LLAMA_3_ROPE, PHI_3_5, model_with_a_tokenizer, random_adapter
 
@@ -91,3 +93,46 @@ def test_a_tokenizer_that_llama_cpp_has_no_name_for_is_refused(tmp_path):
     with pytest.raises(UserError, match="unusual"):
         export_base(base, tmp_path / "base.gguf")
     assert not list(tmp_path.glob("base.gguf*"))
+
+
+_TURNS = "{% for m in messages %}<|{{ m.role }}|>\n{{ m.content }}</s>\n{% endfor %}"
+_TURNS += "{% if add_generation_prompt %}<|assistant|>\n{% endif %}"
+
+
+def chat_model(folder: Path, template: str, added: tuple[str, ...] = (), legacy: bool = False):
+    base, tokenizer = model_with_a_tokenizer(folder), tokenizer_of("LlamaTokenizer")
+    tokenizer.add_special_tokens([AddedToken(each, rstrip=True) for each in added])
+    tokenizer.save(str(folder / "tokenizer.json"))
+    settings = {"tokenizer_class": "LlamaTokenizerFast", "chat_template": template, "legacy": legacy}
+    (folder / "tokenizer_config.json").write_text(json.dumps(settings))
+    return base
+
+
+_PHI_3_TOKENS = "</s>", "<|user|>", "<|assistant|>", "<|endoftext|>"
+CHATS = {
+    "a start token, and no space after it": ("{{ bos_token }}" + _TURNS,),
+    "a space after each special token": ("{{ bos_token }}" + _TURNS, (), True),
+    "no start token": (_TURNS,),
+    "tokens that drop white space": (_TURNS, _PHI_3_TOKENS),
+    "tokens that swap white space for a space": (_TURNS, _PHI_3_TOKENS, True),
+}
+
+
+@pytest.mark.parametrize("bare_pairs", [False, True])
+@pytest.mark.parametrize("chat", CHATS)
+def test_llama_cpp_is_given_the_tokens_of_training_for_a_conversation_and_for_a_pair(tmp_path, chat, bare_pairs):
+    opening = export_base(chat_model(tmp_path, *CHATS[chat]), path := tmp_path / "base.gguf", bare_pairs)
+
+    def given(prompt: str, *options: str) -> list[int]:
+        small = "-n", 1, "-t", 1, "-c", 256, "--verbose-prompt", "--log-file", tmp_path / "log"
+        llama_cpp.run("llama-completion", "-m", path, "-p", prompt, *small, *options)
+        return [int(each) for each in re.findall(r"(\d+) -> '", (tmp_path / "log").read_text(errors="replace"))]
+
+    encoder = Encoder(tmp_path, bare_pairs=bare_pairs)
+    assert given(PROMPT, "--jinja", "--single-turn") == encoder.prompt(PROMPT)
+    assert given(f"{opening}{PROMPT}\n", "-no-cnv") == encoder.prompt(PROMPT, plain=True)
+
+
+def test_a_tokenizer_that_drops_white_space_which_llama_cpp_would_keep_is_refused(tmp_path):
+    with pytest.raises(UserError, match="drops spaces"):
+        export_base(chat_model(tmp_path, _TURNS, ("<|user|>",)), tmp_path / "base.gguf")

@@ -47,11 +47,11 @@ def export_gguf(folder: Path, config: ModelConfig, path: Path) -> None:
     _write(writer, config, tensors, made={}, path=path)
 
 
-def export_base(base: BaseModel, path: Path) -> None:
-    """The whole model, with its tokenizer and its chat template."""
+def export_base(base: BaseModel, path: Path, bare_pairs: bool = False) -> str:
+    """The whole model, with its tokenizer and its chat template. Returns what a plain prompt needs before it."""
     config, writer = base.config, _writer(base.config)
     settings = json.loads((base.folder / "config.json").read_bytes())
-    add_tokenizer(writer, base.folder, config)
+    opening = add_tokenizer(writer, base.folder, config, bare_pairs)
     writer.add_file_type(gguf.LlamaFileType.MOSTLY_F16)
     writer.add_block_count(config.layers)
     writer.add_context_length(settings.get("max_position_embeddings", 2048))
@@ -84,6 +84,7 @@ def export_base(base: BaseModel, path: Path) -> None:
     unused = ("inv_freq", "lm_head.weight") if config.tied_head else ("inv_freq",)
     tensors = {name: each for name, each in base.tensors.items() if not name.endswith(unused)}
     _write(writer, config, tensors, made=made, path=path)
+    return opening
 
 
 def _writer(config: ModelConfig) -> gguf.GGUFWriter:

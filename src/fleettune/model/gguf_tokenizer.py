@@ -40,8 +40,14 @@ def save_tokenizer(fields: dict[str, Any], folder: Path) -> None:
     (folder / "tokenizer_config.json").write_text(json.dumps(settings, indent=2))
 
 
-def add_tokenizer(writer: GGUFWriter, folder: Path, config: ModelConfig) -> None:
-    tokenizer, settings = open_tokenizer(folder)
+def add_tokenizer(writer: GGUFWriter, folder: Path, config: ModelConfig, bare_pairs: bool) -> str:
+    """Has llama.cpp cut a conversation as training does. Returns what a plain prompt then needs before it.
+
+    llama.cpp adds a start token to every prompt or to none. Likewise it adds a space both at the start and after each
+    added token, or nowhere. So it is told to add only what all shapes have, and the texts must spell the rest.
+    """
+    (tokenizer, settings), encoder = open_tokenizer(folder), Encoder(folder, bare_pairs=bare_pairs)
+    asked, space = encoder.chat.prompt([{"role": "user", "content": "a"}], {}) if encoder.chat else "", ""
     stored, added = json.loads(tokenizer.to_str()), tokenizer.get_added_tokens_decoder()
     tokens = [tokenizer.id_to_token(index) for index in range(config.vocab)]
     kinds = [TokenType.NORMAL if token else TokenType.UNUSED for token in tokens]
@@ -51,7 +57,10 @@ def add_tokenizer(writer: GGUFWriter, folder: Path, config: ModelConfig) -> None
         kinds = [TokenType.BYTE if is_byte[index] else kind for index, kind in enumerate(kinds)]
         writer.add_tokenizer_model("llama")
         writer.add_token_scores([-float(ranks.get(token or "", len(stored["model"]["merges"]))) for token in tokens])
-        writer.add_add_space_prefix(SPACE in tokenizer.encode("a", add_special_tokens=False).tokens[0])
+        between = next((each.content for each in added.values() if each.content in asked), " ")
+        spaces = "".join(tokenizer.encode(f"a{between}a", add_special_tokens=False).tokens).count(SPACE)
+        writer.add_add_space_prefix(spaces == 2)
+        space = " " * (spaces == 1 and between != " ")
     else:
         writer.add_tokenizer_model("gpt2")
         writer.add_tokenizer_pre(_way_of_cutting(tokenizer, folder))
@@ -61,16 +70,21 @@ def add_tokenizer(writer: GGUFWriter, folder: Path, config: ModelConfig) -> None
         kinds[index] = TokenType.CONTROL if added[index].special else TokenType.USER_DEFINED
     writer.add_token_list([token or f"[PAD{index}]" for index, token in enumerate(tokens)])
     writer.add_token_types(kinds)
-    encoder = Encoder(folder)
+    if any(each.rstrip and re.search(rf"{re.escape(each.content)}\s", asked) for each in added.values()):
+        if not {"<unk>", "<s>", "</s>", "<|endoftext|>"} <= set(tokens):
+            raise UserError(f"The tokenizer in {folder} drops spaces that llama.cpp would keep: use PEFT for it.")
+        writer.add_name("Phi-3")  # by which alone llama.cpp knows to drop the white space after a special token
     start_ids = encoder.pair_start_ids or [tokenizer.token_to_id(settings.get("bos_token", "")) or 0]
-    writer.add_add_bos_token(bool(encoder.pair_start_ids))
+    writer.add_add_bos_token(adds_start := encoder.prompt("a")[:1] == encoder.pair_start_ids)
     writer.add_bos_token_id(start_ids[0])
     named_end = tokenizer.token_to_id(settings.get("eos_token", ""))  # which a template writes
     writer.add_eos_token_id(config.eos_id if named_end is None else named_end)
     writer.add_eot_token_id(max(encoder.end_ids()))
     writer.add_eom_token_id(min(encoder.end_ids()))
     if encoder.chat:
-        writer.add_chat_template(settings["chat_template"])
+        is_spaced = bool(space) and encoder.prompt("a")[0] not in added
+        writer.add_chat_template("{{ ' ' }}" * is_spaced + settings["chat_template"])
+    return encoder.decode([] if adds_start else encoder.pair_start_ids, special=True) + space
 
 
 def _way_of_cutting(tokenizer: Tokenizer, folder: Path) -> str:

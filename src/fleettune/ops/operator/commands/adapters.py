@@ -175,18 +175,22 @@ def export(
 @deployment_option
 def export_base(file: Path, deployment_file: Path) -> None:
     """Write the deployment's base model as a new GGUF FILE in 16 bits, for llama.cpp's --model."""
+    import asyncio
+
     from fleettune.model import gguf_export
-    from fleettune.model.base import BaseModel, check_whole
-    from fleettune.ops.launch.deployment import Deployment
+    from fleettune.ops.operator import session, versions
+
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str:
+        base = versions.base_of(deployment, ledger.state)
+        try:
+            return await asyncio.to_thread(gguf_export.export_base, base, file, ledger.state.bare_pairs)
+        except OSError as error:
+            raise UserError(f"Cannot write {file} ({error.strerror or error}): make room, or name another.") from None
 
     if file.exists():
         raise UserError(f"{file} is in the way: remove it, or name a new file.")
-    check_whole(folder := Deployment.load(deployment_file).model_folder)
-    try:
-        gguf_export.export_base(BaseModel(folder), file)
-    except OSError as error:
-        raise UserError(f"Cannot write {file} ({error.strerror or error}): make room, or name another.") from None
-    click.echo(f"The base model is in {file}.")
+    plain = json.dumps(session.on_ledger(deployment_file, work) + "PROMPT\n")
+    click.echo(f"The base model is in {file}. Ask conversations with --jinja, and plain prompts as {plain}.")
 
 
 @click.command()
