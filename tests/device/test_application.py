@@ -1,5 +1,6 @@
 """What the application on a device gets of each release: a GGUF file, and word of it."""
 
+import asyncio
 import shutil
 import subprocess
 from unittest.mock import Mock
@@ -13,6 +14,7 @@ from fleettune.device import adapter_folder
 from fleettune.device.adapter import Released, fetch_adapter
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.announcing import Announcer
+from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from tests.support.downloads import Coordinator, in_use, subscribed
 from tests.support.site import until
@@ -102,7 +104,14 @@ def test_a_hook_that_hangs_is_killed_with_its_children(tmp_path, monkeypatch):
         return wait(shell, timeout and 0.01)
 
     monkeypatch.setattr(subprocess.Popen, "wait", run_out)
+    monkeypatch.setattr(hooks, "LONGEST_S", 0)
     with pytest.raises(subprocess.TimeoutExpired):
         hooks.run_hook(f"sleep 999 & echo $! > {tmp_path}/child; wait")
     child = {"pid": int((tmp_path / "child").read_text()), "status": psutil.STATUS_SLEEPING}
     until(lambda: child not in [each.info for each in psutil.process_iter(["pid", "status"])])
+
+
+@pytest.mark.parametrize("on_release", [asyncio.sleep, "systemctl restart my-llama"])
+def test_a_callback_that_would_never_run_is_refused(tmp_path, on_release):
+    with pytest.raises(UserError, match="a function that is not async"):
+        Trainer(tmp_path, on_release=on_release)

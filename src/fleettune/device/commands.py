@@ -175,6 +175,12 @@ def device(
     if not (state := state or next((each / ".fleettune" for each in (data, inbox) if each), None)):
         raise UserError("Say where the examples are: --state for a queue, --inbox or --data.")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%F %T")
+    is_stopping = False
+
+    def tell(released: "Released") -> None:
+        facts = {"adapter": released.folder, "task": released.cluster, "version": released.version}
+        run_hook(str(on_release), lambda: is_stopping, **facts)
+
     start = partial(
         Trainer,
         state,
@@ -189,7 +195,7 @@ def device(
         fields=fields,
         queue_mb=queue_mb,
         gguf=gguf,
-        on_release=partial(_run_on_release, on_release) if on_release else None,
+        on_release=tell if on_release else None,
     )
     trainer, said = None, ""
     while trainer is None:
@@ -202,10 +208,12 @@ def device(
     with trainer:
 
         def stop(*_: object) -> None:
+            nonlocal is_stopping
             signal.signal(signal.SIGTERM, signal.SIG_IGN)  # `timeout` sends its one signal twice
             signal.signal(signal.SIGALRM, lambda *_: signal.signal(signal.SIGTERM, signal.SIG_DFL))
             signal.alarm(1)
             atexit.register(signal.alarm, 0)
+            is_stopping = True
             trainer.stop()
 
         signal.signal(signal.SIGTERM, stop)
@@ -213,10 +221,6 @@ def device(
             trainer.retrain_unsure()
         named = (each.partition("=") for each in tasks)
         trainer.train_nightly(data, nights, {pattern or "*": name for name, _, pattern in named}, inbox)
-
-
-def _run_on_release(command: str, released: "Released") -> None:
-    run_hook(command, adapter=released.folder, task=released.cluster, version=released.version)
 
 
 def _reason_in(path: Path) -> str | bool:

@@ -8,6 +8,7 @@ import errno
 import logging
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from inspect import iscoroutinefunction
 from pathlib import Path
 from threading import Lock
 from typing import Any, Self, get_args
@@ -76,6 +77,8 @@ class Trainer:
         With `gguf`, each adapter also has an adapter.gguf, for llama.cpp. `on_release` is called in the training thread
         with a `Released`, once other weights are in place. If it raises, it is called again in the next round.
         """
+        if on_release and (not callable(on_release) or iscoroutinefunction(on_release)):
+            raise UserError("on_release is called in the training thread: give a function that is not async.")
         if files not in get_args(Files):
             raise UserError(f"There is no way with files named {files!r}: choose from {', '.join(get_args(Files))}.")
         self._files, self._fields = files, fields if isinstance(fields, Fields) else Fields(fields)
