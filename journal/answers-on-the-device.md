@@ -54,3 +54,12 @@ Phi-3's fused matrices are read as row ranges, so no kernel, blob or optimizer k
 Gemma 2 caps its logits, which breaks the rule that the gradient is the mean row less the label's: each row counts times the cap's slope. The server folds that into the mean. The device needs its label's
 logit, and so the hidden state, which used to come in four bits, or not at all on the light plan. An error in the slope does not shrink as the model becomes sure, so both now come in 16 bits.
 Twelve might do, and were not tried. The default attention of transformers ignores the other cap, so the reference is its `eager` one. Neither family has been run with its published weights.
+
+## From a wheel, by the manual alone
+
+Three devices with no server extra trained SmolLM2-135M-Instruct, given by name, on 900 banking77 queries of ten labels. The night took 57 s on four cores, with one device behind a proxy.
+`evaluate` gave 92 of 100 test queries right, and `llama-server` on a Q8_0 base 26 of the first 30. Under a cap of 5 MiB, a proxy counted 4.6 and 4.3 MiB in two nights.
+The trial found bugs [440](bugs/440-llama-cpp-cut-conversations-otherwise.md), [441](bugs/441-plan-added-devices-that-nobody-had.md) and [442](bugs/442-a-release-hook-never-ran-or-held-up-a-stop.md), and that a missing `./models/mine` was looked up on the Hub.
+
+**Not mended.** A second night, at rank 48, got 97 right and was not released: on the 24 examples that the devices had held back, its loss was 0.008 against 0.000.
+So few examples cannot rank two good versions, and a pilot needs an evaluation set.

@@ -336,3 +336,6 @@ The rest were found while those were mended, or were known limits. What is open 
 | 481 | [A GPU's engine had 15 s to begin, and calls waited for it](481-a-gpu-that-was-beginning.md) | mended |
 | 473 | [Each new replica put off the merge of acknowledged updates](473-each-new-replica-put-off-the-merge.md) | mended |
 | 520 | [A late job could write into another step's sum](520-a-late-job-could-write-into-another-steps-sum.md) | mended |
+| 440 | [llama.cpp cut a conversation into other tokens than were trained](440-llama-cpp-cut-conversations-otherwise.md) | mended |
+| 441 | [`plan` said that three scanners could afford privacy](441-plan-added-devices-that-nobody-had.md) | mended |
+| 442 | [A release hook was never run, or held up a stop](442-a-release-hook-never-ran-or-held-up-a-stop.md) | mended |

@@ -11,7 +11,7 @@ from typing import Any
 import click
 
 from fleettune.errors import UserError
-from fleettune.ops.operator.options import PATH, deployment_option
+from fleettune.ops.operator.options import PATH, deployment_option, model_path
 
 
 @click.command()
@@ -110,7 +110,7 @@ def score(
 
 @click.command()
 @click.argument("workload", type=click.Path(path_type=Path))
-@click.option("--model", type=click.Path(path_type=Path), help="A name or a folder.  [default: the small model]")
+@click.option("--model", type=model_path, help="A name or a folder.  [default: the small model]")
 @click.option("--token-limit", type=click.IntRange(min=2), default=192, show_default=True)
 @click.option("--rank", type=click.IntRange(min=1), default=32, show_default=True)
 @click.option("--task", "tasks", multiple=True, help="[default: each in turn]")

@@ -60,6 +60,8 @@ def as_folder(path: Path, cache: Path) -> Path:
     """A folder is returned as it is. A file is converted to 16-bit weights once, into a folder under `cache`."""
     if path.is_dir():
         return path
+    if not path.exists():
+        raise UserError(f"There is no {path}: give a folder, a .gguf file, or OWNER/NAME on the Hugging Face Hub.")
     try:
         with path.open("rb") as file:
             folder = cache / f"{path.stem}-{hashlib.file_digest(file, 'sha256').hexdigest()[:16]}-{_FORMAT}"

@@ -1,5 +1,6 @@
 """Models by their names on the Hugging Face Hub: OWNER/NAME, or OWNER/NAME@REVISION. They are kept in its own cache."""
 
+import logging
 import re
 from pathlib import Path
 from typing import Any
@@ -17,7 +18,7 @@ _WEIGHTS = ["model.safetensors", "model.safetensors.index.json", "model*-of-*.sa
 _LONGEST_TIMEOUT_S = 600
 
 
-def is_name(model: Path, folder: Path = Path()) -> bool:
+def is_name(model: Path | str, folder: Path = Path()) -> bool:
     """Whether this names a model on the Hub. As in transformers, a path that exists, from `folder`, comes first."""
     return bool(_NAME.fullmatch(str(model))) and not (folder / model).exists()
 
@@ -51,13 +52,15 @@ def _snapshot(repository: str, revision: str | None, files: list[str]) -> Path:
             """Shows only on a terminal, and only once there is something to wait for."""
             super().__init__(*arguments, **options | {"delay": 1, "disable": None})
 
+    for library in "httpx", "httpx2":
+        logging.getLogger(library).setLevel(logging.WARNING)  # or each request is in the servers' logs
     # The client prefers this variable to its `etag_timeout` argument, and from release 1 overflows on a huge one.
     constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, _LONGEST_TIMEOUT_S)
     try:
         return Path(snapshot_download(repository, revision=revision, allow_patterns=files, tqdm_class=Bar))
     except Exception as error:  # each release of the client passes on the errors of another HTTP library
-        why = " ".join(str(error).split("\n\n")[0].split())
+        why, at = str(error).strip().partition("\n")[0], f" at the revision {revision}" * bool(revision)
         raise UserError(
-            f"There is no folder {repository}, and the Hugging Face Hub gave no model of that name ({why}): check the "
-            "name and the network, and set HF_TOKEN for a gated or private model."
+            f"There is no folder {repository}, and the Hugging Face Hub gave no model of that name{at}. Check the "
+            f"spelling and the network, and set HF_TOKEN for a gated or private model. Its client said: {why}"
         ) from None

@@ -104,3 +104,8 @@ def test_a_plan_with_epsilon_says_whether_the_fleet_can_afford_it():
     assert plan(*pilot)["privacy"] == {"examples_a_task": 30_000, "examples_needed": 1_000_000}
     assert "too few" in CliRunner().invoke(main, ["plan", *map(str, pilot)]).output
     assert "are enough" in CliRunner().invoke(main, ["plan", "--epsilon", "4"]).output
+
+
+def test_a_fleet_has_only_the_kinds_of_device_that_were_counted():
+    assert plan("--tablets", 3, "--examples", 300)["tokens"] == pytest.approx(3 * 300 * 80)
+    assert "too few" in said("--scanners", 3, "--examples", 300, "--epsilon", 4)

@@ -35,6 +35,15 @@ def test_an_unknown_name_is_refused_in_one_line_and_nothing_is_written(site):
     assert {path.name for path in site.folder.iterdir()} == {"cache", "data"}
 
 
+def test_an_unknown_revision_is_named(site):
+    assert "at the revision v9" in site.run("init", "--model=acme/small@v9", code=1)
+
+
+@pytest.mark.parametrize("command", ["init --model=", "init --set=model=", "check data --model=", "plan --model="])
+def test_a_missing_folder_that_begins_with_a_dot_is_not_fetched_from_the_hub(site, command):
+    assert str(site.folder / "acme/small") in site.run(*f"{command}./acme/small".split(), code=1)
+
+
 def test_a_path_is_not_taken_for_a_name(tmp_path):
     (tmp_path / "models" / "mine").mkdir(parents=True)
     paths = ["models/mine", "models/lost.gguf", "../other", "/srv/model", "mine", "a/b/c", "~/model"]

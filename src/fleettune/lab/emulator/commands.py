@@ -9,6 +9,7 @@ import click
 
 from fleettune.errors import UserError
 from fleettune.ops.launch.children import ONE_THREAD
+from fleettune.ops.operator.options import model_path
 from fleettune.ops.status.words import count, percent
 
 _PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
@@ -17,7 +18,7 @@ _PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
 @click.command()
 @click.argument("workload", type=_PATH)
 @click.option("--out", type=_PATH, required=True, metavar="RUN", help="A new folder for all that the run leaves.")
-@click.option("--model", type=_PATH, help="A Hugging Face name or folder, or a GGUF file.  [default: the small model]")
+@click.option("--model", type=model_path, help="A Hub name, a folder or a GGUF file.  [default: the small model]")
 @click.option("--split-servers", "split", type=click.IntRange(1, 128), help="Cores or GPUs.  [default: nearly all]")
 @click.option("--aggregators", "aggregator", type=click.IntRange(1, 20), help="[default: 2]")
 @click.option("--coordinators", "coordinator", type=click.IntRange(1, 10), help="[default: 2]")

@@ -9,9 +9,10 @@ import click
 
 from fleettune.errors import UserError
 from fleettune.ops.launch.children import ONE_THREAD
+from fleettune.ops.operator.options import model_path
 
 _PATH, _COUNT = click.Path(path_type=Path), click.IntRange(min=1)
-_model = click.option("--model", type=_PATH, help="A Hugging Face name or folder.  [default: the small model]")
+_model = click.option("--model", type=model_path, help="A Hugging Face name or folder.  [default: the small model]")
 _examples = click.option("--examples", type=_COUNT, default=128, help="How many of DATA's are used.")
 _json = click.option("--json", "as_json", is_flag=True, help="Print the figures for a script.")
 

@@ -11,6 +11,7 @@ from click.core import ParameterSource
 
 from fleettune.errors import UserError
 from fleettune.ops.capacity.device_kinds import LINKS, MEMORY_MB, SLOWDOWN
+from fleettune.ops.operator.options import model_path
 from fleettune.ops.status.words import duration, percent
 
 if TYPE_CHECKING:
@@ -19,6 +20,7 @@ if TYPE_CHECKING:
 _COUNT, _SOME, _POSITIVE = click.IntRange(min=0), click.IntRange(min=1), click.FloatRange(min=0, min_open=True)
 _LINK: dict[str, Any] = {"type": (_POSITIVE, _POSITIVE), "metavar": "RTT_MS MBIT_S"}
 _MBIT = 125_000
+_KINDS = "scanners", "tablets", "boxes"
 _NEVER_ASSUMED = "servers", "gpu", "model", "like", "epsilon", "json"
 
 
@@ -50,7 +52,10 @@ _NEVER_ASSUMED = "servers", "gpu", "model", "like", "epsilon", "json"
 @click.option("--epsilon", type=click.FloatRange(0.01, 100), help="Plan for this privacy.epsilon.")
 @click.option("--json", is_flag=True)
 def plan(**given: Any) -> None:
-    """Project the least that a night can take, and name the limit that binds."""
+    """Project the least that a night can take, and name the limit that binds.
+
+    If you count one kind of device, the fleet has none of the kinds that you leave out.
+    """
     import msgspec
 
     from fleettune.model.base import SMALL_MODEL
@@ -62,13 +67,16 @@ def plan(**given: Any) -> None:
     from fleettune.ops.capacity.limits import Site, Work, project
     from fleettune.ops.status.privacy import examples_needed, outlook
 
-    model = folder_of(Path(given["model"] or SMALL_MODEL), weights=False)
+    model = folder_of(model_path(given["model"] or SMALL_MODEL), weights=False)
     config = hardware.LLAMA_1B if given["model"] == "1b" else ModelConfig.load(model)
     prompt, completion = given["tokens"]
     if given["instruction"] >= prompt:
         raise UserError("--instruction is a part of the prompt: make it shorter than the first of --tokens.")
     if given["cut"] >= config.layers:
         raise UserError(f"The model has {config.layers} layers: give a --cut below that.")
+    source = click.get_current_context().get_parameter_source
+    if len(uncounted := [kind for kind in _KINDS if source(kind) is ParameterSource.DEFAULT]) < len(_KINDS):
+        given |= dict.fromkeys(uncounted, 0)
     if not (fleet := [group for group in _fleet(given) if group.number]):
         raise UserError("The fleet has no devices: give --scanners, --tablets or --boxes.")
     work = Work(config, given["cut"], given["tasks"], given["examples"], prompt, completion, given["instruction"])
@@ -83,7 +91,6 @@ def plan(**given: Any) -> None:
     links = given["server_mbit_s"] * _MBIT, given["uplink_mbit_s"] * _MBIT, given["store_mb_s"] * 1e6
     night = project(fleet, work, Site(given["window"], given["servers"], given["server_gflops"] * 1e9, *links))
 
-    source = click.get_current_context().get_parameter_source
     assumed = {
         "--" + name.replace("_", "-"): value
         for name, value in sorted(given.items())

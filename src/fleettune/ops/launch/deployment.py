@@ -259,7 +259,7 @@ class Deployment(_Section):
         """`source` names the settings in an error, and their paths are relative to `folder`."""
         deployment = validated(cls, with_current_keys(settings), source)
         paths = {name: (folder / path.expanduser()).resolve() for name, path in deployment if isinstance(path, Path)}
-        paths |= {"model": deployment.model} if hub.is_name(deployment.model, folder) else {}
+        paths |= {"model": deployment.model} if hub.is_name(settings.get("model", ""), folder) else {}
         limit = {} if "token_limit" in settings else {"token_limit": default_limit(paths["model"])}
         return deployment.model_copy(update=paths | limit)
 

@@ -23,6 +23,11 @@ machine_option = click.option("--machine", help="This machine's host in the depl
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for a script.")
 
 
+def model_path(text: str | Path) -> Path:
+    """As the type of --model. A `Path` drops the dot of ./models/mine, which would leave a name on the Hub."""
+    return Path(text).absolute() if str(text).startswith("./") else Path(text)
+
+
 def duration(text: str) -> float:
     """Seconds. As an option's type, click turns the `ValueError` into a usage error."""
     number, unit = text[:-1], text[-1:]

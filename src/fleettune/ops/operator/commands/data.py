@@ -12,6 +12,7 @@ import click
 from fleettune.device.commands import finder_option, replace_option
 from fleettune.device.field_option import field_option
 from fleettune.model.fields import Fields
+from fleettune.ops.operator.options import model_path
 
 
 @click.command()
@@ -25,7 +26,7 @@ from fleettune.model.fields import Fields
 )
 @click.option(
     "--model",
-    type=click.Path(path_type=Path),
+    type=model_path,
     help="A Hugging Face name or folder, or a .gguf file.  "
     "[default: the deployment's; or a device's, in PATH/.fleettune; or the small model]",
 )

@@ -9,7 +9,7 @@ from typing import BinaryIO
 import click
 
 from fleettune.errors import UserError
-from fleettune.ops.operator.options import DEPLOYMENT_FILE, PATH, deployment_option, machine_option
+from fleettune.ops.operator.options import DEPLOYMENT_FILE, PATH, deployment_option, machine_option, model_path
 
 _ROLES = ("store", "coordinator", "aggregator", "split")
 
@@ -24,7 +24,7 @@ _ROLES = ("store", "coordinator", "aggregator", "split")
 )
 @click.option("--cores", type=click.IntRange(min=1), help="Of each server machine.  [default: known only for this one]")
 @click.option("--port", default=7400, show_default=True, help="The first of the 600 that a machine may use.")
-@click.option("--model", type=PATH, help="A Hugging Face name or folder, or a GGUF file.  [default: the small model]")
+@click.option("--model", type=model_path, help="A Hub name, a folder or a GGUF file.  [default: the small model]")
 @click.option("--proxy", metavar="NAME:PORT", help="The one address that devices dial, as in fleet.example.com:443.")
 @click.option("--set", "assignments", multiple=True, metavar="SECTION.KEY=VALUE", help="Any deployment file setting.")
 def init(
