@@ -57,7 +57,10 @@ def in_file(weight: Weight, form: str, pack: Pack) -> Packed:
         digest.update(piece.data)
     try:
         path = folder() / f"{digest.hexdigest()[:32]}.{form}"
-        return _read(path) or _write(path, pack)
+        words = (_read(path) or _write(path, pack)).words
+        memory = np.empty(words.size + 16, np.float32)
+        (copy := np.ndarray(words.shape, np.float32, memory, -memory.ctypes.data % 64))[:] = words
+        return Packed(copy)
     except (OSError, RuntimeError) as error:  # the second, if there is no home folder
         log.warning("Keeping a packed matrix in this process's own memory (%s). Set XDG_CACHE_HOME to share it.", error)
         return in_memory(pack)
