@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 Pack = Callable[[], Iterator[Floats]]
 """Gives the rows, a few at a time."""
 
-_FORMATS = {"avx2": 2}
+_FORMATS = {"avx2": 18}
 """By the build, whose name begins each form. The others' is 1."""
 _TRAILER = struct.Struct("<II")  # the length of a row, and the checksum of all before this
 
