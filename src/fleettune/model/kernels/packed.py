@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 Pack = Callable[[], Iterator[Floats]]
 """Gives the rows, a few at a time."""
 
-_FORMATS = {"avx2": 18}
+_FORMATS = {"avx2": 2}
 """By the build, whose name begins each form. The others' is 1."""
 _TRAILER = struct.Struct("<II")  # the length of a row, and the checksum of all before this
 
@@ -57,10 +57,7 @@ def in_file(weight: Weight, form: str, pack: Pack) -> Packed:
         digest.update(piece.data)
     try:
         path = folder() / f"{digest.hexdigest()[:32]}.{form}"
-        words = (_read(path) or _write(path, pack)).words
-        memory = np.empty(words.size + 16, np.float32)
-        (copy := np.ndarray(words.shape, np.float32, memory, -memory.ctypes.data % 64))[:] = words
-        return Packed(copy)
+        return _read(path) or _write(path, pack)
     except (OSError, RuntimeError) as error:  # the second, if there is no home folder
         log.warning("Keeping a packed matrix in this process's own memory (%s). Set XDG_CACHE_HOME to share it.", error)
         return in_memory(pack)

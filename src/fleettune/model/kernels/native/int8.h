@@ -22,7 +22,7 @@
 /* Widening such sums takes a second multiplication, so AVX2 does it once for a chain: the same half of the same lane in
    up to CHAIN vectors of words. A row's scale keeps the length of each chain's levels under twice the top level, plus
    two. So two chains' dot product is under 128 * 256, whatever the values are. In short rows it would not pay. */
-#define CHAIN 18
+#define CHAIN 12
 #define IS_CHAINED(values) (LANES == 8 && (values) >= 512)
 #ifdef __ARM_FEATURE_DOTPROD
 #include <arm_neon.h>

@@ -115,7 +115,6 @@ static void use_rows(Matrix weights, Matrix panels, Matrix before, Index i, Use 
                 UNROLLED(v, WIDTH) u.squares[v] += own[v] * own[v];
                 continue;
             }
-            UNROLLED(v, WIDTH) __builtin_prefetch(vectors(u.out, i + r + 4) + j + v, 1, 2);
             if (u.start.values)
                 UNROLLED(v, WIDTH) from[v] = vectors(u.start, i + r)[j + v];
             UNROLLED(v, WIDTH) vectors(u.out, i + r)[j + v] = from[v] + u.scale * own[v];
@@ -195,7 +194,6 @@ KERNEL(gate_gradient, "rrnnww") {
     REQUIRE(alike(saved, gradient) && is_operand(outs[0], saved.rows, saved.columns) && alike(outs[0], outs[1]));
     SCRATCH(slopes, 2, saved.columns);
     for (Index i = 0; i < saved.rows; i++) {
-        fetch(row(saved, i + 1), saved.columns);
         EACH(j, saved.columns) {
             const uint32_t pair = bits_of(row(saved, i)[j]);
             const float x = float_of(pair & 0xFFFF0000), up = float_of(pair << 16);
