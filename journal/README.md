@@ -59,6 +59,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 ## Speed and scale
 
 - [An engine with few rows a step](small-passes.md): weights prepared once, and no gradient formed apart.
+- [One engine against its roofline](engine-roofline.md): AVX2 in chains of 16 bits, an even optimizer, and what is left.
 - [Admission](admission.md): servers say how much they want, and nothing is forecast.
 - [The first night](first-night.md): the figures that later versions are measured against.
 - [Flower](flower-baseline.md): the peer at its best.
