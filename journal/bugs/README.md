@@ -339,3 +339,5 @@ The rest were found while those were mended, or were known limits. What is open 
 | 440 | [llama.cpp cut a conversation into other tokens than were trained](440-llama-cpp-cut-conversations-otherwise.md) | mended |
 | 441 | [`plan` said that three scanners could afford privacy](441-plan-added-devices-that-nobody-had.md) | mended |
 | 442 | [A release hook was never run, or held up a stop](442-a-release-hook-never-ran-or-held-up-a-stop.md) | mended |
+| 470 | [A split server took itself for its paused worker](470-a-split-server-took-itself-for-its-worker.md) | mended |
+| 472 | [A device was sent to an unreachable machine's split servers in turn](472-a-device-tried-a-hidden-machines-servers-in-turn.md) | mended |
