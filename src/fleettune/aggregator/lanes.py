@@ -8,7 +8,7 @@ is the one place that decides who is slow.
 import math
 from collections.abc import Collection
 
-from fleettune.wire.steps import FEW_ONE_IN
+from fleettune.wire.steps import FEW_ONE_IN, LAST_LANE
 
 LEAST_TURNAROUND_S = 0.1
 """Devices that are all quicker than this are not told apart."""
@@ -22,7 +22,6 @@ MOST_STRIKES = 5
 """Among devices that are alike, one is often well behind the rest for a pass or three."""
 LANE_TIMES = 8
 """How much longer each lane waits than the one before."""
-LAST_LANE = 3
 MOST_AGE = 2048
 """The most changes that the cluster's replica may have had between a slow replica's beginning and its merge."""
 SLACK = 1.25

@@ -23,7 +23,7 @@ import numpy as np
 from fleettune.aggregator import lanes, quorum
 from fleettune.aggregator.holders import Collected, Holders, ReplicaLost, Start, Workers
 from fleettune.ledger.allowance import LEAST_WEIGHT, overdraws
-from fleettune.ledger.records import Assignment, Lead, LegSteps, ReplicaUpdate, SlowStep
+from fleettune.ledger.records import Assignment, Lead, LegSteps, Plan, ReplicaUpdate, SlowStep
 from fleettune.ledger.state import Leg, State
 from fleettune.model.codec import Codec
 from fleettune.model.recipe import MIXED_DEVICES
@@ -118,7 +118,7 @@ class Stepper:
         """Whether a holder has failed, so that the cluster must begin again from its last version."""
         lineage = state.clusters[cluster].head.lineage
         self.holders = Holders(start, workers, cluster=cluster, number=number, lineage=lineage)
-        self._lanes = [Lane(number) for number in range(lanes.LAST_LANE + 1)]
+        self._lanes = [Lane(number) for number in range(steps.LAST_LANE + 1)]
         self._latest_leg = state.round.opened_in
         self._open = asyncio.Lock()
         """Held while lane 0 has a step open, and by a slow lane that moves the weights."""
@@ -136,6 +136,7 @@ class Stepper:
         self._had_gradient = False
         self._pulls: dict[str, float] = {}
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
+        self._plans: dict[str, Plan] = {}
         self._turnarounds_s: dict[str, float] = {}
         self._usual_s, self._overheads_s = lanes.LEAST_TURNAROUND_S, deque([0.0], maxlen=9)
         self._straggling_s, self._strikes, self._judge_at = math.inf, Counter[str](), 0.0
@@ -389,9 +390,16 @@ class Stepper:
         new = [*itertools.takewhile(lambda number: number > self._latest_leg, reversed(legs))]
         self._latest_leg = max([self._latest_leg, *new])
         for leg in (legs[number] for number in new if legs[number].assignment.cluster == self._cluster):
+            self._expect(leg.assignment.device, leg.assignment.plan)
             self._place(SteppingLeg(leg, leg.stored_steps, leg.stored_examples))
             if self.holders.is_exact is None:
                 self.holders.is_exact = leg.assignment.plan.codec == Codec.EXACT
+
+    def _expect(self, device: str, plan: Plan) -> None:
+        """A slow device's light plan has far larger passes, of half the bits, than those that it was timed on."""
+        before, self._plans[device] = self._plans.get(device, plan), plan
+        if (before.codec, plan.codec) == (Codec.INT8, Codec.INT4) and device in self._turnarounds_s:
+            self._turnarounds_s[device] *= max(plan.batch / before.batch / 2, 1)
 
     def _sort_again(self, lane: Lane) -> None:
         """Moves legs to other lanes. Those in the open step stay, so a leg's stored passes are always its first."""

@@ -32,6 +32,8 @@ class EndedLeg(NamedTuple):
     receipt: pb.Sealed | None
     has_idled: bool
     turnarounds_s: tuple[float, ...]
+    codec: int
+    """Another means another size of pass, of which those times say little."""
     replaced_keys: tuple[str, ...]
 
 
@@ -84,7 +86,9 @@ class SlotPool:
         if len(self.slots) >= self.capacity:
             raise Crowded("every slot is taken")
         slot = self.slots[ticket.device] = self.by_leg[ticket.leg] = Slot(
-            ticket, bool(ended and ended.has_idled), ended.turnarounds_s if ended else ()
+            ticket,
+            bool(ended and ended.has_idled),
+            ended.turnarounds_s if ended and ended.codec == ticket.codec else (),
         )
         return slot
 
@@ -98,6 +102,7 @@ class SlotPool:
                 receipt=receipt,
                 has_idled=slot.has_idled or not slot.steps,
                 turnarounds_s=(*slot.turnarounds_s,),
+                codec=ticket.codec,
                 replaced_keys=(*ticket.replaced_keys,),
             )
             slot.end()

@@ -19,7 +19,7 @@ from fleettune.split.worker.trays import Lease, pack, unpack
 from fleettune.store.context import Context
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
-from fleettune.wire.steps import FEW_ONE_IN, CountedPass, Step
+from fleettune.wire.steps import FEW_ONE_IN, LAST_LANE, CountedPass, Step
 from fleettune.wire.tensors import refusal_of
 
 LAST_CALL_SHARE = 1 / 16
@@ -72,8 +72,8 @@ class ServerStep:
                 await self._worker.call(Head.excuse, self._sum, self._step.number, absent, own.expected)
 
     def _is_ready(self, slot: Slot) -> bool:
-        """A leg that has proved too slow for lane 0 waits to be named by another."""
-        return slot.waiting is not None and (self._step.lane > 0 or slot.turnaround_s <= self._step.patience_s)
+        """A leg that has proved too slow for this lane waits to be named by a slower one."""
+        return slot.waiting is not None and (self._step.lane == LAST_LANE or slot.turnaround_s <= self._step.patience_s)
 
     def _is_expected(self, slot: Slot, now: float) -> bool:
         return not (slot.waiting or slot.is_closing) and now < slot.moved_at + self._step.patience_s

@@ -11,6 +11,7 @@ from fleettune.model.stored_layer import Probes, StoredLayer
 
 LONGEST_UNSTORED_S = 40.0
 """The longest from one version's snapshot to the next, so that a failover repeats under a minute of steps."""
+LAST_LANE = 3
 FEW_ONE_IN = 8
 """Up to this share of a step's devices are too few to be waited for long."""
 
