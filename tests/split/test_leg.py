@@ -267,7 +267,8 @@ async def test_a_device_that_was_once_slower_than_any_lane_still_gets_a_step(ben
     monkeypatch.setattr(slot.Slot, "turnaround_s", 1e6)
     owner, leg = bench.owner(), await bench.opened("dozed")
     passing = asyncio.create_task(bench.step("dozed", forward(leg)))
-    assert not (await owner.step([leg], window_s=0.3)).passes
+    for lane in range(LAST_LANE):
+        assert not (await owner.step([leg], window_s=0.3, lane=lane)).passes
     assert (await owner.step([leg], lane=LAST_LANE)).passes and (await passing).gradient
 
 

@@ -31,10 +31,10 @@ class Script:
             self.write(r.RollCall(cluster, self.state.round.number))
         return self.state.clusters[cluster].allowance
 
-    def assign(self, device: str, cluster: str = "c1", at: float = 0.0, server: str = "s0", **more) -> Leg:
+    def assign(self, device: str, cluster: str = "c1", at: float = 0.0, server: str = "s0", plan=PLAN, **more) -> Leg:
         state = self.state
         position, night = state.devices[device].position, state.round.number
-        assignment = r.Assignment(device, night, cluster, position, 0, PLAN, server, 1, "k", state.sequence, **more)
+        assignment = r.Assignment(device, night, cluster, position, 0, plan, server, 1, "k", state.sequence, **more)
         leg = self.write(assignment, at)
         assert isinstance(leg, Leg)
         return leg
