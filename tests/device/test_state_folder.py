@@ -149,7 +149,7 @@ def test_weights_that_a_restore_leaves_released_are_kept_even_while_their_number
     assert coordinator.fetch() == 5 and not coordinator.offsets
 
 
-@pytest.mark.parametrize("terms", [r.Terms("new", 4), r.Terms("old", 8)])
+@pytest.mark.parametrize("terms", [r.Terms("new", 4), r.Terms("old", 2)])
 def test_after_a_rebase_an_old_adapter_is_not_given_for_a_new_cluster_of_its_name(coordinator, terms):
     state = coordinator.state
     state.terms, state.round = r.Terms("old", 4), replace(state.round, open=False)

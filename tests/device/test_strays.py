@@ -147,7 +147,9 @@ def test_a_few_examples_train_in_the_nearest_cluster_and_more_of_another_task_wa
 def test_a_few_odd_examples_keep_no_later_ones_waiting():
     fleet = Fleet()
     fleet.night({f"van{row}": [("sum", each) for each in sums(100, 100 * row)] for row in range(4)})
-    assert not fleet.night({"van0": [("", each) for each in sums(50) + chats(20) + sums(50, 50)]}).unplaced
+    parts = ("sum", sums(50)), ("chat", chats(20)), ("sum", sums(50, 50))
+    night = fleet.night({"van0": [(task, each) for task, part in parts for each in part]})
+    assert night.trained == {("sum", "c1"): 100} and [task for task, _ in night.unplaced["van0"]] == ["chat"] * 20
 
 
 @pytest.mark.parametrize("favour", [0.5, 0.9, 1.0])

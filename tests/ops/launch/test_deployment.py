@@ -66,7 +66,7 @@ def test_a_setting_that_does_not_fit_the_model_is_refused_before_anything_is_wri
 
 def test_no_server_fixes_too_deep_a_cut_in_the_ledger():
     with pytest.raises(UserError, match=r"recipe\.cut"):
-        Context.terms.fget(SimpleNamespace(base=BaseModel(SMALL_MODEL), recipe=Recipe(cut=6)))
+        Context.terms.fget(SimpleNamespace(base=BaseModel(SMALL_MODEL), recipe=Recipe(cut=6), token_limit=64))
 
 
 def test_adding_servers_moves_no_other():
