@@ -6,7 +6,6 @@ that a step moves the weights by exactly the passes that it names.
 
 import asyncio
 import itertools
-import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection
@@ -219,7 +218,7 @@ class OpenSum:
         engines = len(self.engines.open)
         idle = 0 if self.lane else sum(not each.running for each in self.engines.open)
         share = positions * max(engines / max(self.all_positions(), 1), idle / max(self.positions, 1))
-        count = min(len(trips), max(round(share), math.ceil(positions / self.engines.group_positions)))
+        count = min(len(trips), max(1, round(share), round(positions / self.engines.group_positions)))
         sizes, groups = [0] * count, [list[Trip]() for _ in range(count)]
         for trip in sorted(trips, key=lambda trip: -trip.positions):
             groups[least := sizes.index(min(sizes))].append(trip)
@@ -257,7 +256,7 @@ class OpenSum:
 
     def _engine_for(self, group: list[Trip], process: Process | None) -> AbstractAsyncContextManager[Process | None]:
         """A slow device's one pass can be several products' worth."""
-        is_long = self.lane and sum(trip.positions for trip in group) > self.engines.group_positions
+        is_long = self.lane and max(trip.positions for trip in group) > self.engines.group_positions
         return self.engines.set_apart(process) if is_long and len(self.engines.ready) > 1 else nullcontext(process)
 
     async def _backward(self, process: Process, number: int, group: list[Trip]) -> None:
