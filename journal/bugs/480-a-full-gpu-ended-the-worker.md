@@ -6,4 +6,4 @@
 
 **Cause.** Only a step's passes were guarded, and the head takes any other error of an engine's for a fault.
 
-**Mended.** A prediction that finds no memory is refused, and weights are uploaded by the first pass that needs them. `tests/split/test_gpu_worker.py` and `tests/model/test_gpu_memory.py` have both cases.
+**Mended.** A prediction that finds no memory is refused, and weights are uploaded by the first pass that needs them. Any other error of PyTorch's ends only that engine. `tests/split/test_gpu_worker.py` and `tests/model/test_gpu_memory.py` have these cases.

@@ -101,7 +101,8 @@ async def test_steps_on_two_gpus_equal_peft_whichever_engine_is_lost(tmp_path, m
         await bench.servers.start("split", "gpus", "with gpus", cores=2, gpu=True)
         assert await (cluster := Cluster(bench, "gpus")).step() == await cluster.step(1, meanwhile=1) == DEVICES
         assert await cluster.error() < ROUNDING
-        for plan in ("applying", "paused"), ("forward", "killed"), ("backward", "paused"), ("write_sum", "killed"):
+        plans = ("applying", "paused"), ("forward", "killed"), ("backward", "paused"), ("write_sum", "killed")
+        for plan in *plans, ("backward", "fails"):
             cluster = Cluster(bench, "gpus", "split")
             cpu_as_gpu.plan(*plan)
             passes = await cluster.step()

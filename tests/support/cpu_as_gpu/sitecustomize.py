@@ -10,6 +10,10 @@ from functools import partialmethod
 from pathlib import Path
 
 
+def fail(_):
+    raise RuntimeError("CUDA error: uncorrectable ECC error encountered")
+
+
 def claim_cpu():
     import torch
 
@@ -32,5 +36,6 @@ def claim_cpu():
 if "fleettune.split.worker" in sys.orig_argv:
     import fleettune.split.worker.engine
 
-    befall = runpy.run_path(Path(__file__).parents[1] / "mishaps/sitecustomize.py")["befall"]
+    mishaps = runpy.run_path(Path(__file__).parents[1] / "mishaps/sitecustomize.py")
+    befall, mishaps["MISHAPS"]["fails"] = mishaps["befall"], fail
     fleettune.split.worker.engine.claim_gpu = claim_cpu

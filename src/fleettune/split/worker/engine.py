@@ -98,7 +98,9 @@ def _packed(reply: object, tray: Tray | None) -> Parcel | BadTensor | None:
 def _answer(head: socket.socket, job: Future[object]) -> None:
     """Replies are matched to jobs by their order, so none may follow one that could not be sent."""
     try:
-        head.sendall(b"".join(framed((error, None) if (error := job.exception()) else (None, _listed(job.result())))))
+        if isinstance(error := job.exception(), RuntimeError):  # PyTorch's, after which a GPU may be of no more use
+            raise error
+        head.sendall(b"".join(framed((error, None) if error else (None, _listed(job.result())))))
     except ConnectionError:
         os._exit(os.EX_OK)
     except Exception:
@@ -129,11 +131,8 @@ class Engine:
 
     def serve(self, head: socket.socket) -> NoReturn:
         """Does jobs in their order, while it reads the next and answers the last."""
-        jobs, doing, answering = (
-            head.makefile("rb"),
-            WatchedThreads(1, partial(np.seterr, all="ignore")),
-            WatchedThreads(1),
-        )
+        doing, answering = (WatchedThreads(1, partial(np.seterr, all="ignore")) for _ in range(2))
+        jobs = head.makefile("rb")
         Thread(target=self._watch, args=(head, doing, answering)).start()
         while job := read(jobs):
             doing.submit(job[0], self, *job[1]).add_done_callback(partial(answering.submit, _answer, head))
@@ -148,11 +147,11 @@ class Engine:
                 from fleettune.model.gpu.half import GpuHalf
 
                 gpu = Gpu(self.base, device)
+                self._new_half, self._room_bytes = partial(GpuHalf, gpu), self._room_bytes or gpu.spare_bytes()
+                warm_up(self._like(self.usual))
             except (AssertionError, RuntimeError) as error:  # the first is what a build without CUDA raises
                 raise UserError(f"PyTorch cannot use {device} ({error}): mend that, or unset split.gpu.") from None
             gc.freeze()  # or each full collection would walk all of PyTorch
-            self._new_half, self._room_bytes = partial(GpuHalf, gpu), self._room_bytes or gpu.spare_bytes()
-            warm_up(self._like(self.usual))
             self._unwatched_until = 0.0
         return self._like(self.usual).group_positions
 
