@@ -39,7 +39,7 @@ from fleettune.model.heap import MANY_ARENAS, keep_freed_memory
 from fleettune.model.recipe import Recipe
 from fleettune.model.replica import Schedule
 from fleettune.split.server import SplitServer
-from fleettune.split.settings import Settings
+from fleettune.split.settings import SERVERS_A_GPU, Settings
 from fleettune.store.context import Context, running
 from fleettune.store.errors import BlobMissing
 from fleettune.store.presence import Member
@@ -106,9 +106,9 @@ async def serve(trial: Trial, index: int, ready: multiprocessing.Queue) -> None:
         token_limit=192,
         stopping=asyncio.Event(),
         boot=1,
+        cores=len(range(index, trial.gpus, trial.front_ends)),
     )
     server = SplitServer(context, Settings(gpu=True), SimpleNamespace(ledger_time=time.time, revocations=lambda: 0))
-    server.worker.cores = len(range(index, trial.gpus, trial.front_ends))
     handlers = {calls.OPEN: server.open, calls.FORWARD: server.forward, calls.BACKWARD: server.backward}
     async with (
         running(server.worker.keep_up()),
@@ -218,7 +218,7 @@ async def measure(trial: Trial, servers: list[Member], processes: list[psutil.Pr
 @click.command(help=__doc__, context_settings={"show_default": True})
 @click.argument("folder", type=click.Path(path_type=Path))
 @click.option("--gpus", default=1)
-@click.option("--front-ends", default=1, help="Split servers.")
+@click.option("--front-ends", type=int, help="Split servers.  [default: as in a deployment]")
 @click.option("--clusters", default=3)
 @click.option("--devices", default=450)
 @click.option("--device-processes", default=2)
@@ -231,6 +231,7 @@ async def measure(trial: Trial, servers: list[Member], processes: list[psutil.Pr
 def main(folder: Path, gpu_tflops: str, real: bool, **options: Any) -> None:
     os.environ.update(MANY_ARENAS | {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"} | os.environ)
     os.environ.update({} if real else stand_in_environment(gpu_tflops))
+    options["front_ends"] = options["front_ends"] or SERVERS_A_GPU * options["gpus"]
     spawn = multiprocessing.get_context("spawn")
     with tempfile.TemporaryDirectory() as scratch, free_ports() as port:
         trial = Trial(folder=write_model(folder), keys=Path(scratch) / "keys", port=port, **options)

@@ -87,7 +87,7 @@ class Evaluator:
         if version is None or not 1 <= request.examples <= MOST_EXAMPLES:
             raise Refused(Reason.OVER_TICKET, "the ticket does not allow that version, or so many examples")
         self._sessions.pop(device, None)
-        if len(self._sessions) >= MOST_SESSIONS * self._context.cores or not self._has_room_for(version):
+        if len(self._sessions) >= MOST_SESSIONS * (self._context.cores or 1) or not self._has_room_for(version):
             raise Crowded("too many devices are evaluating")
         self._sessions[device] = EvaluationSession(version, ticket, request.examples)
         with self._sessions[device].being_answered():

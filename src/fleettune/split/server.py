@@ -27,7 +27,7 @@ from fleettune.split.evaluation import Evaluator
 from fleettune.split.marking import mark_for_coordinators
 from fleettune.split.orders import Orders
 from fleettune.split.pool import SlotPool
-from fleettune.split.settings import Settings
+from fleettune.split.settings import SERVERS_A_GPU, Settings
 from fleettune.split.slot import Exchange, Slot
 from fleettune.split.versions import VersionCache
 from fleettune.split.worker.engine import Setup
@@ -115,9 +115,10 @@ async def _keep_agreeing(coordinators: Roster, terms: records.Terms) -> NoReturn
 
 def pool_for(context: Context, settings: Settings) -> SlotPool:
     if settings.gpu and not settings.budget_mb:  # slots are in the host's memory
-        settings = dataclasses.replace(settings, budget_mb=psutil.virtual_memory().total // (count_gpus() or 1) >> 20)
+        share_bytes = psutil.virtual_memory().total // (SERVERS_A_GPU * (count_gpus() or 1))
+        settings = dataclasses.replace(settings, budget_mb=share_bytes >> 20)
     positions = max_positions(context.recipe.batch, context.token_limit)
-    pool = SlotPool(context.base.config, context.recipe, settings, positions, context.cores)
+    pool = SlotPool(context.base.config, context.recipe, settings, positions, context.cores or 1)
     pool.check_has_room()
     return pool
 
@@ -218,7 +219,7 @@ class SplitServer:
             worker=status.boot,
             cores=cores,
             is_stuck=not status.engines,
-            wants=legs_wanted(self._busy.update(now, status.busy_s), legs, queued, free_slots, cores=cores),
+            wants=legs_wanted(self._busy.update(now, status.busy_s), legs, queued, free_slots, cores=cores or 1),
             opened=list(self._opened_at),
             slots=pool.capacity,
             slots_taken=legs,
@@ -254,7 +255,7 @@ class SplitServer:
         await asyncio.sleep(1)
         while self.pool.slots and time.monotonic() < give_up_at:
             await asyncio.sleep(0.1)
-        self.worker.cores = 0
+        self.worker.is_leaving = True
         await self.worker.look()
         while self.worker.status.must_stay and time.monotonic() < give_up_at:
             await asyncio.sleep(LOOK_EVERY_S)

@@ -2,6 +2,9 @@
 
 from dataclasses import dataclass
 
+SERVERS_A_GPU = 4
+"""One of them brings it to the worker. Each can feed about half of an H200 (journal/feeding-the-engines.md)."""
+
 
 @dataclass(frozen=True)
 class Settings:
@@ -18,8 +21,7 @@ class Settings:
     # GPU does not start. Turn it on for a model that is too slow on cores, once `make gpu` passes on that machine
     # (journal/gpu.md).
     gpu: bool = False
-    """Whether to compute on a GPU that no other split server has. The default budget is then its free memory, up to
-    its share of the host's."""
+    """Whether `split` counts GPUs. The default budget is then each one's free memory, and the host's for slots."""
     # Its gain was not measured. Each worker holds the model and every cluster's weights, and sums cross between workers
     # as between machines, so one is the default. Raise it on a machine with several memory nodes.
     workers: int = 1

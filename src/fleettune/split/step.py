@@ -97,7 +97,7 @@ class ServerStep:
     @property
     def _has_room(self) -> bool:
         """It gives the worker a product's worth for each of its cores at a time, so that a window bounds a step."""
-        most_positions = self._context.cores * self._worker.status.group_positions
+        most_positions = (self._context.cores or 1) * self._worker.status.group_positions
         return not self._taken or (self._positions_going_forward < most_positions and self._pool.has_room_for(0))
 
     def _take_passes(self, trips: asyncio.TaskGroup) -> None:

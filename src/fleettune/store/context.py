@@ -73,7 +73,7 @@ class Context:
     machine: str = ""
     """A deployment's split servers share one worker if they run on one computer and have the same word here."""
     cores: int = 1
-    """The cores or GPUs that a split server brings to its worker."""
+    """The cores or GPUs that a split server brings to its worker. Most of a GPU's servers bring none."""
     routes: Mapping[str, str] = field(default_factory=dict)
     vitals: Vitals = field(default_factory=Vitals)
     boot: int = field(default_factory=lambda: secrets.randbits(63))

@@ -67,7 +67,7 @@ class Markers:
             while True:
                 able: Sequence[Member | None] = self._able()
                 for server in able or [None]:
-                    boot, cores = (server.boot, server.cores) if server else (self._context.boot, 1)
+                    boot, cores = (server.boot, server.cores or 1) if server else (self._context.boot, 1)
                     if self._jobs[boot] < cores:
                         self._jobs[boot] += 1
                         return server

@@ -24,7 +24,7 @@ def claim_gpu() -> str:
                     continue
                 lock.detach()
                 return f"cuda:{number}"
-    raise UserError("split.gpu is set, but every GPU is taken: run only one split server for each GPU.")
+    raise UserError("split.gpu is set, but every GPU is taken: lower `split` to the number of GPUs.")
 
 
 def count_gpus() -> int:

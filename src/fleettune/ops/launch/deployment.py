@@ -25,6 +25,7 @@ from fleettune.model.recipe import MOST_EPOCHS, Recipe
 from fleettune.model.tokens import SMALL_MODEL_LIMIT
 from fleettune.ops.launch.former_keys import with_current_keys
 from fleettune.ops.launch.reading import read_toml, validated
+from fleettune.split.settings import SERVERS_A_GPU
 from fleettune.split.settings import Settings as SplitSettings
 from fleettune.store.blobs.calls import FOLDER
 from fleettune.store.layout import NODES_PER_GROUP
@@ -129,8 +130,10 @@ def _shortened(host: str) -> str:
 
 def split_servers_for(cores: int, settings: SplitSettings) -> int:
     """Enough that a fault on one leaves others at work, and the same number for each worker."""
+    if settings.gpu:
+        return min(SERVERS_A_GPU * cores, MOST_SPLIT_SERVERS)
     wanted = max(_FEWEST_FRONT_ENDS, math.ceil(cores / _CORES_A_FRONT_END))
-    return cores if settings.gpu else min(cores, settings.workers * math.ceil(wanted / settings.workers))
+    return min(cores, settings.workers * math.ceil(wanted / settings.workers))
 
 
 class _Section(BaseModel):
@@ -149,7 +152,7 @@ class Machines(_Section):
     coordinator: int = Field(default=0, ge=0, le=10)
     aggregator: int = Field(default=0, ge=0, le=20)
     split: int = Field(default=0, ge=0, le=MOST_SPLIT_SERVERS)
-    """The cores, or GPUs, that compute on each machine. Up to four cores share a split server."""
+    """The cores, or GPUs, that compute on each machine. Up to four cores share a split server, and a GPU has four."""
     # Spreads an emulation's devices over machines, for a fleet that one cannot hold. It gains a real deployment
     # nothing, so it is off. Turn it on for machines that `fleettune emulate` may load (journal/many-machines.md).
     emulates_devices: bool = False
@@ -165,7 +168,7 @@ class Machines(_Section):
                 host=host,
                 port=self.port + _FIRST_PORT[role] + index * _PORTS_EACH.get(role, 1),
                 cores=len(range(index, self.split, count)) if role == "split" else 1,
-                worker=index % settings.workers if role == "split" else 0,
+                worker=index % self.split % settings.workers if role == "split" else 0,
             )
             for index in range(count)
             for host in self.hosts

@@ -95,10 +95,10 @@ class Head:
                 self._tidy(time.monotonic())
                 await asyncio.sleep(TIDY_S)
 
-    async def status(self, server: str, cores: int) -> Status:
+    async def status(self, server: str, cores: int, is_leaving: bool) -> Status:
         """A split server's cores stay at work if it dies. One that is leaving brings none."""
         now = time.monotonic()
-        self._cores[server], self._staying_until[server] = cores, now + LATE_AFTER_S if cores else 0.0
+        self._cores[server], self._staying_until[server] = (0, 0.0) if is_leaving else (cores, now + LATE_AFTER_S)
         self._engines.resize(max(1, sum(self._cores.values())))
         is_unread = any(now < each.unread_at + LONGEST_UNSTORED_S for each in self._replicas.values())
         return Status(

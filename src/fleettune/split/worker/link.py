@@ -31,7 +31,7 @@ LOOK_EVERY_S = 0.25
 
 class WorkerLink:
     def __init__(self, context: Context, setup: Setup) -> None:
-        self.status, self.cores, self.trays = Status(), context.cores, Trays()
+        self.status, self.is_leaving, self.trays = Status(), False, Trays()
         self._context, self._setup = context, msgspec.json.encode(setup).decode()
         facts = self._setup, context.machine, context.store.identity, Path(__file__).stat().st_mtime_ns
         self._address = "\0fleettune-" + hmac.digest(context.seal.key, repr(facts).encode(), "sha256").hex()
@@ -52,7 +52,7 @@ class WorkerLink:
     async def look(self) -> None:
         self.trays.shrink()
         with suppress(EngineLost):
-            self.status = await self.call(Head.status, self._context.name, self.cores)
+            self.status = await self.call(Head.status, self._context.name, self._context.cores, self.is_leaving)
 
     async def keep_up(self) -> NoReturn:
         while True:
