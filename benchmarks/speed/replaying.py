@@ -43,6 +43,7 @@ from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.tensors import SHORT_EXAMPLE, check_stamp
 
+JOINING_AT_ONCE = 8
 TOKENS, ANSWER = 80, 16
 LENGTHS = {"mean_positions": TOKENS - 1, "mean_answer": ANSWER, "longest": TOKENS}
 
@@ -224,10 +225,12 @@ async def replay(fleet: Fleet, tasks: list[str], at_once: int) -> None:
     """Takes a device for each of `tasks` through the next round. One that is resting has no thread."""
 
     async def live(task: str) -> None:
-        device = await asyncio.to_thread(Replayer, fleet, task)
+        async with joining:
+            device = await asyncio.to_thread(Replayer, fleet, task)
         while (rest_s := await asyncio.to_thread(device.take_turn)) is not None:
             await asyncio.sleep(rest_s)
 
+    joining = asyncio.Semaphore(JOINING_AT_ONCE)
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(at_once))
     await asyncio.gather(*map(live, tasks))
 
