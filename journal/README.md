@@ -16,6 +16,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [A model of the store's recovery](recovery-model.md): a seeded search of crashes and bad disks, and the lineage that it led to.
 - [Blobs as files](blobs-as-files.md): a folder, three copies with no consensus, or a bucket; and slow links between servers.
 - [Versions by a budget](versions-by-a-budget.md): bytes against the time that devices wait for receipts.
+- [A light owner](a-light-owner.md): holders encode versions; the start and end of a night; a pilot's memory.
 - [The store's client](store-client.md): reading by number, and when to send again.
 - [A slow disk](slow-disk.md): why a store node that led on one restarted itself, while NATS kept the log.
 - [The audit](audit.md): where its evidence comes from, and how it was made to fail.

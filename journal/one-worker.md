@@ -63,4 +63,4 @@ The first run was 5% off everywhere. Muon was suspected of amplifying rounding, 
 
 - A GPU engine copies its sum to the host after every product, and runs the optimizer on its one core. It has not run on a GPU.
 - A cluster's holders are chosen once for each replica, and its legs are not kept to few machines.
-- A snapshot reads the weights and the lead in float32, while no step can be applied.
+- No step can be applied while a snapshot is read, which has [since been shortened](a-light-owner.md).

@@ -245,6 +245,17 @@ async def test_a_sum_moves_the_weights_once_however_often_that_is_ordered(bench)
     assert [await owner.tree.call(order, callees) for order in (apply, read)] == first
 
 
+async def test_a_layer_is_read_only_at_the_weights_and_from_the_replica_that_the_order_names(bench):
+    async def is_read(owner, **named) -> bool:
+        return bool((await owner.order(Read(**owner.heading(), **named), [bench.split])).done)
+
+    earlier, later = bench.owner(cluster="read"), bench.owner(cluster="read")
+    await earlier.supply()
+    assert await is_read(earlier, layer=0)
+    assert not await is_read(earlier, layer=0, weights=1) and not await is_read(earlier, layer=earlier.layers)
+    assert not await is_read(later, layer=0)
+
+
 async def test_a_measurement_is_not_put_off_for_ever_by_more_urgent_work(bench, mishaps):
     async def urgent(owner) -> None:
         while True:
