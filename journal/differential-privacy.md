@@ -62,3 +62,13 @@ Of 6,684 passes begun, versions held 5,893, each of a different example. But onl
 - That leaving an example out changes only its own part of the sum. In int8 it moves the others' rows, and so their rounding: seven others changed by a length of 0.13 on SmolLM2.
   Another text of the same length changes them by not one bit. That is one reason why lengths are outside the guarantee. It was not tested on a GPU.
 - That a lower rank would do better for having less noise. At one low rate, ranks 4, 8 and 32 gave losses of 3.27, 3.12 and 2.62.
+
+## A second reading
+
+By a model that wrote none of it. The arithmetic held. The rule that an example is trained once did not: see bugs [450](bugs/450-a-protected-example-was-trained-twice.md) and [451](bugs/451-nights-without-noise-that-nobody-chose.md).
+
+- **Another text of the same length** changes no other example's part by a bit, and each part has a length within 5e-6 of 1. That was measured with eight random examples in all three codecs: on the small model, on SmolLM2-135M,
+  and in the GPU's half in bfloat16, run on a processor. The test had covered only the small model's way of summing, which no real model takes, and had not bounded the second text's part. It now does both.
+- **Rounding is not always within the 1%.** A sum that goes to another machine is rounded by 4e-5 to 6e-5 of its length. Two neighbours' roundings could add up to 0.02 at a length of about 170, but only if they lay along the examples' difference. The manual states it.
+- **`privacy.replace`** draws its made-up secrets from a hash of all earlier lines, so one example changes later ones' text. Their distribution stays the same for anyone without the device's key.
+- Read, and found sound: a new series of noise at each founding and lost engine, one series for all lanes, holders that heard different workers, retaken passes, and servers with other terms.

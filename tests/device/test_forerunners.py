@@ -13,19 +13,19 @@ from fleettune.device.examples import saving
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.ledger.state import Device, State
 from fleettune.wire.bookmark_label import TAG_BYTES
-from tests.support.examples import Machine
+from tests.support.examples import Ledger, Machine
 
 
 class Depot:
-    def __init__(self, folder: Path) -> None:
-        self.folder, self.state = folder / "machine", State()
+    def __init__(self, folder: Path, is_private: bool = False) -> None:
+        self.folder, self.state, self._is_private = folder / "machine", State(), is_private
 
     def newcomer(self, *files: Iterable[int], most: int = 1000, depot: str = "north") -> list[int]:
         """Returns what it trains, in one leg."""
         device = self.state.devices[name := f"{depot}-{len(self.state.devices):016x}"] = Device()
         service = ForerunnerService(Mock(state=self.state), Mock(enrolled=AsyncMock(return_value=device)))
         shutil.rmtree(self.folder, ignore_errors=True)
-        self.machine = machine = Machine(self.folder, leg_size=most)
+        self.machine = machine = Machine(self.folder, Ledger(is_private=self._is_private), leg_size=most)
         machine.forerunners = lambda request: asyncio.run(service.find(name, request))
         for index, lines in enumerate(files):
             machine.write(f"{index}.jsonl", lines)
@@ -45,6 +45,12 @@ def test_each_example_is_trained_once_wherever_the_former_names_stopped(tmp_path
     assert sorted(trained) == list(range(120))
     depot.machine.wipe()
     assert (depot.machine.night(), depot.machine.counts) == ([], {})
+
+
+def test_under_privacy_epsilon_a_newcomer_parks_the_files_that_its_former_name_may_have_begun(tmp_path):
+    depot, files = Depot(tmp_path, is_private=True), (range(20), range(20, 50))
+    assert depot.newcomer(*files, most=20) == list(range(20))
+    assert (depot.newcomer(*files), depot.machine.counts["unsure"]) == ([], 30)
 
 
 def test_neighbours_with_lines_in_common_are_not_taken_for_one_another(tmp_path):

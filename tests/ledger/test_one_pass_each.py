@@ -53,6 +53,13 @@ def test_a_version_with_passes_of_a_leg_that_another_has_followed_is_rejected(ni
     night.write(night.replica_update(other, second))
 
 
+def test_a_rebase_keeps_the_count_of_stored_passes_that_were_not_handed_in(night):
+    night.write(night.replica_update(leg := night.write(proposal(night))))
+    night.write(r.CloseRound(1, "told to"))
+    night.write(r.Rebase(replace(night.state.terms, model="another")))
+    assert (taught := night.state.devices["a"].taught).leg == leg.number and taught.unsaved
+
+
 @pytest.mark.parametrize("order", [r.Retrain("c1", 1), r.SetEpochs("c1", 2)])
 def test_the_operator_cannot_have_examples_trained_again(night, order):
     night.hand_in(leg := night.write(proposal(night)), 0)

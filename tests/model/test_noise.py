@@ -13,6 +13,7 @@ from fleettune.model.arrays import Factors
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import Codec
+from fleettune.model.config import ModelConfig
 from fleettune.model.noise import Guarantee, delta_at, with_noise
 from fleettune.model.server_half import ServerHalf
 from tests.support.models import random_examples
@@ -76,8 +77,10 @@ def test_forked_engines_never_draw_the_same_noise():
     assert len({*drawn, draw()}) == 6
 
 
+@pytest.mark.parametrize("is_small", [True, False], ids=["summed by pass", "summed by factor"])
 @pytest.mark.parametrize("codec", [Codec.EXACT, Codec.INT8, Codec.INT4])
-def test_an_example_adds_at_most_a_length_of_one_and_its_text_changes_no_others_part(codec):
+def test_an_example_adds_at_most_a_length_of_one_and_its_text_changes_no_others_part(codec, is_small, monkeypatch):
+    monkeypatch.setattr(ModelConfig, "is_small", is_small)
     base = BaseModel(SMALL_MODEL)
     version = {key: Factors(a, b + 0.01) for key, (a, b) in initial_adapter(base.config, 32).items()}
     half = ServerHalf(base, version, 1, exact=codec == Codec.EXACT)
@@ -93,8 +96,11 @@ def test_an_example_adds_at_most_a_length_of_one_and_its_text_changes_no_others_
     for at in 0, 5, 11:
         (ids, answer), weights = examples[at], [float(each != at) for each in range(12)]
         others = summed(examples, weights)
-        assert np.array_equal(others, summed([*examples[:at], (ids[::-1], answer), *examples[at + 1 :]], weights))
-        assert np.linalg.norm(summed(examples, [1.0] * 12) - others) == pytest.approx(1, abs=1e-4)
+        replaced = [*examples[:at], (ids[::-1], answer), *examples[at + 1 :]]
+        assert np.array_equal(others, summed(replaced, weights))
+        parts = [summed(each, [1.0] * 12) - others for each in (examples, replaced)]
+        assert np.linalg.norm(parts, axis=1) == pytest.approx(1, abs=1e-4)
+        assert np.linalg.norm(np.subtract(*parts)) > 0.5
 
 
 def test_a_sum_reaches_the_weights_and_the_published_mean_only_with_noise_on_either_lane():

@@ -105,6 +105,27 @@ async def test_no_example_is_trained_twice_after_a_kill_in_mid_leg(tmp_path, the
         assert history(servers, "a", "read")[-1]["unsure"] == parked
 
 
+async def test_a_wiped_device_parks_a_file_that_it_had_begun_and_could_not_read_at_first(tmp_path):
+    class Unmounted(list):
+        def __iter__(self):
+            raise OSError("not mounted")
+
+    async with running_servers(tmp_path) as servers:
+        servers.recipe, servers.guarantee = Recipe(batch=1), noise.Guarantee(4, 1e-8)
+        await servers.start_all(codec="exact")
+        await servers.open_round(["a"])
+        with pytest.raises(Killed):
+            await night(servers.device("a", sums(EXAMPLES), link := Watched(servers)))
+        shutil.rmtree(tmp_path / "a")
+        Queue(tmp_path / "a").add(sums(2, seed=100))
+        for tonight, pairs in enumerate((Unmounted(), sums(EXAMPLES)), 1):
+            await night(servers.device("a", pairs, link), after=tonight - 1)
+            await servers.ledger.propose(records.CloseRound(tonight, "it would wait for the first disk"))
+            await servers.until(lambda: servers.ledger.state.reviewed)
+            await servers.open_round(["a"])
+        assert (len(link.trained), history(servers, "a", "read")[-1]["unsure"]) == (3, EXAMPLES + 2)
+
+
 async def test_a_clone_that_is_behind_parks_the_examples_that_it_had_begun_on(tmp_path):
     """The ledger forgets their passes once the other disk has trained."""
     async with running_servers(tmp_path) as servers:
@@ -154,13 +175,44 @@ def test_a_deployment_keeps_its_guarantee_through_the_operators_commands(tmp_pat
         assert "epsilon is off and the deployment's is 4.0" in site.run("up", code=1)
 
 
+def test_a_rebase_trains_no_example_again_on_a_wiped_device_unless_it_is_told_to_end_privacy(tmp_path):
+    def edit_for_a_rebase(old: str, new: str) -> None:
+        site.stop("up")
+        site.edit(old, new)
+        site.up("--only", "store")
+
+    def examples_of_a_night() -> int:
+        site.stop("up")
+        site.up()
+        return site.json("open", "--wait")["examples"]
+
+    with running_site(tmp_path, "privacy.epsilon=4") as site:
+        for name in "van", "wiped":
+            site.write(f"{name}/1.jsonl", EXAMPLES)
+            site.device(name)
+        site.run("open", "--wait")
+        site.stop("wiped")
+        shutil.rmtree(tmp_path / "wiped/.fleettune")
+        site.device("wiped")
+        site.write("van/1.jsonl", 7)
+        edit_for_a_rebase("\nepsilon = 4.0", "\nepsilon = 2.0")
+        assert "are not trained again" in site.run("rebase", "first")
+        assert examples_of_a_night() == 7
+
+        edit_for_a_rebase("\nepsilon = 2.0", "")
+        assert "--end-privacy" in site.run("rebase", "second", code=1)
+        site.run("rebase", "second", "--end-privacy")
+        assert examples_of_a_night() == 2 * EXAMPLES + 7
+
+
 def test_a_rebase_turns_it_on_and_examples_then_go_only_to_the_task_that_they_name(tmp_path):
     with running_site(tmp_path, "recipe.batch=1") as site:
         site.write("van/1.jsonl", EXAMPLES)
         site.device("van", "--task", "kilos=kilos-*.jsonl")
         site.run("open", "--wait")
-        site.stop("up")
         site.edit("# epsilon =", "epsilon = 8")
+        assert "not in force" in site.run("open", code=1)
+        site.stop("up")
         site.up("--only", "store")
         site.run("rebase", "backup")
         site.stop("up")

@@ -85,6 +85,7 @@ class Ledger:
     era: int = 0
     era_positions: dict[int, int] = field(default_factory=dict)
     retrains: list[pb.Retrain] = field(default_factory=list)
+    is_private: bool = False
 
     def backup(self) -> "Ledger":
         return copy.deepcopy(self)
@@ -143,7 +144,7 @@ class Machine:
         self.queue.add([])
         (disk := Disk(self.state, KEY)).prepare()
         self._deliver(disk)
-        disk.train_in(ledger.era, ledger.era_positions)
+        disk.train_in(ledger.era, ledger.era_positions, ledger.is_private)
         followed = follow(disk.database, lambda: folder_sources(self.data, self.fields), self.files)
         self.backlog = backlog = Backlog(followed, ledger.night, lambda: self.encoder, 192, retrains=ledger.retrains)
         missing = 0

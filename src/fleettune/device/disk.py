@@ -72,8 +72,6 @@ class Notes:
     """A round, and the position from which the device has saved examples in it."""
     replacing: list[str] = field(default_factory=list)
     """The kinds of secret that are replaced in all of the held-back examples."""
-    is_private: bool = False
-    """Whether it last trained under `privacy.epsilon`."""
 
 
 @dataclass(frozen=True)
@@ -125,6 +123,12 @@ class Disk:
             return int(one(db, "SELECT position FROM device"))
 
     @property
+    def is_private(self) -> bool:
+        """Whether it last trained under `privacy.epsilon`."""
+        with self.database.reading() as db:
+            return bool(one(db, "SELECT is_private FROM device"))
+
+    @property
     def lacks_bookmark(self) -> bool:
         with self.database.reading() as db:
             return one(db, "SELECT bookmark FROM device") is None
@@ -157,7 +161,7 @@ class Disk:
         backlog.examine()
         with self.database.writing() as db:
             if position < one(db, "SELECT position FROM device"):
-                saving.rewind(db, position, Row.PARKED if self.notes.is_private else Row.WAITING)
+                spent.rewind(db, position)
             since = one(db, "SELECT position FROM device")
             self._catch_up(db, position, encrypted, backlog.followed)
             found = one(db, f"SELECT count(*) FROM rows WHERE state = {Row.SAVED} AND position > ?", since)
@@ -171,8 +175,8 @@ class Disk:
             catching_up.catch_up(db, position, known, followed.files, followed.is_whole)
         pass_on(db)
         settle_alike(db, followed.files)
-        if is_behind and self.notes.is_private:
-            spent.park_all(db)
+        if is_behind and one(db, "SELECT is_private FROM device"):
+            spent.park_all(db, followed)
 
     def inherit(self, ask: Callable[[pb.ForerunnersRequest], pb.ForerunnersReply], backlog: Backlog) -> list[str]:
         """For a depot's device that has saved nothing: finds the names that it had, and what it saved under them."""
@@ -203,16 +207,19 @@ class Disk:
 
     def train_in(self, era: int, era_positions: Mapping[int, int], is_private: bool = False) -> None:
         """Goes back to where this disk's history and the ledger's part. Only the bookmark can tell what came after."""
-        was_private, self.notes.is_private = self.notes.is_private, is_private
+        if self.is_private and not is_private:
+            with self.database.writing() as db:
+                db.execute("UPDATE device SET is_private = 0, unseen = '[]'")
         if self.notes.era != era:
             own = [*self.notes.era_positions, (self.notes.era, position := self.position)]
             in_common = max(min(its_end, era_positions.get(each, 0)) for each, its_end in own)
             with self.database.writing() as db:
-                if parks := was_private and is_private:
-                    spent.park_begun(db)
-                saving.rewind(db, min(in_common, position), Row.PARKED if parks else Row.WAITING)
+                spent.rewind(db, min(in_common, position))
             self.notes.era, self.notes.era_positions = era, sorted(era_positions.items())
             self.save_notes()
+        if is_private:
+            with self.database.writing() as db:
+                db.execute("UPDATE device SET is_private = 1 WHERE NOT is_private")
 
     def draw_nonce(self, epoch: int, round: int) -> bool:
         """False, with nothing changed, if it has drawn one for this round or a later one."""

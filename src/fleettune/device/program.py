@@ -282,9 +282,9 @@ class Device:
         """Loads the next examples to train."""
         self._placing.release()
         backlog.select(self._adopting.most_held_back, spent)
-        if self._notes.is_private and (backlog.taught.is_set_aside or not backlog.is_replay):
+        if self._disk.is_private and (backlog.taught.is_set_aside or not backlog.is_replay):
             with self._disk.database.writing() as db:
-                parked = park_taught(db, backlog.taught)
+                parked = park_taught(db, backlog.taught, backlog.followed)
             if parked:
                 backlog.select(self._adopting.most_held_back, spent)
         self._placing.read(backlog)
@@ -395,7 +395,7 @@ class Device:
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
             for_other_clusters=sum(backlog.waiting[name] for name in others if name),
             can_put_off=bool(others - spent),
-            taught=backlog.taught if self._notes.is_private or backlog.has_an_unfinished_leg() else None,
+            taught=backlog.taught if self._disk.is_private or backlog.has_an_unfinished_leg() else None,
             replays=backlog.is_replay and backlog.total > position,
         )
         self._adopting.describe(request)

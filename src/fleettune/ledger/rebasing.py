@@ -11,7 +11,10 @@ def only_raises_rank(old: Terms | None, new: Terms) -> bool:
 
 
 def rebase(state: State, record: Rebase) -> str | None:
-    """Devices go back to their first example, so what the old adapters had learnt is learnt again where it is kept."""
+    """Devices go back to their first example, so what the old adapters had learnt is learnt again where it is kept.
+
+    Under `privacy.epsilon` they stay where they are, since an example may be trained only once.
+    """
     if record.terms == state.terms:
         return "the deployment has this model already"
     if not state.settled:
@@ -21,13 +24,30 @@ def rebase(state: State, record: Rebase) -> str | None:
         return None
     if carried := sum(len(cluster.pending) for cluster in state.clusters.values()):
         return f"acknowledged updates ({carried}) are carried into round {state.round.merging_in}"
+    stays_private, era = state.is_private and bool(record.terms.epsilon), state.era
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []
     state.retrains = {}
     state.grouping, state.era = state.grouping + 1, state.number
     examples = sum(device.position for device in state.devices.values())
     state.answers = replace(state.answers, rebased_in=state.number, examples_before_rebase=examples)
     state.devices = {
-        name: Device(revoked=device.revoked, highest_version=device.highest_version, keys=device.keys)
-        for name, device in state.devices.items()
+        name: _in_its_place(device, era) if stays_private else _afresh(device) for name, device in state.devices.items()
     }
     return None
+
+
+def _afresh(device: Device) -> Device:
+    return Device(revoked=device.revoked, highest_version=device.highest_version, keys=device.keys)
+
+
+def _in_its_place(device: Device, era: int) -> Device:
+    """With all that tells a wiped disk which examples were trained."""
+    return replace(
+        _afresh(device),
+        position=device.position,
+        bookmark=device.bookmark,
+        taught=replace(device.taught, cluster=""),
+        joined=device.joined,
+        saved_leg=device.saved_leg,
+        era_positions=device.era_positions | {era: device.position},
+    )

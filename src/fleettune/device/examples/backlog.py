@@ -23,6 +23,7 @@ from fleettune.device.examples.following import Followed
 from fleettune.device.examples.held_back import IS_CONFIRMED, hold, how_many
 from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.retention import retrain, tidy
+from fleettune.device.examples.spent import park_unseen
 from fleettune.device.examples.texts import Text, Texts
 from fleettune.model.batch import Tokens
 from fleettune.model.tokens import Encoded, Encoder, Unusable
@@ -115,6 +116,7 @@ class Backlog:
         self.examine(Row.WAITING if is_seeking else Row.SKIPPED)
         with database.writing() as db:
             seek(db, followed.files, followed.is_whole)
+            park_unseen(db, followed)
             tidy(db, night, followed.is_whole)
 
     @property

@@ -14,7 +14,7 @@ from typing import Any, Literal
 from fleettune.errors import UserError
 
 FILE = "examples.db"
-FORMAT = 2
+FORMAT = 3
 CHAIN_BYTES = 6
 CHAIN_MASK = 2 ** (8 * CHAIN_BYTES) - 1
 UNKNOWN_PATH = ""
@@ -67,6 +67,8 @@ CREATE TABLE device (
     bookmark BLOB DEFAULT x'',           -- the ledger's at that position. NULL if it must be asked for
     sought BLOB NOT NULL DEFAULT x'',    -- the part of a bookmark whose rows have not turned up
     leg TEXT,                            -- the rows of the leg that is under way
+    is_private INTEGER DEFAULT 0,        -- whether it last trained under `privacy.epsilon`
+    unseen TEXT NOT NULL DEFAULT '[]',   -- the paths that were out of reach when all was parked: see `spent.py`
     most_lines INTEGER NOT NULL DEFAULT 0,
     is_converted INTEGER NOT NULL DEFAULT 0
 );

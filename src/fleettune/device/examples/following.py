@@ -48,7 +48,7 @@ class Followed:
         """By their queues."""
         self.broken = self.unread = 0
         """The broken lines that the servers have not been told of, and the files that cannot be read."""
-        self.database, self.files = database, files
+        self.database, self.files, self._unread_paths = database, files, set[str]()
         self.names = list[str]()
         """Of all that were parsed, even if they have no example."""
         with database.reading() as db:
@@ -65,7 +65,12 @@ class Followed:
     @property
     def is_whole(self) -> bool:
         """False if files may be missing from it, as when their disk is not mounted."""
-        return bool(self.sources) and not self.unread
+        return not self.unseen
+
+    @property
+    def unseen(self) -> set[str]:
+        """The files and folders that could not be read, each with a closing slash. "" stands for the whole folder."""
+        return self._unread_paths if self.sources or self.unread else {""}
 
     def _follow(self, db: sqlite3.Connection, source: Source) -> None:
         broken, holes = Findings(), array("I")
@@ -83,6 +88,7 @@ class Followed:
         except OSError as error:
             log.warning("%s: mend that, and it is trained in a later round.", why_unreadable(source.name, error))
             self.unread += 1
+            self._unread_paths.add(f"{printable(source.name)}/".removeprefix("./"))
             return
         self.names.append(source.name)
         reported = 0

@@ -39,10 +39,12 @@ def inherit(db: sqlite3.Connection) -> None:
     """Call after catching up with a former name. What it saved then lies before all of this name's positions.
 
     Any device of the depot could have made that bookmark, so it casts no doubt on files later than those it has proved.
+    Under `privacy.epsilon` those stay parked, since the former name may have begun on them.
     """
     proved = one(db, f"SELECT coalesce(max(queue), 0) FROM rows WHERE {OF_PRESENT_FILES} AND +state = {Row.SAVED}")
     later = f"state = {Row.PARKED} AND (queue > ? OR queue IN (SELECT id FROM queues WHERE name IS NULL))"
-    db.execute(f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE {later}", [proved])
+    if not one(db, "SELECT is_private FROM device"):
+        db.execute(f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE {later}", [proved])
     db.execute(f"UPDATE rows SET position = 1, since = 0 WHERE state > {Row.SKIPPED} AND position > 0")
     db.execute("UPDATE device SET position = 0, sought = x'', bookmark = ?", [bookmark_of_rows(db, 0).to_bytes()])
 

@@ -3,7 +3,9 @@
 import json
 import sqlite3
 
-from fleettune.device.examples.database import AMONG, Row, one
+from fleettune.device.examples import saving
+from fleettune.device.examples.database import AMONG, Kind, Row, one
+from fleettune.device.examples.following import Followed
 from fleettune.device.examples.realigning import pass_on
 from fleettune.wire import fleet_pb2 as pb
 
@@ -11,27 +13,46 @@ _IS_UNTRAINED = f"+state <= {Row.SKIPPED}"
 _PARK = f"UPDATE rows SET state = {Row.PARKED}, position = NULL WHERE {_IS_UNTRAINED}"
 
 
-def park_all(db: sqlite3.Connection) -> int:
-    """For a disk that finds that another has trained in its place, and so cannot know what that one began."""
+def park_all(db: sqlite3.Connection, followed: Followed) -> int:
+    """For a disk that finds that another has trained in its place, and so cannot know what that one began.
+
+    The files that this reading could not reach are left to `park_unseen`.
+    """
+    unseen = followed.unseen.union(json.loads(one(db, "SELECT unseen FROM device")))
+    db.execute("UPDATE device SET unseen = ?", [json.dumps([*unseen])])
     return db.execute(_PARK).rowcount
 
 
-def park_taught(db: sqlite3.Connection, taught: pb.Taught) -> int:
+def park_unseen(db: sqlite3.Connection, followed: Followed) -> None:
+    """Call after each reading. Parks the files that `park_all` missed, as they are when they are first read."""
+    unseen = json.loads(one(db, "SELECT unseen FROM device"))
+    for path in unseen:
+        within = f"SELECT id FROM queues WHERE kind = {Kind.FILE} AND instr(name || '/', ?) = 1"
+        db.execute(f"{_PARK} AND queue IN ({within})", [path])
+    if unseen:
+        left = {max(a, b) for a in unseen for b in followed.unseen if a.startswith(b) or b.startswith(a)}
+        db.execute("UPDATE device SET unseen = ?", [json.dumps([*left])])
+
+
+def park_taught(db: sqlite3.Connection, taught: pb.Taught, followed: Followed) -> int:
     """Parks what is left of that leg's stored passes, once no more of them can be replayed. Returns how many rows."""
     if not taught.examples:
         return 0
     noted = one(db, "SELECT rows FROM legs WHERE number = ?", taught.leg)
-    parked = _park_like(db, json.loads(noted)[: taught.examples]) if noted else park_all(db)
+    parked = _park_like(db, json.loads(noted)[: taught.examples]) if noted else park_all(db, followed)
     if parked or not noted:
         pass_on(db)
         db.execute("INSERT OR REPLACE INTO legs VALUES (?, 0, '[]', '[]')", [taught.leg])
     return parked
 
 
-def park_begun(db: sqlite3.Connection) -> None:
-    """Parks what is left of this disk's latest legs, of which a restored ledger no longer knows what was stored."""
-    for (noted,) in db.execute("SELECT rows FROM legs").fetchall():
-        _park_like(db, json.loads(noted))
+def rewind(db: sqlite3.Connection, position: int) -> None:
+    """As `saving.rewind`. Under `privacy.epsilon` it parks what it undoes, and what is left of this disk's latest legs,
+    of which a restored ledger no longer knows what was stored."""
+    if is_private := one(db, "SELECT is_private FROM device"):
+        for (noted,) in db.execute("SELECT rows FROM legs").fetchall():
+            _park_like(db, json.loads(noted))
+    saving.rewind(db, position, Row.PARKED if is_private else Row.WAITING)
 
 
 def _park_like(db: sqlite3.Connection, rows: list[int]) -> int:

@@ -91,6 +91,8 @@ async def open_round(
     state, settings = ledger.state, deployment.coordinator
     if all(device.revoked for device in state.devices.values()):
         raise UserError("No device has joined, so the round would close at once: start with `fleettune enroll`.")
+    if (wanted := deployment.privacy.guarantee) and state.terms and wanted != (state.terms.epsilon, state.terms.delta):
+        raise UserError("The file's privacy.epsilon and privacy.delta are not in force: see `fleettune rebase --help`.")
     number = state.round.number + 1
     if state.round.open:  # it may close before the record lands, and so lose its verdicts
         raise UserError(f"Nothing was done, since round {number - 1} is still open: {_END_IT}.")

@@ -22,7 +22,9 @@ from fleettune.store.labels import REBASING, RESTORING, SNAPSHOT, Label
 _ADVICE = "let a round finish on the old model, as with `fleettune open --wait`, and then set `model` in the file"
 
 
-async def change_model(deployment: Deployment, store: Store, ledger: Ledger, backup_folder: Path) -> str:
+async def change_model(
+    deployment: Deployment, store: Store, ledger: Ledger, backup_folder: Path, ends_privacy: bool = False
+) -> str:
     """Returns what it did. The backup comes first, since the old adapters are then deleted."""
     check_whole(deployment.model_folder)
     if not deployment.model.is_absolute() and str(deployment.model) != (name := hub.name_of(deployment.model_folder)):
@@ -43,6 +45,11 @@ async def change_model(deployment: Deployment, store: Store, ledger: Ledger, bac
         return "The interrupted rebase is finished. To go back, restore the backup that it made."
     if why := rebase(copy(ledger.state), record):
         raise UserError(f"Nothing was done, since {why}: {_ADVICE}.")
+    if (was_private := ledger.state.is_private) and not (record.terms.epsilon or ends_privacy):
+        raise UserError(
+            "The file has no privacy.epsilon, so devices would train the examples that it has protected again, "
+            "without noise: set it, or give --end-privacy."
+        )
     await back_up(store, backup_folder)
     if only_raises_rank(ledger.state.terms, record.terms):
         await enact(ledger, record, _ADVICE)
@@ -51,10 +58,12 @@ async def change_model(deployment: Deployment, store: Store, ledger: Ledger, bac
     await enact(ledger, record, _ADVICE)
     await _delete_old_blobs(store, ledger.state)
     devices = sum(not device.revoked for device in ledger.state.devices.values())
+    again = "Devices train again those that they still have."
+    if was_private and record.terms.epsilon:
+        again = "They are not trained again, since privacy.epsilon allows an example to be trained only once."
     return (
         f"The model is changed, and {devices} devices stay enrolled. To go back, restore {backup_folder}.\n"
-        f"{ledger.state.answers.examples_before_rebase:,} saved examples are set aside with the old adapters. "
-        "Devices train again those that they still have."
+        f"{ledger.state.answers.examples_before_rebase:,} saved examples are set aside with the old adapters. {again}"
     )
 
 

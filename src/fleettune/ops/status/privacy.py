@@ -32,10 +32,11 @@ those who may see the devices' data."""
     return f"""\
 It has differential privacy for the text of each of the devices' examples, with ε = {terms.epsilon:g} and \
 δ = {terms.delta:g}.
-That holds for all of its deployment's adapters together, over all nights. It does not cover:
+That holds for all the adapters together that its deployment makes with these values, over all nights. It does not cover:
 
-- a secret that is in several examples, a device's examples as a whole, or an example that was given to the fleet twice;
-- how many examples a device has, their tasks, or their lengths;
-- the losses that devices report, and any fingerprint or adapter from before this guarantee was set;
+- a secret that is in several examples, or a device's examples as a whole;
+- an example that was given to the fleet twice, as to a device that had lost all record of it;
+- how many examples a device has, their tasks, or their lengths in tokens;
+- the losses that devices report, and any fingerprint or adapter made while this guarantee was not set;
 - the servers, of which split servers can rebuild the text, or a device that probes the weights as they are trained;
 - the base model, an adapter that it started from, or the operator's samples and evaluation sets."""

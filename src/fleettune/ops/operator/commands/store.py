@@ -59,7 +59,8 @@ def restore(folder: Path, deployment_file: Path, as_json: bool) -> None:
 @click.command()
 @click.argument("folder", type=PATH)
 @deployment_option
-def rebase(folder: Path, deployment_file: Path) -> None:
+@click.option("--end-privacy", is_flag=True, help="Unset privacy.epsilon. Examples that devices keep lose its cover.")
+def rebase(folder: Path, deployment_file: Path, end_privacy: bool) -> None:
     """Move to the base model, rank or privacy.epsilon that the deployment file now names. Devices stay enrolled.
 
     It first takes a backup into a new FOLDER. If only recipe.version_rank has risen, the adapters are kept. Otherwise
@@ -67,7 +68,8 @@ def rebase(folder: Path, deployment_file: Path) -> None:
     """
     from fleettune.ops.operator import rebasing, session
 
-    click.echo(session.on_ledger(deployment_file, partial(rebasing.change_model, backup_folder=folder)))
+    change = partial(rebasing.change_model, backup_folder=folder, ends_privacy=end_privacy)
+    click.echo(session.on_ledger(deployment_file, change))
     click.echo(
         "Next, give every machine the file and any new model, stop `fleettune up --only store` and run `fleettune up`."
     )
