@@ -341,3 +341,5 @@ The rest were found while those were mended, or were known limits. What is open 
 | 442 | [A release hook was never run, or held up a stop](442-a-release-hook-never-ran-or-held-up-a-stop.md) | mended |
 | 470 | [A split server took itself for its paused worker](470-a-split-server-took-itself-for-its-worker.md) | mended |
 | 472 | [A device was sent to an unreachable machine's split servers in turn](472-a-device-tried-a-hidden-machines-servers-in-turn.md) | mended |
+| 450 | [An example under `privacy.epsilon` was trained twice](450-a-protected-example-was-trained-twice.md) | mended |
+| 451 | [Nights without noise that nobody chose](451-nights-without-noise-that-nobody-chose.md) | mended |
