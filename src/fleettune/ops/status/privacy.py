@@ -32,7 +32,7 @@ those who may see the devices' data."""
     return f"""\
 It has differential privacy for the text of each of the devices' examples, with ε = {terms.epsilon:g} and \
 δ = {terms.delta:g}.
-That holds for all the adapters together that its deployment makes with these values, over all nights. It does not cover:
+That holds for all adapters together that its deployment makes with these values, over all nights. It does not cover:
 
 - a secret that is in several examples, or a device's examples as a whole;
 - an example that was given to the fleet twice, as to a device that had lost all record of it;
