@@ -17,6 +17,7 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.codec import Codec
 from fleettune.model.gpu import claim
 from fleettune.model.recipe import Recipe
+from fleettune.ops.launch.deployment import split_servers_for
 from fleettune.split import server, slot
 from fleettune.split.settings import Settings
 from fleettune.split.worker.engine import Engine, Setup
@@ -61,7 +62,8 @@ def test_an_unusable_or_taken_gpu_is_an_error(monkeypatch):
 def test_the_slots_of_all_gpus_fit_the_host(monkeypatch):
     monkeypatch.setattr(server, "count_gpus", lambda: 4)
     context = SimpleNamespace(base=BaseModel(SMALL_MODEL), recipe=Recipe(), token_limit=192, cores=1)
-    assert 0 < 4 * server.pool_for(context, Settings(gpu=True)).budget_bytes <= psutil.virtual_memory().total
+    servers = split_servers_for(4, settings := Settings(gpu=True))
+    assert 0 < servers * server.pool_for(context, settings).budget_bytes <= psutil.virtual_memory().total
 
 
 def measuring(servers, split, device):
