@@ -39,8 +39,9 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Versions without the optimizer](versions-without-the-optimizer.md): half of the bytes, and what a failover costs.
 - [One recipe](one-recipe.md): one replica's optimizer, a published mean, how hard a pass pulls, and what the devices' layers earn.
 - [A cluster trains as one](one-replica.md): the third design. Who holds the weights, a tree beside Gloo, lost passes, and one device's pull.
-- [One worker for each machine](one-worker.md): the fourth design, built and not yet in the source. Its options, first runs and gaps.
 - [Feeding the engines](feeding-the-engines.md): CPU time for each token at 1B sizes, trays, and a night of replaying devices.
+- [One worker for each machine](one-worker.md): the fourth design. Its options, first runs and gaps.
+- [Where a night's time goes](a-nights-time.md): why the engines were half idle, and what each change gained.
 - [The full night](full-night.md): steps that ran too hot, why more servers learn less, and 1,000 machines.
 - [Devices share the server half](shared-server-half.md): why a wide fleet learnt so little, the second design, and its recipe.
 - [A light plan](light-plan.md): four bits and few backward passes for weak devices, and how that nearly ruined a real model.
