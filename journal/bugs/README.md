@@ -343,3 +343,4 @@ The rest were found while those were mended, or were known limits. What is open 
 | 472 | [A device was sent to an unreachable machine's split servers in turn](472-a-device-tried-a-hidden-machines-servers-in-turn.md) | mended |
 | 450 | [An example under `privacy.epsilon` was trained twice](450-a-protected-example-was-trained-twice.md) | mended |
 | 451 | [Nights without noise that nobody chose](451-nights-without-noise-that-nobody-chose.md) | mended |
+| 474 | [A device at its byte cap forgot the next opening after a failed call](474-a-capped-device-forgot-the-opening.md) | mended for scheduled rounds |

@@ -124,16 +124,18 @@ async def test_a_device_that_waits_for_a_slot_keeps_to_the_cap(tmp_path):
         assert history(servers, "a", "finished")[0]["why"] == "byte_cap"
 
 
-@pytest.mark.parametrize("coordinator", ["answers", "loses its replies", "has a schedule"])
+@pytest.mark.parametrize(
+    "coordinator", ["answers", "loses its replies", "has a schedule", "has a schedule and goes away"]
+)
 async def test_a_device_that_waits_a_day_for_the_next_round_keeps_to_the_cap(tmp_path, coordinator):
     def until_tomorrow(call, reply):
         if call is calls.HELLO:
             within_the_cap(traffic)
             if sum(slept_s) >= DAY_S:
                 raise Stopped
-            if coordinator == "loses its replies":
+            if coordinator == "loses its replies" or ("away" in coordinator and slept_s):
                 raise TryAgain("lost")
-            reply.call_again_s, reply.next_round_s = 10, (DAY_S + 1 - sum(slept_s)) * (coordinator == "has a schedule")
+            reply.call_again_s, reply.next_round_s = 10, (DAY_S + 1 - sum(slept_s)) * ("schedule" in coordinator)
         return reply
 
     slept_s = []
@@ -146,7 +148,7 @@ async def test_a_device_that_waits_a_day_for_the_next_round_keeps_to_the_cap(tmp
         device._link.after, device._limits.sleep = until_tomorrow, slept_s.append
         with pytest.raises(Stopped):
             await night(device, after=1)
-    assert sum(slept_s) < DAY_S + (20 if coordinator == "has a schedule" else 5 * 3600)
+    assert sum(slept_s) < DAY_S + (20 if "schedule" in coordinator else 5 * 3600)
 
 
 async def test_what_the_application_fetches_is_counted(tmp_path, monkeypatch):

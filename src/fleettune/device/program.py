@@ -23,7 +23,7 @@ from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
 from fleettune.device.examples.spent import park_taught
 from fleettune.device.legs import Legs
-from fleettune.device.limits import DAY_S, Limits, Stopped
+from fleettune.device.limits import Limits, Stopped
 from fleettune.device.placing import Placing
 from fleettune.device.placing_by_name import PlacingByName
 from fleettune.device.servers import Servers
@@ -214,7 +214,7 @@ class Device:
             self._fetch_if_due(hello)
             if self._limits.spending[1] > self._notes.spending[1] + (self._limits.bytes_a_night or inf) / 100:
                 self._save_notes()
-            self._servers.rest(hello.call_again_s, hello.next_round_s or DAY_S)
+            self._servers.rest(hello.call_again_s)
             hello = self._hello()
         return hello
 

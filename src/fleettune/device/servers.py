@@ -32,6 +32,8 @@ class Servers:
         self._told: set[str] = set()
         self._coordinators = coordinators
         self._turn = zlib.crc32(device.encode())
+        self._until_round_s = 0.0
+        """To the next scheduled opening, which renews the byte cap. 0 if none is known."""
         self.era: int | None = None
         """That in which the device's night began. A coordinator refuses to go on with it in a later one."""
         self.nonce = 0
@@ -42,6 +44,7 @@ class Servers:
     def hello(self) -> pb.HelloReply:
         if (hello := self._ask_coordinator(calls.HELLO, pb.HelloRequest(), 0.0)).protocol != calls.PROTOCOL:
             raise UserError("The servers run an earlier release of Fleettune than this device: upgrade them first.")
+        self._until_round_s = hello.next_round_s
         return hello
 
     def check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
@@ -107,9 +110,12 @@ class Servers:
                     aggregators = self.hello().aggregators or aggregators
             failures += 1
 
-    def rest(self, seconds: float, until_round_s: float = DAY_S) -> None:
+    def rest(self, seconds: float) -> None:
         """Waits between two calls: for longer than that, if they are spending the cap's reserve."""
-        self.leave_for(seconds := max(seconds, self._limits.rest_owed_s(until_round_s)))
+        if (owed_s := self._limits.rest_owed_s(self._until_round_s or DAY_S)) > max(seconds, 60):
+            log.info("The byte cap is spent, so the next call is in %d minutes.", round(owed_s / 60))
+        self.leave_for(seconds := max(seconds, owed_s))
+        self._until_round_s = max(self._until_round_s - seconds, 0.0)
         self._limits.sleep(seconds)
 
     def leave_for(self, seconds: float) -> None:
