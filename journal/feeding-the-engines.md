@@ -33,6 +33,7 @@ Only the last was built.
 | **A tray: a file in memory for each pass, which its server owns** | Opening it costs 55 µs a tensor, so passes under 64 KB stay in the messages. That size is worked out from the head's 2 µs a KB |
 
 A tray serves again only after the engine's last reply. Any other is closed, and an engine that comes late finds it gone. The kernel frees a dead server's.
+In a small model's night of 41 devices, servers with 5 to 8 trays were killed four times and paused four times. The worker lived on, held no tray afterwards, and the audit found no breach.
 
 One server feeds 60,000 to 120,000 tokens for each second of CPU, and an H200 could take 210,000, so a GPU now has four servers.
 
@@ -61,6 +62,16 @@ The cores should suffice. The doubts are single interpreters: each engine would 
 
 **Small passes cost twice as much.** Pacing gives full ones only to a cluster with a million examples, so these devices each declared 50,000, and the window ended the night.
 With 256 each, passes had 3 examples, and the servers took 77 µs a token.
+
+## The small model, beside 0.1.0
+
+One pair of emulated nights, at once on the same crowded cores: 120 real devices with 50 examples, and three split cores. Nights of 320 devices were stopped unfinished after 130 s, on both
+releases. **3,200 were not tried.**
+
+| CPU seconds | Split servers, with any worker | All servers | Devices | The night, in seconds |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 38.9 | 95.3 | 34.5 | 39.5 |
+| Now | 47.2 | 80.8 | 42.7 | 36.9 |
 
 ## Wrong guesses
 
