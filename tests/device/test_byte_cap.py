@@ -133,7 +133,7 @@ async def test_a_device_that_waits_a_day_for_the_next_round_keeps_to_the_cap(tmp
             within_the_cap(traffic)
             if sum(slept_s) >= DAY_S:
                 raise Stopped
-            if coordinator == "loses its replies" or ("away" in coordinator and slept_s):
+            if coordinator == "loses its replies" or ("away" in coordinator and any(slept_s)):
                 raise TryAgain("lost")
             reply.call_again_s, reply.next_round_s = 10, (DAY_S + 1 - sum(slept_s)) * ("schedule" in coordinator)
         return reply

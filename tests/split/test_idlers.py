@@ -44,7 +44,7 @@ async def test_a_leg_whose_gradients_are_always_late_may_only_close(bench: Bench
         assert len(reasons) < 20
         asking = asyncio.create_task(bench.call("futile", calls.FORWARD, forward(leg)))
         while not asking.done():
-            await owner.step([leg], patience_s=0.01, window_s=0.1, lane=1)
+            await owner.step([leg], patience_s=0.01, window_s=0.1, lane=lanes.LAST_LANE)
         try:
             await bench.call("futile", calls.BACKWARD, backward(asking.result()))
         except Refused as refusal:
