@@ -75,6 +75,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Real size](real-size.md): a scanner's memory and bytes at 1B, int4, and why steps do not overlap.
 - [Many passes in one product](many-passes.md): small passes at the cost of full ones, each scaled apart; folding the factors.
 - [The GPU](gpu.md): an engine for many passes at once, tested on a CPU; what its host can feed it.
+- [The GPU on the worker](gpu-on-the-worker.md): cores beside it, larger products, FP8, and a new engine that has not run on one.
 - [Codecs](codecs.md): how few bits a tensor can travel in.
 - [Transport](transport.md): why a device speaks gRPC without grpcio.
 - [Company networks](company-networks.md): proxies, what `h2` costs, and the byte cap's reserve.

@@ -61,6 +61,6 @@ The first run was 5% off everywhere. Muon was suspected of amplifying rounding, 
 
 ## Known gaps
 
-- A GPU engine copies its sum to the host after every product, and runs the optimizer on its one core. It has not run on a GPU.
+- A GPU engine copies its sum to the host after every product, and runs the optimizer on its one core. [Both are mended](gpu-on-the-worker.md).
 - A cluster's holders are chosen once for each replica, and its legs are not kept to few machines.
 - No step can be applied while a snapshot is read, which has [since been shortened](a-light-owner.md).
