@@ -142,13 +142,13 @@ class Run(Record):
         return {one for line in lines for one in line.get("held", ())}
 
     def calls_under_a_cap(self, device: str, night: int) -> list[Line]:
-        """Its own machine's that were answered, but for calls for the next round and the application's fetches."""
+        """Its own machine's that were answered, but for the application's fetches."""
         first = self.by("opened", "night")[night]["t"]
         last = min(each["t"] for each in self.noted("morning") if each["night"] == night)
         own = {
             line["pid"] for line in self.records[device] if line.get("started") == "device" and "is_twin" not in line
         }
-        calls = (call for call in self.calls[device] if "got" in call and call["call"] != "Hello")
+        calls = (call for call in self.calls[device] if "got" in call)
         return [call for call in calls if first < call["t0"] < last and call["pid"] in own]
 
     def last_check_ins(self, device: str, before: float = float("inf")) -> list[Line]:
