@@ -304,4 +304,20 @@ A model that wrote none of them read every change to the checks since the first 
 | G4, G6, G7, V2, V9, U2, U5, D6, D7, F15, P3, R3 | Sound. U5's room for one pass is closed by U10 and U19 in the rig |
 
 An upgrade's run had failed on F2, F3 and F4 in the night that 0.1.0 ran. That did not recur in two runs of its seed, but U17 was flagged three times there.
-The rig was wrong to hold the old release to these rows, which nothing can now mend. They are judged from the upgrade's start, and every other row throughout. No second reader has read this change.
+The rig was wrong to hold the old release to these rows, which nothing can now mend. They are judged from the upgrade's start, and every other row throughout.
+A second reader, also a model, found that this excuses nothing of the new release. The line is drawn before any of its servers or devices runs. A wait that ends after it is judged, later closes
+owe the earlier nights' examples too, and the old release's passes still count as taught: seed 702, judged again, loses three flags of U17 and keeps that of bug 471.
+But in seeds 702 and 906 the round had closed before any upgraded device began, so `storm,upgrade` need not put the new release under a fault. Add a storm after it.
+
+## After the changes for speed
+
+Since the runs above, devices got their own HTTP/2, a reserve in the byte cap and a way to tell twins apart. Passes got fractional sizes and trays, holders began to encode versions, and the kernels changed.
+Three runs shared seven cores of an overloaded host. D6 now counts a device's calls for the next round too.
+
+| Commit | Seed | Devices | Workers × split servers | Nights | Faults | Acknowledged | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| c2e0bad7 | 901 | 9 | 1 × 3, and one lent | workers, lent | 27 | 41 | Held, with 512 steps witnessed |
+| c2e0bad7 | 902 | 9 | 2 × 2 | engines | 10 | 87 | Held. The data ran out after 6 of the 19 kinds of fault. One device waited 41 s, when both workers were parted from the store's majority for 35 s |
+| c2e0bad7 | 903 | 8 | 4 × 1 | clones, capped | 69 | 35 | Held, but two of three capped devices slept through the round, which left D6 one case: [474](bugs/474-a-capped-device-forgot-the-opening.md) |
+| a4492aba | 904 | 6 | 1 × 2 | on SmolLM2-135M: workers | 38 | 17 | Held, with 39 steps witnessed. Most passes were large enough for a tray. Under overlapping faults one device waited 61 s |
+| a4767e5a | 906 | 9 | 4 × 1 | calm, upgrade, storm | 40 | 45 | Held. The round closed 6 s before the upgrade, which was therefore not in mid-round |
