@@ -11,7 +11,7 @@ import time
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
@@ -19,7 +19,7 @@ from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
 from fleettune.model.replica import Move
 from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
-from fleettune.store.presence import Member, Roster
+from fleettune.store.presence import BEAT_S, Member, Roster
 from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, Drop, Fork, Found, Outcome, Read, Share
 from fleettune.wire.tree import Tree
 
@@ -43,6 +43,15 @@ class Workers(NamedTuple):
     roster: Roster
     tree: Tree
     is_store_in_reach: Callable[[], bool] = lambda: True
+
+    def unanswering(self) -> list[Member]:
+        return [each for each in self.roster.alive() if each.name in self.tree.failed_at]
+
+    async def keep_probing(self) -> NoReturn:
+        """One that has not answered is sent no devices, so no step would find out that it is back."""
+        while True:
+            probes = (self.tree.probe(each.name, each.peer_address) for each in self.unanswering())
+            await asyncio.gather(asyncio.sleep(BEAT_S), *probes)
 
 
 class Start(NamedTuple):

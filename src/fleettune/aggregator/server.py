@@ -56,7 +56,8 @@ async def run(context: Context, settings: Settings) -> None:
     def describe() -> Member:
         is_full = time.monotonic() < context.vitals.found_store_full_at + FULL_LATELY_S
         is_cut_off = tree.is_cut_off or not context.store.is_in_reach
-        return context.member(is_cut_off=is_cut_off, finds_store_full=is_full)
+        unanswering = [each.name for each in workers.unanswering()]
+        return context.member(is_cut_off=is_cut_off, unanswering=unanswering, finds_store_full=is_full)
 
     async with context.following_ledger() as ledger:
         cache = UpdateCache(context, 2 * slots)
@@ -67,7 +68,7 @@ async def run(context: Context, settings: Settings) -> None:
             serving(
                 context.listen, context.credentials, handlers, limits, reach.admit, may_be_proxied=context.is_proxied
             ),
-            running(reach.watch(), updates_thread.fail_if_stuck(context.longest_piece_s)),
+            running(reach.watch(), workers.keep_probing(), updates_thread.fail_if_stuck(context.longest_piece_s)),
             running(
                 announce(context.store, describe),
                 _own_clusters(context, ledger, peers, cache, intake, workers, settings),

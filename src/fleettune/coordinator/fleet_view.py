@@ -45,7 +45,11 @@ class FleetView:
         return sum(server.cores for server in self.servers)
 
     def fit_servers(self) -> list[Member]:
-        return [server for server in self.split_servers.serving() if server.accepts(self.sizes)]
+        """Those that do not answer some cluster's owner are left out, unless there are no others."""
+        fit = [server for server in self.split_servers.serving() if server.accepts(self.sizes)]
+        owners = {cluster.owner for cluster in self.ledger.state.clusters.values()}
+        missed = {name for each in self.aggregators.alive() if each.name in owners for name in each.unanswering}
+        return [server for server in fit if server.name not in missed] or fit
 
     async def refresh(self) -> NoReturn:
         while True:

@@ -20,6 +20,9 @@ log = logging.getLogger(__name__)
 USUAL_BUDGET_BYTES = 1 << 30
 SLOTS_SHARE = 1 / 3
 """Slots' share of the budget. The rest is for weights and graphs, so no flood leaves a step without room."""
+TIDY_EVERY_S, CUT_OFF_LOOKS = 0.5, 12
+"""A server that is cut off ends a leg that nothing has named for so many looks, which is the time of two roll calls.
+It counts looks and not seconds, so a stall of its own costs only one."""
 REMEMBER_S = 120
 """How long past its ticket's expiry an ended leg's receipt can be asked for again."""
 
@@ -109,8 +112,13 @@ class SlotPool:
             facts = {"leg": ticket.leg, "device": ticket.device, "version": ticket.version, "steps": slot.steps}
             log.info("a leg ended", extra=facts | {"outcome": outcome})
 
-    def tidy(self, now: float, ledger_time: float, is_stopping: bool = False) -> None:
+    def tidy(self, now: float, ledger_time: float, is_stopping: bool = False, is_cut_off: bool = False) -> None:
+        """`is_cut_off`: the server reaches no majority of the store, or an aggregator says that it does not answer."""
         is_wanted = is_stopping or 2 * len(self.slots) > self.capacity
-        for slot in [slot for slot in self.slots.values() if slot.is_abandoned(now, is_wanted, self._crossing_s)]:
-            self.release(slot, "abandoned")
+        for slot in [*self.slots.values()]:
+            slot.looks_unlisted += 1
+            if slot.is_abandoned(now, is_wanted, self._crossing_s):
+                self.release(slot, "abandoned")
+            elif is_cut_off and slot.looks_unlisted >= CUT_OFF_LOOKS:
+                self.release(slot, "cut off")
         self.ended = {device: ended for device, ended in self.ended.items() if ended.forget_at > ledger_time}

@@ -26,7 +26,7 @@ from fleettune.split.demand import BusyShare, legs_wanted
 from fleettune.split.evaluation import Evaluator
 from fleettune.split.marking import mark_for_coordinators
 from fleettune.split.orders import Orders
-from fleettune.split.pool import SlotPool
+from fleettune.split.pool import TIDY_EVERY_S, SlotPool
 from fleettune.split.settings import SERVERS_A_GPU, Settings
 from fleettune.split.slot import Exchange, Slot
 from fleettune.split.versions import VersionCache
@@ -241,10 +241,16 @@ class SplitServer:
         await mark_for_coordinators(self._context, self._versions)
 
     async def tidy(self) -> NoReturn:
+        context = self._context
+        aggregators = await Roster.of(context.store, "aggregator")
         while True:
-            await asyncio.sleep(0.5)
+            await asyncio.sleep(TIDY_EVERY_S)
+            is_missed = any(context.name in each.unanswering for each in aggregators.alive())
             self.pool.tidy(
-                now := time.monotonic(), self._coordinators.ledger_time() or 0.0, self._context.stopping.is_set()
+                now := time.monotonic(),
+                ledger_time=self._coordinators.ledger_time() or 0.0,
+                is_stopping=context.stopping.is_set(),
+                is_cut_off=is_missed or not context.store.is_in_reach,
             )
             self.evaluator.tidy(now)
 

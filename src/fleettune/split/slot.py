@@ -62,6 +62,8 @@ class Slot:
         """The event of the latest step to name this leg. It is set when the step has something new to look at."""
         self.opened_at = self.moved_at = time.monotonic()
         """When the leg last moved on. A repeat, or a request that is refused at once, is no movement."""
+        self.looks_unlisted = 0
+        """How often the pool has been tidied since a step or a roll call named it."""
         self._tries = 0
         self._listed_until = self.opened_at + UNLISTED_S
         self._listed = asyncio.Event()
@@ -184,12 +186,12 @@ class Slot:
             return False
         self._latest_step = step.replica, step.number
         self._progress, self.stirred, self._is_slow = progress, stirred, step.lane > 0
-        self._listed_until = time.monotonic() + UNLISTED_S
+        self._listed_until, self.looks_unlisted = time.monotonic() + UNLISTED_S, 0
         self._listed.set()
         return True
 
     def hear_roll_call(self, stored: int, is_last: bool = False) -> None:
-        self._listed_until = time.monotonic() + UNLISTED_S
+        self._listed_until, self.looks_unlisted = time.monotonic() + UNLISTED_S, 0
         if is_last or (self.is_closing and stored >= self.steps):
             self._progress = LegProgress(self.ticket.leg, stored, stored)
             self._listed.set()

@@ -9,7 +9,7 @@ import asyncio
 import logging
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from itertools import groupby
 from typing import Any
@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from fleettune.wire.door import Door
 from fleettune.wire.identity import Credentials, dns_name, role_and_name
 from fleettune.wire.serving import listening
-from fleettune.wire.steps import AnyOrder, Callee, Outcome
+from fleettune.wire.steps import AnyOrder, Callee, Outcome, Step
 
 log = logging.getLogger(__name__)
 
@@ -147,6 +147,14 @@ class Tree:
         self.failed_at |= dict.fromkeys(outcome.unreached, time.monotonic())
         self._direct_until |= dict.fromkeys(outcome.unreached, time.monotonic() + DIRECT_S)
         return outcome
+
+    async def probe(self, name: str, address: str) -> None:
+        """Takes it out of `failed_at` if it answers a roll call of no legs."""
+        heading: dict[str, Any] = {"cluster": "", "replica": 0, "number": 0, "lane": 0, "weights": 0}
+        request = msgspec.msgpack.encode(Step(**heading, is_roll_call=True, callees=[Callee(name, address, [])]))
+        with suppress(grpc.aio.AioRpcError, TimeoutError):
+            await self._connection_to(address).call(request, HUNG_S)
+            self.failed_at.pop(name, None)
 
     async def _branch(self, order: AnyOrder, callees: list[Callee]) -> Outcome:
         """After a failure that took time the whole branch sits this step out, since its neighbours may be gone too."""
