@@ -2,9 +2,11 @@
 
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from fleettune.aggregator import intake
 from fleettune.device import recounting
 from fleettune.device.limits import Limits
 from fleettune.ledger import records
@@ -149,3 +151,27 @@ def test_a_device_that_is_stopped_still_waits_for_its_last_pass_to_be_stored(mon
         SimpleNamespace(call=answer), ["aggregator"], limits, 0, pb.RecountRequest(stamp=pb.Stamp(step=3)), stepped_at
     )
     assert pb.Receipt.FromString(receipt.body).steps == 3
+
+
+def test_an_answer_that_was_held_until_passes_are_due_to_be_stored_is_not_asked_for_again(monkeypatch):
+    monkeypatch.setattr(recounting, "time", clock := Mock(monotonic=lambda: 0.0))
+
+    def answer(*_) -> pb.RecountReply:
+        clock.monotonic = lambda: recounting.STORED_WITHIN_S
+        return pb.RecountReply()
+
+    link = Mock(call=Mock(side_effect=answer))
+    recounting.recount(link, ["aggregator"], Limits(), 0, pb.RecountRequest(stamp=pb.Stamp(step=3)), 0.0)
+    assert link.call.call_count == 1
+
+
+async def test_a_recount_that_has_waited_for_the_ledger_is_not_held_as_long_again(monkeypatch):
+    monkeypatch.setattr(intake, "time", clock := Mock(monotonic=lambda: 0.0))
+    monkeypatch.setattr(intake, "ask_for_version", AsyncMock())
+    counts = dict.fromkeys(("stored_steps", "stored_examples", "stored_tokens", "stored_answer_tokens"), 0)
+    leg = Mock(number=1, assignment=Mock(device="a"), heard_at=0, assigned_at=0, **counts)
+    ledger = AsyncMock(state=Mock(legs={1: leg}))
+    ledger.up_to_date.side_effect = lambda: setattr(clock, "monotonic", lambda: intake.RECOUNT_HOLD_S)
+    ledger.changed.side_effect = AssertionError("it was held")
+    reply = await intake.Intake.recount(Mock(_ledger=ledger), "a", pb.RecountRequest(stamp=pb.Stamp(leg=1, step=3)))
+    assert not reply.HasField("receipt")

@@ -88,6 +88,7 @@ class Intake:
 
     async def recount(self, device: str, request: pb.RecountRequest) -> pb.RecountReply:
         """The receipt that the leg's split server would have given, from what that told the cluster's owner."""
+        give_up_at = time.monotonic() + RECOUNT_HOLD_S
         await self._ledger.up_to_date()
         leg = self._ledger.state.legs.get(request.stamp.leg)
         if leg is None or leg.assignment.device != device:
@@ -95,7 +96,6 @@ class Intake:
         if leg.stored_steps < request.stamp.step:
             sure_steps = request.stamp.step - 1  # the last pass may have been lost with its server
             await ask_for_version(self._context.store.bus, leg.number, sure_steps)
-            give_up_at = time.monotonic() + RECOUNT_HOLD_S
             while leg.stored_steps < sure_steps and (left_s := give_up_at - time.monotonic()) > 0:
                 await self._ledger.changed(self._ledger.state.sequence, left_s)
         if leg.stored_steps > request.stamp.step + (leg.last_stored_pass is not None):

@@ -31,9 +31,9 @@ def recount(
     """Asks at once, and if some passes are not stored yet, again when they have had time to be, even if stopped."""
     ask = partial(_ask, link, aggregators, limits, update_bytes, request)
     receipt, stored_by = None, stepped_at + STORED_WITHIN_S
-    is_early = time.monotonic() < stored_by
     with suppress(Refused):
         receipt = ask()
+        is_early = time.monotonic() < stored_by
         if is_early and not (receipt and pb.Receipt.FromString(receipt.body).steps == request.stamp.step):
             time.sleep(max(stored_by - time.monotonic(), 0.0))
             receipt = ask() or receipt

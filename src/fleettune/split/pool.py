@@ -21,7 +21,7 @@ USUAL_BUDGET_BYTES = 1 << 30
 SLOTS_SHARE = 1 / 3
 """Slots' share of the budget. The rest is for weights and graphs, so no flood leaves a step without room."""
 TIDY_EVERY_S, CUT_OFF_LOOKS = 0.5, 12
-"""A server that is cut off ends a leg that nothing has named for so many looks, which is the time of two roll calls.
+"""A server that is cut off ends a leg that nothing has named for so many looks, about the time of two roll calls.
 It counts looks and not seconds, so a stall of its own costs only one."""
 REMEMBER_S = 120
 """How long past its ticket's expiry an ended leg's receipt can be asked for again."""
