@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from random import Random
 
 import pytest
 
@@ -14,6 +15,7 @@ from fleettune.device.placing import Placing
 from fleettune.device.servers import Servers
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.runs import SHORTEST
+from fleettune.lab.workloads import kestrel
 from fleettune.ledger import records
 from fleettune.ops.status.stages import awaited
 from fleettune.store.errors import StoreUnavailable
@@ -150,6 +152,13 @@ def test_a_few_odd_examples_keep_no_later_ones_waiting():
     parts = ("sum", sums(50)), ("chat", chats(20)), ("sum", sums(50, 50))
     night = fleet.night({"van0": [(task, each) for task, part in parts for each in part]})
     assert night.trained == {("sum", "c1"): 100} and [task for task, _ in night.unplaced["van0"]] == ["chat"] * 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each repeat of an example counts as new evidence")
+def test_a_device_whose_examples_recur_trains_them_in_their_tasks_cluster():
+    pool = [("chat", each) for each in kestrel.load("chat", 0, 4).heldout(Random(0), 400)]
+    (fleet := Fleet()).night({f"van{row}": pool[row::4] for row in range(4)})
+    assert fleet.night({"van0": pool[:20] * 30}).trained == {("chat", "c1"): 600}
 
 
 @pytest.mark.parametrize("favour", [0.5, 0.9, 1.0])
