@@ -18,17 +18,15 @@ LONGEST_AWAY_S = 240.0
 MAX_RETRY_SPEEDUP = 8
 
 
-def leg_examples(
-    left: int, batch: float, cores: int, is_first: bool = False, epochs: int = 1, others_wait: bool = True
-) -> int:
+def leg_examples(left: int, batch: float, cores: int, is_first: bool = False, epochs: int = 1) -> int:
     """Half of what is left, within limits, so that a cluster's devices take turns and its last legs are short.
 
     A night's first is short too, since it is planned before much of the fleet has called. But each leg costs two
-    records and an update, so with very many cores, legs lengthen to keep those few. Legs are as long as they may be
-    if nobody waits for a turn, and also with several epochs, which are taken within a leg.
+    records and an update, so with very many cores, legs lengthen to keep those few. Epochs are taken
+    within a leg, so with several, legs are as long as they may be.
     """
     passes = max(0 if is_first else min(left / batch / 2, LONGEST_PASSES), SHORTEST_PASSES, cores * PASSES_A_CORE)
-    passes = max(passes, LONGEST_PASSES) if epochs > 1 or not (others_wait or is_first) else passes
+    passes = max(passes, LONGEST_PASSES) if epochs > 1 else passes
     examples = round(batch * round(passes))  # so legs that began together end together, and share a version
     return left if left < 1.5 * examples else examples
 

@@ -115,9 +115,7 @@ class Scheduler:
         else:
             share = legs.device_share(device, waiting.cluster, here, allowance, is_in_last_part=company.is_in_last_part)
             batch = Recipe.batch if state.is_private else size  # or there would be 16 times the legs
-            examples = legs.leg_examples(
-                left, batch, cores, is_first=not pull, epochs=epochs, others_wait=bool(self._queue.devices)
-            )
+            examples = legs.leg_examples(left, batch, cores, is_first=not pull, epochs=epochs)
         if not share.most_examples:
             return waiting.answer(ASK_AGAIN)
         most_rehearsals = rehearsers, max(1, slots_for_rehearsal(server.slots))
