@@ -5,7 +5,6 @@ import textwrap
 from collections.abc import Callable
 from contextlib import suppress
 
-from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.errors import UserError
 from fleettune.lab.emulator.busy import BusyTime
 from fleettune.lab.emulator.display import Display
@@ -103,7 +102,7 @@ class Controller:
                     await asyncio.sleep(_ROLL_CALL_S)  # machines also seem lost when the store has only just come back
                 await ledger.propose(records.Tick())
                 is_early = ledger.now() < ledger.state.round.last_call  # from then on, the window stops every device
-                if is_early and at_rest() and (left := FleetCensus.of(ledger.state).unfinished):
+                if is_early and at_rest() and (left := sum(not each.done for each in ledger.state.devices.values())):
                     why = f"only devices that the emulator had silenced were left ({left:,})"
                     if await ledger.propose(records.CloseRound(night, why)) is None:
                         await ledger.save_snapshot()
