@@ -1,10 +1,9 @@
 """The fleet's optimizer: Muon on each LoRA factor, in coordinates where its gradients have no correlations.
 
 A factor has only `rank` rows, so orthogonalizing it needs only their small Gram matrix. Its columns are whitened in
-blocks, and each step refreshes a few blocks of every layer, so that no step or layer takes longer than another.
+blocks, and a few blocks are refreshed in each step, so that no step takes much longer than another.
 """
 
-import math
 from copy import copy
 from functools import cached_property
 from itertools import accumulate, pairwise
@@ -50,12 +49,12 @@ class Muon:
         self.state_floats = sum(self._sizes)
         """The size of one layer's covariances, and also of their roots."""
         self.layer_floats = self._ends[-1]
-        self.steps = 0
+        self.steps = self._first = 0
 
-    def over(self, roots_LS: Floats, covariances_LS: Floats, steps: int) -> "Muon":
-        """One for only some layers, whose state is in that memory and has seen so many steps."""
+    def over(self, roots_LS: Floats, covariances_LS: Floats, first: int, steps: int) -> "Muon":
+        """One for only some layers, from the `first`, whose state is in that memory and has seen so many steps."""
         part = copy(self)
-        part._state, part.steps = (roots_LS, covariances_LS), steps
+        part._state, part._first, part.steps = (roots_LS, covariances_LS), first, steps
         vars(part).pop("_factors", None)
         return part
 
@@ -72,11 +71,10 @@ class Muon:
         """Learns the gradients' correlations."""
         self.steps += 1
         blend = max(1 - DECAY, 1 / (self.steps + 1))
-        first, end = (self.state_floats * (self.steps % REFRESH_STEPS + i) // REFRESH_STEPS for i in (0, 1))
-        for factor, gradient_LRW, size in zip(self._factors, self._split(gradient), self._sizes, strict=True):
+        for index, (factor, gradient_LRW) in enumerate(zip(self._factors, self._split(gradient), strict=True)):
             factor.observe(gradient_LRW, blend)
-            factor.refresh(first, end)
-            first, end = first - size, end - size
+            turn = (self.steps + index * self._layers - self._first) % REFRESH_STEPS
+            factor.refresh(slice(turn, None, REFRESH_STEPS))
 
     def direction(self, gradient: Floats) -> Floats:
         pairs = zip(self._factors, self._split(gradient), strict=True)
@@ -90,12 +88,12 @@ class Muon:
 
     def copy(self) -> "Muon":
         """One that gives the directions that this gives now. It cannot observe."""
-        return self.over(self._state[0].copy(), self._state[1][:0], self.steps)
+        return self.over(self._state[0].copy(), self._state[1][:0], self._first, self.steps)
 
     @cached_property
     def _state(self) -> tuple[Floats, Floats]:
         roots_LS, covariances_LS = np.empty((2, self._layers, self.state_floats), np.float32)
-        self.over(roots_LS, covariances_LS, 0).forget()
+        self.over(roots_LS, covariances_LS, 0, 0).forget()
         return roots_LS, covariances_LS
 
     @cached_property
@@ -131,13 +129,10 @@ class _Whitener:
         y_LRW = self._whiten_columns(gradient_LRW)
         self._rows_LRR += blend * (y_LRW @ y_LRW.mT / y_LRW.shape[2] - self._rows_LRR)
 
-    def refresh(self, first: int, end: int) -> None:
-        """Works out anew the roots that begin in that range of each layer's state."""
-        if first <= 0 < end:
-            self.row_root_LRR[:] = _inverse_root(self._rows_LRR, 0.25)
-        some = slice(*(max(0, math.ceil((x - self._rows_LRR[0].size) / self._block**2)) for x in (first, end)))
-        if (columns_LNBB := self._columns_LNBB[:, some]).size:
-            self._column_root_LNBB[:, some] = _inverse_root(columns_LNBB, 0.5)
+    def refresh(self, layers: slice) -> None:
+        if len(self._rows_LRR[layers]):
+            self.row_root_LRR[layers] = _inverse_root(self._rows_LRR[layers], 0.25)
+            self._column_root_LNBB[layers] = _inverse_root(self._columns_LNBB[layers], 0.5)
 
     def whitened(self, gradient_LRW: Floats) -> tuple[Floats, Floats]:
         """The gradient with its columns whitened, and its rows' Gram matrix in that metric."""

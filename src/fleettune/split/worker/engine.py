@@ -283,7 +283,7 @@ class Engine:
     def _optimizer(self, shard: Shard, layer: int) -> Muon:
         rows = slice(layer - shard.first, layer - shard.first + 1)
         state = self.memory[shard.roots][rows], self.memory[shard.covariances][rows]
-        return self.optimizer.over(*state, shard.steps)
+        return self.optimizer.over(*state, layer, shard.steps)
 
     def _added_up(self, form: Form, gradient: Gradient) -> Floats:
         total_N = np.zeros(self.optimizer.layer_floats, np.float32)
