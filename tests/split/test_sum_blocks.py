@@ -4,11 +4,9 @@ import asyncio
 from itertools import count
 from unittest.mock import Mock
 
-import numpy as np
-
 from fleettune.split.worker.engine import Engine
 from fleettune.split.worker.engines import Process
-from fleettune.split.worker.sums import OpenSum, Pace, SumBlocks
+from fleettune.split.worker.sums import OpenSum, Pace, SumBlocks, Trip
 
 
 class Bench:
@@ -22,15 +20,15 @@ class Bench:
 
     async def begin_pass(self, engine: Process):
         """Returns a new sum, the block that its one backward job was given, and a way to finish that job."""
-        self._engines.ready = [engine]
+        self._engines.ready = self._engines.open = [engine]
         shared = {"engines": self._engines, "blocks": self._blocks, "tasks": asyncio, "all_positions": int}
         own = OpenSum(id=1, weights=Mock(), lane=0, pace=Pace(), **shared)
-        await own.forward((1, 1), Mock(layout=Mock(positions=1)), 1, 60)
-        result = asyncio.create_task(own.backward((1, 1), np.ones(1), 1.0))
+        await own.forward(Trip((1, 1), b"a pass", 1), 1, 60)
+        result = own.backward((1, 1), b"a gradient", 1.0)
         block, job = await self._jobs.get()
 
         async def finish() -> None:
-            job.set_result((engine, [b""]))
+            job.set_result((engine, [(b"a reply", True)]))
             await asyncio.gather(result, asyncio.sleep(0))
 
         return own, block, finish
@@ -40,7 +38,7 @@ class Bench:
         if job is Engine.forward:
             result.set_result((self._engines.ready[0], ["a prediction"]))
         else:
-            self._jobs.put_nowait((given[-1], result))
+            self._jobs.put_nowait((given[-2], result))
         return result
 
 
