@@ -25,7 +25,7 @@ Seconds of the mean engine, of 28, on 32 quiet Zen 3 cores. Each row adds one ch
   Groups were also counted by the last step's size, which left up to 6 engines without one.
 - **Fractions.** A pass of 1.4 examples was rounded to 1, and one of 1.6 to 2. So devices took from 40 to 95 passes, and the last fifth of the steps were nearly empty. A ticket now has the mean, and the device rounds up and down in turn.
 - **The last receipt.** Rehearsers counted as working, so a night's last leg could wait 10 s for its version. It did in two of three nights on a loaded machine, and in none on the quiet one.
-- **Two legs for three** saves a third of the updates and versions. Its gain in time is within the noise.
+- **Two legs for three** saves a third of the updates and versions. Its gain in time is within the noise, so "Halve what a device has left only while others wait for a turn" was taken out again.
 
 ### Not built
 

@@ -40,6 +40,11 @@ These three ran one after another, and the first change should not have moved th
 left: 2.3 ms to read the sums, 2.2 in small products that OpenBLAS does at a third of the core's rate, 1.6 for
 eigenvectors, and 3 in passes over the state, packing and Python. With 29 layers on 28 engines, one engine steps two.
 
+**The first change was taken out again.** Mean losses had not shown its cost, but a test failed once. In its night of 36
+steps, a small device's own labels were under 75% right in 5 of 79 runs with the change, in none of 77 just before it,
+and in none of 86 once it was undone. We first blamed the new pass sizes and the longer legs, and undoing those did not help.
+Our guess at the cause is that a factor whose blocks are whitened at different times has them at different scales.
+
 ## Chains
 
 `vpmaddubsw` gives sums of 16 bits, and widening them is a second multiplication on the same two pipes. The old tile was at
