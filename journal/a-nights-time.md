@@ -43,3 +43,18 @@ The rest was the largest slow devices, whose links carry 0.3 to 0.7 Mbit/s. Two 
 - **A slow device's first light pass was late twice**, and took 94 to 141 s where the next took 20 to 35. Its lane was chosen by a pass of a twelfth the size. Then that lane took the pass again, though it had proved too long.
   The owner now scales the device's time by its plan, and only the last lane takes a pass that is known to be too slow for it. In a night of 40 devices, the four slowest were then never late on the light plan, and their first such passes took 20 to 34 s.
 - **An engine took a slow pass of up to 2,048 positions between a usual group's two trips**, so the usual step waited for seconds. An engine is now set apart for such a job, once its usual groups are done.
+
+On the Zen 3, with seed 13 and one run each:
+
+| | The night | 95% saved | The median device | Engines busy |
+| --- | --- | --- | --- | --- |
+| With the first change | 275 s | 191 s | 153 s | 44% |
+| With both | 303 s | 200 s | 164 s | 46% |
+
+In the second run the host's other tenants made every product 15% slower. So **setting engines apart has shown no gain**, and should go unless a quiet pair of runs shows one.
+The aim of 70% is missed. Even until 95% is saved the engines are busy for only about 60% of the time, since each step waits for several trips over the links. The servers took 26 to 30 GB.
+
+## Later single runs, on the Zen 3 with seed 13
+
+- **With [the light owner](a-light-owner.md) and [the new kernels](engine-roofline.md)**, the night of 96 devices did 3,628 tokens a second on 28 engines, and 3,971 on 32. The first had the busier host. The emulator still takes 28.
+- **The small model at 3,200 devices**, with three tasks, real links and slow devices, took 278 s, and 0.1.0 took 266 s. It saved 95% after 191 s against 214, so its tail is longer. Its losses were 2.186, 3.562 and 2.425, against 2.224, 3.568 and 2.439. Both hosts were busy.
