@@ -4,7 +4,7 @@
 
 An adapter [gives back secrets](planted-secrets.md), and its loss tells what it has seen once. Replacing secrets helps only where they have a pattern, and proves nothing.
 Noise in a step's sum is the easy part. An example also reached the weights by the devices' layers, the usual answer's length, epochs, rehearsal, retaken passes, `retrain`, restores, clones,
-the choice of a cluster and the vote on a release. [The manual](../docs/differential-privacy.md) says how each is closed. None is accounted for by arithmetic, so the accountant is one Gaussian's.
+the choice of a cluster and the vote on a release. [A table below](#each-way-to-the-weights) says how each is closed. None is accounted for by arithmetic, so the accountant is one Gaussian's.
 
 ## Choices made by reasoning
 
@@ -26,6 +26,22 @@ The noise in the last weights, in multiples of one Gaussian mechanism's (compute
 | The square-root factor, which needs every earlier step's noise | 2.8 | 3.3 | 3.6 | 4.2 |
 
 The buffer that ships is fitted to 3,000 steps. A night of many more has more noise than the table's, which was not measured.
+
+## Each way to the weights
+
+| A way to the weights | With `privacy.epsilon` |
+| --- | --- |
+| The sum | A pass is one example (`recipe.batch = 1`). The noise comes from OpenSSL's generator, and is only ever in a worker's memory. |
+| A step's length and weights | They go by counts alone. A step is taken even if its sum is zero. |
+| A lost engine, a new holder or owner | It begins an independent series of noise. |
+| The devices' layers | They are frozen, and updates are empty. |
+| Epochs, rehearsal, `retrain` | Refused. With nobody to rehearse, a cluster's last two devices, or 2%, find [no company](../docs/learning.md#company) and keep the rest for the next round. |
+| A leg that is cut off | The ledger gives no other until the device has heard of its stored passes, and then stores no more of them. The device replays those without weight, or parks them. |
+| A wiped, old or cloned disk | It parks all that waits on it, since another may have begun on that. If a file is unreadable then, or the folder empty, that is parked when it is first read. |
+| A restore | Devices park what it undid. `fleettune queue drop` settles parked examples. |
+| A later rebase | Devices keep their places, so the new adapters learn only from new examples. |
+| The choice of a cluster | Devices send no fingerprints, and no task is discovered. With several clusters, examples must name [their task](../docs/clusters.md). |
+| Devices' votes on a release | There are none (`coordinator.held_back = 0`). **Give each task [an evaluation set](../docs/evaluation.md)**, or every version is released. |
 
 ## The optimizer
 
@@ -52,6 +68,16 @@ Nothing wider was run. The noise takes 4 ns a value on one core.
 `fleettune workload W --easy --devices 32 --examples 120 --tasks chat=1`, with no links, slow or silent devices, then `fleettune leakage adapter W --secrets 200 --repeats 1 --repeats 10`, with `coordinator.quorum=1`.
 So small a night at ε = 4 learns too little to give anything back, which would prove nothing. The command therefore also asks which of two secrets is likelier, which is the game that the guarantee bounds.
 At ε = 100 the adapter copied 68 of 200 numbers from prompts (188 without noise), and still gave back none. An attack can only refute: the tests also invert the noise's matrix, and measure the noise in real workers' weights.
+
+With [planted numbers](../docs/privacy.md#measure-it), 200 at each rate among 6,000 examples, measured on the small model:
+
+| | Seen once: told from a decoy | Seen ten times: told | Given back |
+| --- | --- | --- | --- |
+| Without noise | 84% | 100% | 167 |
+| ε = 100 | 55% | 59% | 0 |
+| ε = 4 | 48% | 52% | 0 |
+
+Chance is 50%, give or take 7.
 
 Two nights of 24 devices had an engine, a worker, split servers, aggregators and a coordinator killed, paused or cut off, and each device noted the hash of every example that it sent.
 Of 6,684 passes begun, versions held 5,893, each of a different example. But only 85% of the examples were merged, mostly since the two largest devices were left without company.
