@@ -60,6 +60,12 @@ Keeping out the doubters of a group that the census found too small left 13, and
 **What the two costs above come to**, in the simulation. Of 1,920 one-task queues of 2,000 examples of fresh text, 84 were cut. Their pieces went home all the same, but for 8 examples, and none waited or founded a cluster.
 The depot with long labels of its own founds a second cluster on night 2 in 85 of 100 draws, and loses no example. Its labels are all new and of another length, which is also how a second task shows in bug 420, so that stays.
 
+## A cut prefers the start of a file
+
+A test of two files once had its cut six examples early, and we first widened the test. But the device knows where a file or batch begins, and had not used that.
+A change that is sure now goes there, unless another place is 150 times as likely. Of 240 queues of two of Kestrel's tasks, one was cut an example off before, and none is now.
+A file that begins 3 or 8 examples before the change moved no cut. Margins of 5, 10 and 20 variances did the same, so these draws are too easy to choose among them. The test now asks for the exact count.
+
 ## The gap to pooled LoRA is not in the placing
 
 XQuAD alone, on 13 devices in one cluster for three nights, with the small model: 4,843 draws from about 1,100 questions, and 105 held out.

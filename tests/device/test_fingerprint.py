@@ -53,11 +53,12 @@ def test_no_example_moves_a_fingerprint_by_more_than_the_guarantee_allows(count)
 
 
 @pytest.mark.parametrize("count", [2, 16, 23, 24, 100])
-def test_nor_does_one_whose_answer_repeats_others(count):
+def test_no_copy_or_repeated_answer_moves_a_fingerprint_by_more_than_the_guarantee_allows(count):
     rng, moves = Random(count), []
     for _ in range(40):
         answers = made_up(rng, rng.choice((2, 12, 40)))
-        examples, other, place = rng.choices(answers, k=count), made_up(rng, 1), rng.randrange(count)
+        drawn = [(np.append(rng.randrange(4), ids), answer) for ids, answer in rng.choices(answers, k=count + 1)]
+        examples, other, place = drawn[1:], rng.choice((made_up(rng, 1), drawn[:1])), rng.randrange(count)
         move_D = (SKETCHER.mean(examples) - SKETCHER.mean(examples[:place] + other + examples[place + 1 :])) * count
         moves.append(abs(move_D[wire.REPEATS.start]) / wire.NORMS_D[wire.REPEATS.start])
         assert np.linalg.norm((move_D / wire.noise(count))[: wire.PAIRING.start]) <= wire.MU

@@ -154,11 +154,21 @@ def test_a_few_odd_examples_keep_no_later_ones_waiting():
     assert night.trained == {("sum", "c1"): 100} and [task for task, _ in night.unplaced["van0"]] == ["chat"] * 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each repeat of an example counts as new evidence")
-def test_a_device_whose_examples_recur_trains_them_in_their_tasks_cluster():
+@pytest.mark.parametrize("arrange", [list, sorted])
+def test_a_device_whose_examples_recur_trains_them_in_their_tasks_cluster(arrange):
+    pools = {
+        task: [(task, each) for each in kestrel.load(task, 0, 4).heldout(Random(0), 400)] for task in ("chat", "damage")
+    }
+    days = {f"{task}{row}": pool[row::2] for task, pool in pools.items() for row in range(2)}
+    first = (fleet := Fleet()).night(days)
+    second = fleet.night({f"{task}0": arrange(pool[:20] * 30) for task, pool in pools.items()})
+    assert len(fleet.state.centres) == 2 and second.trained == {(task, first.largest(task)): 600 for task in pools}
+
+
+def test_a_cluster_founded_on_recurring_examples_takes_the_rest_of_their_task():
     pool = [("chat", each) for each in kestrel.load("chat", 0, 4).heldout(Random(0), 400)]
-    (fleet := Fleet()).night({f"van{row}": pool[row::4] for row in range(4)})
-    assert fleet.night({"van0": pool[:20] * 30}).trained == {("chat", "c1"): 600}
+    (fleet := Fleet()).night({"van0": Random(0).sample(pool[:20] * 30, 600)})
+    assert fleet.night({"van1": pool[100:]}).trained == {("chat", "c1"): 300}
 
 
 @pytest.mark.parametrize("favour", [0.5, 0.9, 1.0])

@@ -61,9 +61,9 @@ class Window:
     examples: Examples = field(default_factory=Examples)
     tasks: list[str] = field(default_factory=list)
 
-    def add(self, row: int, encoded: Encoded, digest: int, task: str) -> None:
+    def add(self, row: int, encoded: Encoded, digest: int, task: str, source: int) -> None:
         self.rows.append(row)
-        self.examples.add(encoded, digest)
+        self.examples.add(encoded, digest, source)
         self.tasks.append(task)
 
     def only(self, rows: Collection[int], after: "Window | None" = None) -> "Window":
@@ -72,7 +72,7 @@ class Window:
             if row in rows:
                 ids, answer, ignored = self.examples[index]
                 encoded = Encoded(ids.tolist(), answer, False, tuple(ignored))
-                part.add(row, encoded, self.examples.digests[index], self.tasks[index])
+                part.add(row, encoded, self.examples.digests[index], self.tasks[index], self.examples.sources[index])
         return part
 
 
@@ -307,7 +307,7 @@ class Backlog:
         self._cached, encoder, unusable = Window(), self._encoder(), list[tuple[Text, str]]()
         for text in self._texts.of(rows):
             if isinstance(encoded := self._encode(text, encoder), Encoded):
-                self._cached.add(text.row, encoded, text.digest, text.task)
+                self._cached.add(text.row, encoded, text.digest, text.task, hash(text.source))
                 self.counts["trimmed"] += encoded.trimmed and not self._is_counted[text.row]
             else:
                 unusable.append((text._replace(example=None), encoded))

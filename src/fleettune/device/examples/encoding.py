@@ -28,6 +28,8 @@ class Examples:
         self._ignored, self._ignored_ends = array("i"), array("q", [0])
         self.digests = array("Q")
         """Of each one's line. Its tokens may differ from night to night, with the limit or a date in the template."""
+        self.sources = array("q")
+        """A hash of the name of each one's file or batch."""
 
     @classmethod
     def of(cls, records: Iterable[object], encoder: Encoder) -> Self:
@@ -38,7 +40,8 @@ class Examples:
                 examples.add(encoded, digest_of(example))
         return examples
 
-    def add(self, encoded: Encoded, digest: int | None = None) -> None:
+    def add(self, encoded: Encoded, digest: int | None = None, source: int = 0) -> None:
+        self.sources.append(source)
         self.digests.append(digest_of({"ids": encoded.ids}) if digest is None else digest)
         self._tokens.extend(encoded.ids)
         self._ends.append(len(self._tokens))

@@ -94,7 +94,7 @@ class Chooser:
         for first in range(0, len(examples), AT_ONCE):
             some, rows = examples.some(first, first + AT_ONCE), slice(first, first + AT_ONCE)
             self._forms_EF[rows], self._labels_E[rows] = sketcher.forms(some), labels_of(some)
-        self._runs = runs_of(self._forms_EF, tasks)
+        self._runs = runs_of(self._forms_EF, tasks, np.array(examples.digests), np.array(examples.sources))
         self._unknown: set[str] = set()
         self._grouping, self._choices, self._clusters = -1, dict[Run, Choice](), dict[Run, list[str]]()
 
@@ -164,12 +164,12 @@ class Chooser:
         # The examples beside a change may be of the other task.
         edge, count = min(SHORTEST, (run.stop - run.start) // 4), run.stop - run.start
         start, stop = run.start + edge * (run.start > 0), run.stop - edge * (run.stop < len(self._examples))
-        rows = slice(start, stop, 1 + count // wire.MOST_EXAMPLES)
         names_C, centres_CD = np.array(centres.clusters), wire.decode_centres(centres.centres)
         blurs_C = wire.blurs(centres.centres)
-        evidence_C = evidence(self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C)
+        evidence_C = self._evidence(start, stop, centres_CD, blurs_C)
         said = pb.Sighting(nearest=int(evidence_C.argmax()), examples=count, evidence=wire.encode_evidence(evidence_C))
-        sighting = said if count >= wire.TELLING and np.ptp(self._labels_E[rows]) else None  # one answer shows nothing
+        has_several_answers = np.ptp(self._labels_E[start:stop])
+        sighting = said if count >= wire.TELLING and has_several_answers else None
         if not any(centres.clusters):
             return Choice(sighting=sighting, is_stray=True)
         names = [*dict.fromkeys(str(names_C[index]) for index in np.argsort(-evidence_C) if names_C[index])]
@@ -184,6 +184,15 @@ class Chooser:
             mean_D = self._sketcher.mean(self._examples.some(start, min(stop, start + PIECE)))
             is_sure = not may_have_own_labels(mean_D, centres_CD[names_C != ""], evidence_C[names_C != ""])
         return Choice([*dict.fromkeys([best, *likely])][:MOST_CANDIDATES], sighting, is_stray, is_sure, tied)
+
+    def _evidence(self, start: int, stop: int, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
+        """C. Copies of an example may be the task's nature or only this device's, so the better reading counts."""
+        firsts_E = np.sort(np.unique(self._examples.digests[start:stop], return_index=True)[1])
+        readings = {len(rows): rows for rows in (np.arange(start, stop), start + firsts_E)}
+        samples = (rows[:: 1 + count // wire.MOST_EXAMPLES] for count, rows in readings.items())
+        return np.max(
+            [evidence(self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C) for rows in samples], 0
+        )
 
     def _elected(self, centres: pb.Centres) -> str:
         clusters = sorted({*centres.clusters} - {""})

@@ -46,7 +46,7 @@ class Sketcher:
         for part, rows in zip((wire.ANSWER_LENGTH, wire.PROMPT_LENGTH), _lengths(answers, prompts), strict=True):
             add(part, rows)
         add(wire.LABELS, label_directions(labels_E := labels_of(examples)))
-        total_D[wire.REPEATS] += repeats(labels_E)
+        total_D[wire.REPEATS] += repeats(labels_E, [np.asarray(each[0]).tobytes() for each in examples])
         # Centring takes out what the device always writes. The means are the noised ones: a true mean would let one
         # example move every other's vector.
         answer_EA -= add(wire.ANSWERS, answer_EA)
@@ -77,12 +77,13 @@ def labels_of(examples: Sequence[Tokens]) -> np.ndarray:
     return np.frombuffer(b"".join(hashlib.blake2b(answer, digest_size=8).digest() for answer in answers), "<u8")
 
 
-def repeats(labels_E: np.ndarray) -> float:
+def repeats(labels_E: np.ndarray, texts: Sequence[bytes] = ()) -> float:
     """The `wire.REPEATS` of these examples' sum. They are dealt into hands, so that neither their number nor their
-    order matters, and one example changes the count by one at most."""
+    order matters, and one example changes the count by one at most. Given `texts`, a copy is not a repeat."""
     count = max(1, round(len(labels_E) / HAND))
-    hands = (labels_E[first::count].tolist() for first in range(count))
-    repeated = sum(min(len(hand) - len(set(hand)), MOST_REPEATED * len(hand)) for hand in hands)
+    pairs = [*zip(labels_E.tolist(), texts or range(len(labels_E)), strict=True)]
+    hands = (pairs[first::count] for first in range(count))
+    repeated = sum(min(len(set(hand)) - len(dict(hand)), MOST_REPEATED * len(hand)) for hand in hands)
     return float(wire.NORMS_D[wire.REPEATS.start] * repeated)
 
 

@@ -12,6 +12,8 @@ SHORTEST = 8
 """A change must show between so many examples on each side. It may then turn out to lie nearer the end."""
 CERTAINTY = 20
 """How many variances a change must exceed. The best of a thousand cuts through one task reaches about 12."""
+AT_A_SEAM = 10
+"""By how many variances another place must beat the start of a file or batch: odds of 150 to 1."""
 
 
 class Run(NamedTuple):
@@ -21,46 +23,54 @@ class Run(NamedTuple):
     """The name that the application gave it, or empty."""
 
 
-def runs_of(forms_EF: np.ndarray, tasks: Sequence[str]) -> list[Run]:
-    """`tasks` has each example's name, or an empty one. Examples with a name are taken at the application's word."""
+def runs_of(forms_EF: np.ndarray, tasks: Sequence[str], digests_E: np.ndarray, sources_E: np.ndarray) -> list[Run]:
+    """`tasks` has each example's name, or an empty one. Examples with a name are taken at the application's word.
+
+    Copies in a row count as one example.
+    """
     runs, start = [], 0
     for task, alike in groupby(tasks):
         stop = start + sum(1 for _ in alike)
-        edges = [start, *([] if task else _changes(forms_EF, start, stop)), stop]
-        runs += [Run(*ends, task) for ends in pairwise(edges)]
+        rows_E = start + np.flatnonzero(_is_new(digests_E[start:stop]))
+        cuts = [] if task else rows_E[_changes(forms_EF[rows_E], _is_new(sources_E[rows_E]))].tolist()
+        runs += [Run(*ends, task) for ends in pairwise([start, *cuts, stop])]
         start = stop
     return runs
 
 
-def _changes(forms_EF: np.ndarray, start: int, stop: int) -> list[int]:
+def _is_new(values_E: np.ndarray) -> np.ndarray:
+    return np.append(True, values_E[1:] != values_E[:-1])
+
+
+def _changes(forms_EF: np.ndarray, is_seam_E: np.ndarray) -> list[int]:
     """Binary segmentation: cuts where the means of the two sides differ most surely, and again within each side.
 
     Another task in the middle hardly moves the mean of either side, so the oddest stretch is also tried by itself.
     """
-    cuts, todo = [], [(start, stop)]
+    cuts, todo = [], [(0, len(forms_EF))]
     while todo:
         start, stop = todo.pop()
-        if cut := _cut(forms_EF, start, stop) or _cut_at_the_oddest(forms_EF, start, stop):
+        if cut := _cut(forms_EF, is_seam_E, start, stop) or _cut_at_the_oddest(forms_EF, is_seam_E, start, stop):
             cuts.append(cut)
             todo += [(start, cut), (cut, stop)]
     return sorted(cuts)
 
 
-def _cut(forms_EF: np.ndarray, start: int, stop: int) -> int:
+def _cut(forms_EF: np.ndarray, is_seam_E: np.ndarray, start: int, stop: int) -> int:
     """Where the surest change between these rows is, or 0 if there is none."""
     some_EF, last = forms_EF[start:stop], stop - start - SHORTEST
-    if not (before := _change_in(some_EF, np.arange(SHORTEST, last + 1))):
+    if not (before := _change_in(some_EF, is_seam_E[start:stop], np.arange(SHORTEST, last + 1))):
         return 0
     nearer_an_end_K = np.arange(1 if before == SHORTEST else before, len(some_EF) if before == last else before + 1)
-    return start + (_change_in(some_EF, nearer_an_end_K) or before)
+    return start + (_change_in(some_EF, is_seam_E[start:stop], nearer_an_end_K) or before)
 
 
-def _cut_at_the_oddest(forms_EF: np.ndarray, start: int, stop: int) -> int:
+def _cut_at_the_oddest(forms_EF: np.ndarray, is_seam_E: np.ndarray, start: int, stop: int) -> int:
     """Where the stretch that is least like the whole begins, or 0. Some stretch is odd by luck, so it must differ from
     as many examples before it, and from as many after."""
     first, end = (start + row for row in _oddest(forms_EF[start:stop]))
-    begins = _cut(forms_EF, max(start, 2 * first - end), end)
-    return begins if _cut(forms_EF, first, min(stop, 2 * end - first)) - begins >= TELLING else 0
+    begins = _cut(forms_EF, is_seam_E, max(start, 2 * first - end), end)
+    return begins if _cut(forms_EF, is_seam_E, first, min(stop, 2 * end - first)) - begins >= TELLING else 0
 
 
 def _oddest(forms_EF: np.ndarray) -> tuple[int, int]:
@@ -72,7 +82,7 @@ def _oddest(forms_EF: np.ndarray) -> tuple[int, int]:
     return max(found)[1:]
 
 
-def _change_in(forms_EF: np.ndarray, befores_K: np.ndarray) -> int:
+def _change_in(forms_EF: np.ndarray, is_seam_E: np.ndarray, befores_K: np.ndarray) -> int:
     """Which of these numbers of examples comes before the surest change, or 0 if there is none."""
     if not len(befores_K):
         return 0
@@ -86,5 +96,7 @@ def _change_in(forms_EF: np.ndarray, befores_K: np.ndarray) -> int:
         return 0
     for side_EF in sides:
         side_EF -= side_EF.mean(axis=0)
-    luck = np.vecdot(forms_EF, forms_EF).mean() + CERTAINTY * np.mean((forms_EF @ change_F / distance) ** 2)
-    return before if evidence_K.max() > luck else 0
+    variance = np.mean((forms_EF @ change_F / distance) ** 2)
+    if evidence_K.max() <= np.vecdot(forms_EF, forms_EF).mean() + CERTAINTY * variance:
+        return 0
+    return int(befores_K[(evidence_K + AT_A_SEAM * variance * is_seam_E[befores_K]).argmax()])
