@@ -8,8 +8,11 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from fleettune.errors import UserError
+from fleettune.ledger.rebasing import rebase
+from fleettune.ledger.records import Rebase
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.store import backup
 from fleettune.upgrade import from_rules_4, frozen
@@ -44,6 +47,14 @@ def differences(old, new, path="state"):
 
 def test_every_old_field_is_carried_over_or_listed_as_not_copied(old_state):
     assert list(differences(old_state(), from_rules_4.convert(old_state()))) == []
+
+
+def test_the_centres_keep_their_sketches_until_the_model_changes(old_state):
+    state = from_rules_4.convert(old_state())
+    assert state.old_sketches
+    state.clusters = {}
+    assert not rebase(state, Rebase(replace(state.terms, epsilon=2.0))) and state.old_sketches
+    assert not rebase(state, Rebase(replace(state.terms, model="other"))) and not state.old_sketches
 
 
 def test_a_dropped_field_is_noticed(old_state):

@@ -46,7 +46,8 @@ class Placing:
         self, servers: Servers, link: Link, base: BaseModel, disk: Disk, limits: Limits, hello: pb.HelloReply
     ) -> None:
         self._servers, self._link, self._base, self._disk, self._limits = servers, link, base, disk, limits
-        self._night, self._token_limit, self._sketcher = hello.round, hello.token_limit, Sketcher(base)
+        self._night, self._token_limit = hello.round, hello.token_limit
+        self._sketcher = Sketcher(base, hello.old_sketches)
         self._fingerprints = Fingerprints(self._sketcher, disk.fingerprint)
         self._ballots = Ballots(disk.fingerprint.with_suffix(".votes"))
         self._known: Known = {}

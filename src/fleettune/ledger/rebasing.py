@@ -25,6 +25,8 @@ def rebase(state: State, record: Rebase) -> str | None:
     if carried := sum(len(cluster.pending) for cluster in state.clusters.values()):
         return f"acknowledged updates ({carried}) are carried into round {state.round.merging_in}"
     stays_private, era = state.is_private and bool(record.terms.epsilon), state.era
+    if state.terms and state.terms.model != record.terms.model:  # devices then drop their fingerprints
+        state.old_sketches = False
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []
     state.retrains = {}
     state.grouping, state.era = state.grouping + 1, state.number

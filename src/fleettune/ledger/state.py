@@ -292,6 +292,8 @@ class State(Struct):
     """The number of the latest restore or rebase. What devices were told before it may no longer hold."""
     bare_pairs: bool = False
     """Whether plain pairs have no start token, as the adapters of a deployment that 0.1.0 began have learnt them."""
+    old_sketches: bool = False
+    """Whether sketches keep the model's dominant axis, as the centres of a deployment that 0.1.0 began have it."""
     upgraded_in: int = 0
     """The last round that release 0.1.0 began. Its devices did not note which round trained an example."""
     retrains: dict[int, Retrain] = {}

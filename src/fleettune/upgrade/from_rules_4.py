@@ -25,7 +25,8 @@ NOT_COPIED = {
 
 def convert(old: SimpleNamespace) -> State:
     """Returns the same ledger under this release's rules. An open round stays open, with its legs."""
-    old.bare_pairs, old.upgraded_in = bool(old.clusters), old.round.number
+    old.bare_pairs = old.old_sketches = bool(old.clusters)
+    old.upgraded_in = old.round.number
     measured = releases_from_rules_4.prepare(old)
     state = msgspec.convert(old, State, from_attributes=True)
     releases_from_rules_4.measure_again(state, measured)

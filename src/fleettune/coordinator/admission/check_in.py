@@ -83,6 +83,7 @@ class CheckInService:
             model=state.terms.model if state.terms else "",
             epoch=state.epoch,
             era=state.era,
+            old_sketches=state.old_sketches,
             era_positions=device.era_positions,
             position=device.position,
             retrains=[

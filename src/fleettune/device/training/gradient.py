@@ -19,6 +19,8 @@ from fleettune.model.weights import Weight
 from fleettune.wire import fingerprint as wire
 
 SAMPLED_ROWS = 512
+DOMINANT = 16
+"""A dominant axis has so many times the mean variance. SmolLM2's widest has 60, and the small model's 7."""
 TOKENS = 64
 """Read from the end of a prompt and the start of an answer."""
 COPIED = 0.2
@@ -28,9 +30,10 @@ HAND, MOST_REPEATED = 16, 7 / 16
 
 
 class Sketcher:
-    def __init__(self, base: BaseModel) -> None:
-        self._answers = _Rows(base.head, _width(wire.ANSWERS), seed=0)
-        self._prompts = _Rows(base.embedding, _width(wire.PROMPTS), seed=1)
+    def __init__(self, base: BaseModel, old_sketches: bool = False) -> None:
+        """`old_sketches` is the ledger's `State.old_sketches`."""
+        self._answers = _Rows(base.head, _width(wire.ANSWERS), seed=0, keeps_axis=old_sketches)
+        self._prompts = _Rows(base.embedding, _width(wire.PROMPTS), seed=1, keeps_axis=old_sketches)
 
     def total(self, examples: Sequence[Tokens], noise_D: np.ndarray) -> np.ndarray:
         """The sum of their vectors and the noise. Each part of a vector has the length that `wire.NORMS_D` gives."""
@@ -93,12 +96,19 @@ def label_directions(labels_E: np.ndarray) -> np.ndarray:
 
 
 class _Rows:
-    """The rows of the head or the embedding, each less the mean row and of unit length, projected at random."""
+    """The rows of the head or the embedding, each less the mean row and of unit length, projected at random.
 
-    def __init__(self, weight: Weight, width: int, seed: int) -> None:
+    Their dominant axis is taken out. In a pretrained model all common words lie far along it, which would make any
+    two sentences alike (journal/like-tasks.md).
+    """
+
+    def __init__(self, weight: Weight, width: int, seed: int, keeps_axis: bool) -> None:
         self._weight = weight
         vocabulary, model_width = weight.shape
-        self._mean_D = weight.rows(np.linspace(0, vocabulary - 1, SAMPLED_ROWS).astype(np.int64)).mean(axis=0)
+        sample_SD = weight.rows(np.linspace(0, vocabulary - 1, SAMPLED_ROWS).astype(np.int64))
+        self._mean_D = sample_SD.mean(axis=0)
+        sample_SD -= self._mean_D
+        self._axis_D = 0 * self._mean_D if keeps_axis else _dominant_axis(sample_SD)
         # Signs from a bit generator's raw stream, which numpy keeps the same from release to release.
         bits = np.random.PCG64(seed).random_raw((model_width, width))
         self._projection_DP = np.where(bits & np.uint64(1), np.float32(1), np.float32(-1))
@@ -107,9 +117,21 @@ class _Rows:
         """The direction of each text's weighted sum of rows. A token's row is fetched once for all of them."""
         tokens_U, places_T = np.unique(np.concatenate(texts), return_inverse=True)
         pieces = np.split(tokens_U, range(TOKENS, len(tokens_U), TOKENS))
-        rows_UP = np.vstack([_unit(self._weight.rows(each) - self._mean_D) @ self._projection_DP for each in pieces])
+        rows_UP = np.vstack([self._projected(each) for each in pieces])
         starts_E = np.cumsum([0, *map(len, texts[:-1])])
         return _unit(np.add.reduceat(weights_T[:, None] * rows_UP[places_T], starts_E))
+
+    def _projected(self, tokens_U: np.ndarray) -> np.ndarray:
+        rows_UD = self._weight.rows(tokens_U) - self._mean_D
+        return _unit(rows_UD - np.outer(rows_UD @ self._axis_D, self._axis_D)) @ self._projection_DP
+
+
+def _dominant_axis(centred_SD: np.ndarray) -> np.ndarray:
+    """Zeros if there is none. Power iteration gives every device the same axis, even if two are as wide."""
+    axis_D = centred_SD[0]
+    for _ in range(8):
+        axis_D = _unit(_unit(centred_SD @ axis_D) @ centred_SD)
+    return axis_D * (np.mean((centred_SD @ axis_D) ** 2) > DOMINANT * np.vdot(centred_SD, centred_SD) / centred_SD.size)
 
 
 def _prompt_and_answer(example: Tokens) -> tuple[np.ndarray, np.ndarray]:

@@ -86,7 +86,8 @@ async def evaluate(
     if not name and not any(state.centres.values()):
         raise UserError("The clusters have had no round yet: name the one to evaluate.")
     some = [(np.array(ids), answer, ignored) for ids, answer, ignored, _ in examination.questions[:MOST_EXAMPLES]]
-    name = versions.resolve(state, name) if name else choose(Sketcher(base), some, centres_message(state))
+    sketcher = Sketcher(base, state.old_sketches)
+    name = versions.resolve(state, name) if name else choose(sketcher, some, centres_message(state))
     listed = versions.kept_versions(state, name)
     kept = [each.version for each in listed]
     held = {each.version.number for each in listed if each.review and each.review.outcome == "held"}

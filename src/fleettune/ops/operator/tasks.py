@@ -54,7 +54,7 @@ async def declare(
     An imported adapter takes no cluster's place, since a few examples cannot tell a task from its twin.
     """
     state, base = ledger.state, versions.base_of(deployment, ledger.state)
-    mean_D, count = _mean_of(path, fields, base, deployment.token_limit, state.bare_pairs)
+    mean_D, count = _mean_of(path, fields, base, deployment.token_limit, state)
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
     cluster = named or _nearest(mean_D, _unnamed(state), wire.NEAR_DECLARED)
     if adapter and named:
@@ -103,8 +103,8 @@ def _successor(state: State, name: str, mean_D: np.ndarray) -> str | None:
     return _nearest(mean_D, later, wire.NEAR_DECLARED)
 
 
-def _mean_of(path: Path, fields: Fields, base: BaseModel, token_limit: int, bare_pairs: bool) -> tuple[np.ndarray, int]:
-    encoder = Encoder(base.folder, token_limit, bare_pairs)
+def _mean_of(path: Path, fields: Fields, base: BaseModel, token_limit: int, state: State) -> tuple[np.ndarray, int]:
+    encoder = Encoder(base.folder, token_limit, state.bare_pairs)
     try:
         examples = Examples.of((record for _, record in read_file(path, fields)), encoder)
     except OSError as error:
@@ -115,7 +115,7 @@ def _mean_of(path: Path, fields: Fields, base: BaseModel, token_limit: int, bare
             f"`fleettune check {path}` says what is wrong with any others."
         )
     spread = [examples[index] for index in range(0, len(examples), 1 + len(examples) // wire.MOST_EXAMPLES)]
-    return Sketcher(base).mean(spread), len(examples)
+    return Sketcher(base, state.old_sketches).mean(spread), len(examples)
 
 
 def _unnamed(state: State) -> dict[str, list[bytes]]:
