@@ -41,7 +41,7 @@ OF_ANY_RUN: Checks = {
     "V9": [passes.one_replica],
     "G1": [passes.gradients_meet_their_weights],
     "G4": [passes.stamps],
-    "G6": [passes.pull_is_bounded],
+    "G6": [passes.pull_is_bounded, passes.allowances_never_rise],
     "G7": [passes.slow_steps_have_their_own_replicas],
     "F13": [liveness.rounds_close_on_time],
     "F16": [liveness.no_slot_leaks],

@@ -123,6 +123,16 @@ def pull_beyond_the_allowance(record):
     record.replica_updates()[0]["legs"][0] |= {"pull": 10**5, "examples": 10**5}
 
 
+def raise_a_clusters_allowance(record):
+    roll_call = record.lines("roll_call")[-1]
+    record.ledger.append(roll_call | {"allowance": roll_call["allowance"] + 1})
+
+
+def raise_a_devices_allowance_again(record):
+    leg = next(each for each in record.lines("leg") if each["allowance"] and not each["is_rehearsal"])
+    record.ledger.insert(record.ledger.index(leg), leg | {"allowance": leg["allowance"] - 1})
+
+
 def save_a_leg_at_no_weight(record):
     for _, part in record.stored_steps()[record.updates()[0]["leg"]]:
         part["pull"] *= 1e-17
@@ -349,6 +359,8 @@ FALSEHOODS = {
     go_on_with_a_replica_after_a_takeover: "had been replaced",
     step_after_the_close: "of a replica came after",
     pull_beyond_the_allowance: "over its allowance",
+    raise_a_clusters_allowance: "the allowance of",
+    raise_a_devices_allowance_again: "own allowance",
     save_a_leg_at_no_weight: "saved at a weight of",
     train_a_retired_cluster: "still took work",
     release_what_is_held: "weights that are held",

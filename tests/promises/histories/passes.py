@@ -126,7 +126,7 @@ def allowances(record: Record) -> dict[tuple[int, str], float]:
 
 def pull_is_bounded(record: Record) -> Breaches:
     """G6. A part with no examples has only later epochs. U17 shows that a replay pulls nothing."""
-    pulls, allowed, fixed = Counter[tuple[str, int, str]](), allowances(record), {}
+    pulls, allowed = Counter[tuple[str, int, str]](), allowances(record)
     replays = record.replays()
     for update in record.replica_updates():
         for part in (each for each in update["legs"] if each["leg"] not in replays):
@@ -136,9 +136,21 @@ def pull_is_bounded(record: Record) -> Breaches:
     for (device, night, cluster), pull in pulls.items():
         if pull > (allowance := allowed.get((night, cluster), ALLOWANCE_TIMES * FEWEST_USUAL)):
             yield f"{device} pulled {pull:.0f} on {cluster} in night {night}, over its allowance of {allowance}"
-    for leg in (each for each in record.lines("leg") if each.get("allowance")):
-        if leg["allowance"] > fixed.setdefault((leg["night"], leg["cluster"]), leg["allowance"]):
-            yield f"the allowance of {leg['cluster']} rose in night {leg['night']}"
+
+
+def allowances_never_rise(record: Record) -> Breaches:
+    """G6. The first roll call fixes a cluster's. A leg may lower its own device's for new examples, and no other's."""
+    fixed, lowered = {}, {}
+    for line in (each for each in record.ledger if each.get("allowance")):
+        night, cluster = key = line["night"], line["cluster"]
+        if line["kind"] == "roll_call":
+            fixed.setdefault(key, line["allowance"])
+        if line["allowance"] > fixed.get(key, 0):
+            yield f"the allowance of {cluster} rose in night {night}"
+        if line["kind"] == "leg" and not line["is_rehearsal"]:
+            if line["allowance"] > lowered.get((key, line["device"]), line["allowance"]):
+                yield f"{line['device']}'s own allowance on {cluster} rose in night {night}"
+            lowered[key, line["device"]] = line["allowance"]
 
 
 def steps_have_company(record: Record) -> Breaches:

@@ -58,6 +58,8 @@ class Fleet:
         for folder in self._hooks.values():
             Path(folder).mkdir()
         self.lan, self.operator = Lan(), Operator(options.old_python)
+        self.devices_python = self.operator.python
+        """That of the release which a device runs when it is next started."""
         self.processes = Processes(self.lan)
         self.store = stores.KINDS[options.blobs](self.processes)
         self._init()
@@ -166,7 +168,7 @@ class Fleet:
     @property
     def tapped(self) -> list[str]:
         """`fleettune`, with its calls recorded."""
-        return [self.operator.python, "-P", str(TAP)]
+        return [self.devices_python, "-P", str(TAP)]
 
     def tap(self, name: str, is_twin: bool = False, **chances: float) -> dict[str, str]:
         """The environment for `tapped`."""
@@ -183,6 +185,13 @@ class Fleet:
     def has_finished(self, *names: str) -> bool:
         """Those devices, or else all."""
         return all(self.has_seen(f"finished-{name}") for name in names or self.enrolled)
+
+    def has_ended_by_itself(self, name: str) -> bool:
+        """Of a device that the caller has reserved. One that its tap has killed is started again."""
+        if (code := self.processes[name].poll()) == TAP_DIED:
+            self._note_end(name, code)
+            self.start_device(name)
+        return code not in (None, TAP_DIED)
 
     def keep_old_disks(self) -> None:
         for host in HUBS:

@@ -42,11 +42,12 @@ def upgrade_in_mid_round(night: Night) -> None:
             disks.keep_copy(disk)
         for host in HOSTS:
             fleet.power_on(host)
-        wait(lambda: all(fleet.processes[name].poll() is not None for name in fleet.enrolled), TOLD_S)
+        wait(lambda: sum(map(fleet.has_ended_by_itself, fleet.enrolled)) == len(fleet.enrolled), TOLD_S)
         codes = {name: fleet.processes[name].poll() for name in fleet.enrolled}
         last_words = {name: Path("logs", f"{name}.log").read_text().splitlines()[-1] for name in codes}
         exports = {"before": before, "after": _exports(fleet, releases, "after")}
         operator.note(upgraded=exports, codes=codes, last_words=last_words, status=operator.status())
+        fleet.devices_python = sys.executable
         for name in fleet.enrolled:
             fleet.processes.kill(name)
             fleet.start_device(name)
