@@ -321,3 +321,30 @@ Three runs shared seven cores of an overloaded host. D6 now counts a device's ca
 | c2e0bad7 | 903 | 8 | 4 × 1 | clones, capped | 69 | 35 | Held, but two of three capped devices slept through the round, which left D6 one case: [474](bugs/474-a-capped-device-forgot-the-opening.md) |
 | a4492aba | 904 | 6 | 1 × 2 | on SmolLM2-135M: workers | 38 | 17 | Held, with 39 steps witnessed. Most passes were large enough for a tray. Under overlapping faults one device waited 61 s |
 | a4767e5a | 906 | 9 | 4 × 1 | calm, upgrade, storm | 40 | 45 | Held. The round closed 6 s before the upgrade, which was therefore not in mid-round |
+| a4492aba | 905 | 9 | 2 × 2 | engines | 27 | 223 | **F4, D2**: [475](bugs/475-recurring-examples-are-taken-for-another-task.md) |
+| cc023cb0 | 907 | 8 | 4 × 1 | calm, capped | 40 | 29 | **F4, F13**: 474. **F4** in the calm night too: a task of 89 examples got no cluster, and three devices kept them for the next night |
+| ccb0d241 | 908 | 9 | 4 × 1 | storm, upgrade, storm | 45 | 58 | Held |
+| ccb0d241 | 909 | 9 | 1 × 3 | workers | 17 | 30 | Held |
+| ccb0d241 | 938 | 9 | 2 × 2 | engines | 7 | 103 | Held |
+| ccb0d241 | 1030 | 9 | 2 × 2 | engines | 7 | 78 | Held |
+| ccb0d241 | 910 | 9 | 4 × 1 | calm, upgrade | 3 | 57 | G6 and R18 were flagged, both by the rig's own fault |
+
+### Seed 910, read again
+
+A second model judged the record afresh. It was the first upgrade that fell late in a cluster's night.
+
+- **G6.** The roll call fixed 1,548, no leg had more, and the largest pull was 1,515, with the old release's passes. The check took the first leg's allowance for the cluster's,
+  but that leg was in the night's last third, which lowers its own device's: to 966. The check now goes by the roll call. It also flags a leg with none, and a device's lowered allowance that rises again, which the old one missed.
+- **R18.** Three devices ended with the code of the tap's own kill, and the rig restarted nothing during an upgrade. Two had been refused as too old by then; the third died while no server ran.
+  The check is unchanged. The rig now starts such a device again, on the old release.
+
+## The list against the design
+
+The design lets eight rows be reworded, and no other be weakened. Each row was compared with that of 0.1.0, by a model that had changed none.
+
+| Row | Finding |
+| --- | --- |
+| D5 | Its words are unchanged, and allow no example in another task's cluster. But the rig has always passed over 16 in a leg, so "held" means no more than that. Seeds 903, 907 to 910 and 1030 had none in 76,000, of tasks that are easy to tell apart |
+| D5's test of two files | After a cut fell six examples early, its bounds went from 82–98 to 87–103, round a true 95. They are as wide as before, and now rightly centred. But that run had found a breach, which was then listed as a limit. It is a fault: the task changed with the file, which a device can see |
+| F4 | It rightly has no exception for a task of under 100 examples: only company and the allowance may be added. A refusal as `fits_no_cluster` loses nothing, but breaks the row, and the rig goes on flagging it |
+| F8 | Weakened for a folder or a bucket, though it is not among the eight. The design asks for those stores, and the changelog has the step. It matters that `init` chooses a folder for one machine |
