@@ -29,7 +29,7 @@ lint: .venv/installed-dev
 	$(BIN)/lint-imports --no-cache --no-logo
 
 # Most tests wait more than they compute, so two cores take two at a time. A large machine is left room for their servers.
-PYTEST := $(BIN)/pytest --numprocesses $$(( 2 + $$(nproc) / 5 )) --dist loadfile
+PYTEST := $(BIN)/pytest --numprocesses $$(( 2 + $$(nproc) / 5 )) --dist loadfile --no-loadscope-reorder
 
 quick: .venv/installed-dev
 	$(PYTEST) --quick --quiet

@@ -62,9 +62,12 @@ The depot with long labels of its own founds a second cluster on night 2 in 85 o
 
 ## A cut prefers the start of a file
 
-A test of two files once had its cut six examples early, and we first widened the test. But the device knows where a file or batch begins, and had not used that.
+A test of two files trained six examples in the wrong cluster. We first widened the test, and blamed the cut. The device knows where a file or batch begins, and had not used that.
 A change that is sure now goes there, unless another place is 150 times as likely. Of 240 queues of two of Kestrel's tasks, one was cut an example off before, and none is now.
 A file that begins 3 or 8 examples before the change moved no cut. Margins of 5, 10 and 20 variances did the same, so these draws are too easy to choose among them. The test now asks for the exact count.
+
+That was not its cause, though: it then failed four times in six. When a cluster is founded in mid-round, the device places its waiting rows again, and the last two or six of a file had lost the rest as their company.
+They are now read with the part that was saved tonight.
 
 ## The gap to pooled LoRA is not in the placing
 

@@ -13,6 +13,13 @@ for name in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 os.environ["no_proxy"] = "*"
 
+LONGEST = ("test_benchmarks", "promises/", "security/", "ops/", "lab/", "upgrade/", "store/", "coordinator/", "device/")
+"""These begin first, so that no long file runs alone at the end."""
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    items.sort(key=lambda item: [not item.nodeid.startswith(f"tests/{each}") for each in LONGEST])
+
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--quick", action="store_true", help="Run only the quick tier: see tests/support/tiers.py.")

@@ -8,6 +8,7 @@ import numpy as np
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.runs import runs_of
 from fleettune.lab.workloads import kestrel
+from tests.support.examples import Machine
 from tests.support.fleets import ENCODER, SKETCHER
 
 DRAWS = [(seed, *tasks) for seed in range(10) for tasks in permutations(("chat", "damage", "route"), 2)]
@@ -28,3 +29,18 @@ def test_a_task_that_begins_with_a_file_is_cut_exactly_there():
 
 def test_a_file_that_begins_in_the_middle_of_a_task_moves_no_cut():
     assert all(cuts(*draw, second_file=70) == cuts(*draw, second_file=0) for draw in DRAWS)
+
+
+def test_a_files_last_rows_are_placed_again_beside_those_saved_tonight(tmp_path):
+    machine, seen = Machine(tmp_path), []
+    for name, numbers in ("a", range(20)), ("b", range(100, 132)), ("c", range(200, 240)):
+        machine.write(f"{name}.jsonl", numbers)
+    assert machine.night(most_legs=1)[-1] == 129
+
+    def place(examples, tasks):
+        seen.extend(int(ids[0]) for ids, *_ in examples.some(0, len(examples)))
+        return ["c2"] * len(examples)
+
+    machine.backlog.place(place)
+    machine.backlog.select(0)
+    assert seen == [*range(100, 132), *range(200, 240)] and machine.backlog.waiting == {"c2": 42}

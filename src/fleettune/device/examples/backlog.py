@@ -137,15 +137,21 @@ class Backlog:
     def place(self, place: Place | None) -> None:
         """Stores each waiting row's cluster. Without `place`, all rows are taken in their order.
 
-        A row that is trained again stays in its cluster, unless that has ended.
+        A row that is trained again stays in its cluster, unless that has ended. A file or batch that was saved in
+        part tonight is read with that part, since its last few rows alone would pass for their neighbours' task.
         """
         movable = f"state = {Row.WAITING} AND ({_IS_NEW} OR cluster NOT IN (SELECT value FROM json_each(?)))"
         if place is None:
             with self._database.writing() as db:
                 db.execute(f"UPDATE rows SET cluster = '' WHERE {movable} AND cluster != ''", [self._homes])
             return
-        overlap = Window()
-        for part in map(self._load, self._parts(movable, self._homes)):
+        overlap, saved = Window(), f"state = {Row.SAVED} AND round = {self._night}"
+        with self._database.reading() as db:
+            queues = f"SELECT queue FROM rows WHERE {saved} INTERSECT SELECT queue FROM rows WHERE {movable}"
+            saved += f" AND queue IN ({','.join(str(queue) for (queue,) in db.execute(queues, [self._homes]))})"
+            for (row,) in db.execute(f"SELECT id FROM rows WHERE {saved} AND id <= {self._last}"):
+                self._is_counted[row] = True
+        for part in map(self._load, self._parts(f"({movable} OR {saved})", self._homes)):
             settled, window = len(overlap.rows) // 2, part.only(set(part.rows), overlap) if overlap.rows else part
             clusters = place(window.examples, window.tasks) if window.rows else []
             overlap = window.only(window.rows[-_OVERLAP:])
