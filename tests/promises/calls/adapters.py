@@ -23,6 +23,7 @@ BASE = ""
 
 class Release(NamedTuple):
     name: str
+    version: int
     sha: str
     loss: float
     loss_before: float
@@ -44,13 +45,16 @@ def releases(run: Run) -> Iterator[Release]:
             if its == cluster:
                 name, loss = f"version {version} of {cluster} ({task})", _loss(run.run, run.model, sha, task)
                 before = loss if sha in chosen and (cluster, version) in after_rollbacks else before
-                yield Release(name=name, sha=sha, loss=loss, loss_before=before, base_loss=base)
+                yield Release(name=name, version=version, sha=sha, loss=loss, loss_before=before, base_loss=base)
                 before = loss
 
 
 def are_whole(run: Run) -> Cases:
-    """U12."""
+    """U12. Version 0 is no release: a device makes it for an application that asks too early."""
     for each in releases(run):
+        if each.version == 0:
+            yield unless(each.loss == each.base_loss, f"{each.name} changes the base model: loss {each.loss}")
+            continue
         is_sound = all(np.isfinite(one).all() and VERSION_RANK in one.shape for one in _weights(run, each.sha).values())
         yield unless(is_sound and each.loss < each.base_loss, f"{each.name} is spoilt: loss {each.loss}")
 
