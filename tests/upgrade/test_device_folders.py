@@ -22,6 +22,7 @@ from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
 from fleettune.upgrade import frozen
+from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Credentials
 from tests.support.examples import KEY, Ledger, Machine, numbered
 from tests.upgrade.fixture import EXAMPLES_A_NIGHT, unpack
@@ -76,6 +77,37 @@ def test_an_unsent_update_is_applied_to_the_converted_rows(state):
 def test_the_rows_of_an_unsent_update_that_is_refused_wait_again(state):
     (disk := opened(state)).give_up_leg()
     assert disk.position + read(disk, state.parent).counts["usable"] + 12 == LINES
+
+
+def cut_off(state: Path, *later: dict) -> Backlog:
+    """What it reads if it had no receipt, and is told that ten examples of its latest leg are stored."""
+    leg = Disk(state).pending().receipt.leg
+    (state / "outbox").unlink()
+    with (state / "history.jsonl").open("a") as history:
+        history.write("".join(json.dumps(line) + "\n" for line in later) + '{"t": 1, "ni')
+    backlog = read(opened(state), state.parent)
+    backlog.taught = pb.Taught(leg=max([leg, *(line.get("leg", 0) for line in later)]), examples=10)
+    return backlog
+
+
+def test_the_stored_examples_of_a_leg_that_was_cut_off_are_replayed(state):
+    first_ten = list((backlog := cut_off(state)).examples.digests[:10])
+    backlog.select(most_held_back=8)
+    assert backlog.is_replay and list(backlog.examples.digests) == first_ten and len(backlog.held_back) == 6
+
+
+def test_a_later_leg_of_the_same_reading_is_replayed_from_where_it_began(state):
+    sent = {"event": "sent", "position": Disk(state).pending().position, "examples": 30}
+    backlog = cut_off(state, sent, {"event": "acked"}, {"event": "handed", "leg": 999})
+    its_ten = list(backlog.examples.digests[30:40])
+    backlog.select(most_held_back=8)
+    assert backlog.is_replay and list(backlog.examples.digests) == its_ten
+
+
+def test_no_example_is_replayed_by_the_order_of_a_later_reading_than_its_legs(state):
+    backlog = cut_off(state, {"event": "read", "position": Disk(state).pending().position})
+    backlog.select(most_held_back=8)
+    assert not backlog.is_replay
 
 
 def test_examples_that_were_added_before_the_conversion_wait(state):

@@ -1,5 +1,6 @@
 """`fleettune upgrade` and `restore`, on the store, the backup and the devices' folders that release 0.1.0 wrote."""
 
+import gzip
 import hashlib
 import json
 import shutil
@@ -84,6 +85,27 @@ def test_a_deployment_killed_in_mid_round_is_upgraded_through_kills_and_trains_o
     for name in DEVICES:
         shutil.copytree(site.folder / name, site.folder / "devices" / name, symlinks=True)
     site.run("audit", "archive", "--devices", "devices", "--servers", "servers")
+
+
+def test_a_leg_that_lost_power_before_its_receipt_is_replayed_and_enters_the_adapter_once(site):
+    (site.folder / "scanner-1/.fleettune/outbox").unlink()
+    stored = site.history("scanner-1", "sent")[-1]["examples"]
+    site.run("upgrade", "--archive", "archive")
+    site.up()
+    start_devices(site)
+    until(lambda: not site.json("status")["open"])
+    assert_all_is_saved_once(site, nights=3, held_back_before=12)
+    site.run("archive", "archive")
+    ledger = [
+        json.loads(line)
+        for path in site.folder.glob("archive/*")
+        for line in gzip.decompress(path.read_bytes()).splitlines()
+    ]
+    passes = [each for line in ledger if line["night"] == 3 and "replica" in line for each in line["legs"]]
+    rehearsals = {line["leg"] for line in ledger if line.get("is_rehearsal")}
+    own = [each for each in passes if each["device"] == "scanner-1" and each["leg"] not in rehearsals]
+    assert sum(each["pull"] for each in own) == stored
+    site.run("audit", "archive", "--servers", "servers")
 
 
 def test_an_old_backup_is_restored_with_its_carried_update(site):

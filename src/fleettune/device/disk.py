@@ -114,7 +114,8 @@ class Disk:
         pending = self.pending()
         if self.database.path.exists():
             self.database.verify()
-        from_0_1.convert(self.database, (pending.night, pending.cluster) if pending else None)
+        histories = self._history.with_suffix(".old"), self._history
+        from_0_1.convert(self.database, (pending.night, pending.cluster) if pending else None, histories)
 
     @property
     def position(self) -> int:

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import msgspec
 
-from fleettune.ledger.state import State
+from fleettune.ledger.state import State, Taught
 from fleettune.upgrade import releases_from_rules_4
 
 NOT_COPIED = {
@@ -30,4 +30,9 @@ def convert(old: SimpleNamespace) -> State:
     measured = releases_from_rules_4.prepare(old)
     state = msgspec.convert(old, State, from_attributes=True)
     releases_from_rules_4.measure_again(state, measured)
+    for leg in state.legs.values():
+        if stored := leg.stored_examples:
+            given = leg.assignment
+            taught = Taught(leg=leg.number, cluster=given.cluster, weight=given.weight, stored=stored, unsaved=stored)
+            state.devices[given.device].taught = taught
     return state

@@ -241,7 +241,7 @@ class Backlog:
         with self._database.writing() as db:
             saving.commit_leg(db, leg)
             if not ticket.is_replay:
-                saving.note_rows(db, leg)
+                saving.note_rows(db, leg.number, start=position, rows=rows, held_back=leg.held_back)
             hold(db, night, ticket.cluster, position, held.examples.some(0, len(held.rows)))
             lines = db.execute(
                 "SELECT coalesce(name, ''), seq, queue FROM rows JOIN queues ON queues.id = queue "

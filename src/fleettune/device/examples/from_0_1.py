@@ -6,6 +6,8 @@ import json
 import re
 import sqlite3
 import struct
+from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -36,9 +38,10 @@ _QUEUED, _SAVED, _HELD_BACK = 2, 3, 6
 _STATES = [Row.AWAY] * 3 + [Row.SAVED, Row.SAVED, Row.PARKED, Row.HELD_BACK, Row.HELD_BACK]
 _HEADER, _SPAN = struct.Struct("<BBIIH"), struct.Struct("<5I")
 _MIXERS = np.array([1, 0x9E3779B1, 0x85EBCA6B, 0xC2B2AE35], np.uint32)
+_LONGEST_LEG = 4096
 
 
-def convert(database: Database, unsent: tuple[int, str] | None) -> None:
+def convert(database: Database, unsent: tuple[int, str] | None, histories: Iterable[Path]) -> None:
     """Moves them into the database in one transaction, and only then removes them. `unsent` is the outbox's night and
     cluster. Raises `UserError`, with nothing changed, if one is damaged."""
     folder = database.path.parent
@@ -46,7 +49,12 @@ def convert(database: Database, unsent: tuple[int, str] | None) -> None:
         inventory, nights = _read_inventory(folder / INVENTORY), _read_held_back(folder / HELD_BACK)
         with database.writing() as db:
             if not one(db, "SELECT is_converted OR position FROM device"):
-                _import(db, *inventory, nights, unsent)
+                queued, to_hold = _import(db, *inventory, nights, unsent)
+                if latest := _latest_leg(histories):
+                    leg, start = latest
+                    stop = min(start + _LONGEST_LEG, max(queued, default=-1) + 1)
+                    rows = [queued.get(position, 0) for position in range(start, stop)]
+                    saving.note_rows(db, leg, start=start, rows=rows, held_back=to_hold)
     for name in (INVENTORY, HELD_BACK, SKETCHES, "strays"):
         if (folder / name).exists():
             erase_file(folder / name)
@@ -82,6 +90,25 @@ def _read_held_back(path: Path) -> list[tuple[int, str, int, list[Any]]]:
         raise damaged(path) from None
 
 
+def _latest_leg(histories: Iterable[Path]) -> tuple[int, int] | None:
+    """Its number and the position at which it began. None if a later reading may have put the queue in a new order."""
+    latest = position = if_acknowledged = None
+    for path in filter(Path.exists, histories):
+        with path.open("rb") as history:
+            for line in history:
+                with suppress(ValueError):  # a power cut tore it
+                    match json.loads(line):
+                        case {"event": "read", "position": start}:
+                            latest, position = None, start
+                        case {"event": "handed", "leg": leg} if position is not None:
+                            latest = leg, position
+                        case {"event": "sent", "position": start, "examples": examples}:
+                            if_acknowledged = start + examples
+                        case {"event": "acked"}:
+                            position = if_acknowledged
+    return latest
+
+
 def _import(
     db: sqlite3.Connection,
     position: int,
@@ -91,8 +118,11 @@ def _import(
     refused: list[int],
     nights: list[tuple[int, str, int, list[Any]]],
     unsent: tuple[int, str] | None,
-) -> None:
-    """The inventory had no paths, so its files are known by their content alone until they are next read."""
+) -> tuple[dict[int, int], list[int]]:
+    """Returns the queued rows by their positions, and those that were to be held back.
+
+    The inventory had no paths, so its files are known by their content alone until they are next read.
+    """
     db.executemany("INSERT OR IGNORE INTO refused VALUES (?)", zip(refused))
     queued, to_hold = dict[int, int](), list[int]()
     for lines, path in [*((each, None) for each in gone[::-1]), *((each, UNKNOWN_PATH) for each in present)]:
@@ -106,7 +136,7 @@ def _import(
             since = None if status in (_SAVED, _HELD_BACK) or state == Row.AWAY else 0
             new = "INSERT INTO rows (queue, seq, digest, chain, state, position, since) VALUES (?, ?, ?, ?, ?, ?, ?)"
             row = db.execute(new, [queue, seq, digest, chain, state, settled_at, since]).lastrowid or 0
-            if unsent and status == _QUEUED:
+            if status == _QUEUED:
                 queued[its_position] = row
             elif is_unconfirmed:
                 to_hold.append(row)
@@ -129,6 +159,7 @@ def _import(
             hold(db, night, cluster or (unsent or (0, ""))[1], its_position, examples)
     if bookmark is None:
         db.execute("UPDATE device SET position = 0")
+    return queued, to_hold
 
 
 def catch_up(db: sqlite3.Connection, position: int, data: bytes, key: bytes) -> bool:

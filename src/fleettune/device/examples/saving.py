@@ -42,10 +42,10 @@ def commit_leg(db: sqlite3.Connection, leg: LegRows | None) -> None:
     db.execute("DELETE FROM held_back WHERE position >= (SELECT position FROM device)")
 
 
-def note_rows(db: sqlite3.Connection, leg: LegRows) -> None:
-    """Keeps the order of a leg's rows, for `taught_rows`."""
-    new = "INSERT OR REPLACE INTO legs SELECT ?, position + ?, ?, ? FROM device"
-    db.execute(new, [leg.number, len(leg.rows), json.dumps(leg.rows), json.dumps(leg.held_back)])
+def note_rows(db: sqlite3.Connection, leg: int, *, start: int, rows: list[int], held_back: list[int]) -> None:
+    """Keeps the order of the rows of a leg that begins at the position `start`, for `taught_rows`."""
+    new = "INSERT OR REPLACE INTO legs VALUES (?, ?, ?, ?)"
+    db.execute(new, [leg, start + len(rows), json.dumps(rows), json.dumps(held_back)])
     db.execute(f"DELETE FROM legs WHERE number NOT IN (SELECT number FROM legs ORDER BY 1 DESC LIMIT {KEPT_LEGS})")
 
 
