@@ -1,5 +1,6 @@
 """The `fleettune` command. An area's commands are imported only when asked for, so a device needs no others."""
 
+import math
 from importlib import import_module
 from typing import Any
 
@@ -52,6 +53,15 @@ class _Text(click.types.StringParamType):
         return text
 
 
+class _Finite(click.FloatRange):
+    """No comparison puts `nan` outside a range."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        if not math.isfinite(number := super().convert(value, param, ctx)):
+            self.fail(f"{value} is not a finite number.", param, ctx)
+        return number
+
+
 class _LazyGroup(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
         return sorted(COMMANDS)
@@ -63,6 +73,8 @@ class _LazyGroup(click.Group):
         for param in command.params:
             if param.type is click.STRING:
                 param.type = _Text()
+            elif isinstance(param.type, click.FloatRange):
+                param.type = _Finite(**vars(param.type))
         return command
 
     def invoke(self, ctx: click.Context) -> Any:

@@ -126,3 +126,11 @@ def test_a_newest_version_that_the_backup_lacks_gives_way_to_the_last_release_th
     recovery.do_without(state, {"w3"})
     assert cluster.head == ledger.Version(40, 4, weights, 32)
     assert recovery.needed_blobs(state) == {"w1", "w2"}
+
+
+@pytest.mark.parametrize(
+    "command", ["plan --epsilon nan", "plan --store-mb-s inf", "release damage --share nan", "device --mb-a-night inf"]
+)
+def test_an_option_refuses_a_number_that_is_not_finite(command):
+    result = CliRunner().invoke(main, command.split())
+    assert result.exit_code == 2 and "is not a finite number" in result.output
