@@ -1,6 +1,6 @@
 # 150. Secrets that a rule found were trained, after the fixes of bugs 61 and 62
 
-**Open** in part: an example is skipped if a function finds a short name inside a longer word.
+**Mended**, with a limit: an example is skipped if a function finds a short name inside a longer word.
 
 **Showed.** A function found `bob` in `userbob`, or `Tom` in `Tomsmith`, and the text was trained as it stood. A comparison with
 the code from before those fixes, on 120,000 generated texts, also showed a card before a dot and more digits, and an address
@@ -22,8 +22,9 @@ So for a while a function that finds a name between any two letters was taken to
 **That was undone**, since it trained `Tomsmith` again, as a review of the changed tests found, and that is the worse bug. A secret that a rule has found is then in an
 adapter, in silence and for good. A skipped example is counted, stays on the device, and is trained once the function is narrower. The document gives one that still finds the Okafors, `Ann_Lee` and Chinese names.
 
-**No fix** for the skipping of `Tomorrow` under a bare list of names: nothing in the text or the list tells it from `Tomsmith`.
+**No fix** for the skipping of `Tomorrow` under a bare list of names: nothing in the text or the list tells it from `Tomsmith`. Nor would a dictionary, since it is also Tom Orrow's user name.
+The same text and the same function then need opposite answers, so the user is asked.
 
-**Test.** `tests/device/test_spellings.py`, in which `test_an_example_with_a_word_that_begins_like_a_name_is_trained_with_that_word` is expected to fail with such a list.
+**Test.** `tests/device/test_spellings.py`.
 
 **Cost.** A function that finds a short secret inside a longer word or number loses that example. `fleettune check` and `status` count them.

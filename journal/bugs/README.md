@@ -14,7 +14,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 7 | [An owner took a rollback for its own version](07-an-owner-took-a-rollback-for-its-own.md) | mended |
 | 8 | [The first caller was its own median](08-the-first-caller-was-its-own-median.md) | mended |
 | 9 | [A new replica forgot how many passes are usual](09-a-new-replica-forgot-the-usual-passes.md) | mended |
-| 10 | [A revocation missed a cluster that its device had left](10-a-revocation-missed-a-cluster-that-its-device-had-left.md) | open in part |
+| 10 | [A revocation missed a cluster that its device had left](10-a-revocation-missed-a-cluster-that-its-device-had-left.md) | mended, with a limit |
 | 11 | [A disk from before a restore overwrote the store](11-a-disk-from-before-a-restore-overwrote-the-store.md) | mended |
 | 12 | [`scrub` and `backup` trusted a damaged leader](12-scrub-and-backup-trusted-a-damaged-leader.md) | mended |
 | 13 | [A server that slept through a restore deleted the release](13-a-server-that-slept-through-a-restore-deleted-the-release.md) | mended |
@@ -154,7 +154,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 147 | [Passes beyond a receipt counted twice](147-passes-beyond-a-receipt-counted-twice.md) | mended |
 | 148 | [`plan` did not know what a version takes in the store](148-plan-did-not-know-what-a-version-takes.md) | mended |
 | 149 | [What a device repeated passed its byte cap](149-repeats-passed-the-byte-cap.md) | mended |
-| 150 | [Secrets that a rule found were trained, after the fixes of bugs 61 and 62](150-secrets-inside-words-were-trained.md) | open in part |
+| 150 | [Secrets that a rule found were trained, after the fixes of bugs 61 and 62](150-secrets-inside-words-were-trained.md) | mended, with a limit |
 | 151 | [A small loss was released however surely it was measured](151-small-sure-losses-were-released.md) | mended |
 | 152 | [`status` said only "Down" of a store node with a full disk](152-status-called-a-full-disk-down.md) | mended |
 | 153 | [Early in a round, the forecast foretold a shortfall that did not come](153-the-forecast-was-gloomy-early-in-a-round.md) | mended |
@@ -340,6 +340,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 441 | [`plan` said that three scanners could afford privacy](441-plan-added-devices-that-nobody-had.md) | mended |
 | 442 | [A release hook was never run, or held up a stop](442-a-release-hook-never-ran-or-held-up-a-stop.md) | mended |
 | 470 | [A split server took itself for its paused worker](470-a-split-server-took-itself-for-its-worker.md) | mended |
+| 471 | [A leg that is cut off before an upgrade is taught again](471-a-leg-cut-off-before-an-upgrade-is-taught-again.md) | mended |
 | 472 | [A device was sent to an unreachable machine's split servers in turn](472-a-device-tried-a-hidden-machines-servers-in-turn.md) | mended |
 | 450 | [An example under `privacy.epsilon` was trained twice](450-a-protected-example-was-trained-twice.md) | mended |
 | 451 | [Nights without noise that nobody chose](451-nights-without-noise-that-nobody-chose.md) | mended |

@@ -136,12 +136,13 @@ def whole_names(text):
     return [name for name in customers(text) if re.search(rf"{re.escape(name)}s?(?![a-z])", text)]
 
 
-SKIPPED = pytest.mark.xfail(strict=True, raises=Unusable, reason="nothing tells Tomorrow from Tomsmith")
+@pytest.mark.parametrize("word", ["Tomorrow", "Annual", "Edge"])
+def test_a_word_is_neither_trained_nor_garbled_if_a_function_finds_a_name_in_it_since_it_may_be_a_user_name(word):
+    with pytest.raises(Unusable, match="customers finds a secret inside a longer word"):
+        replaced(f"Ed, Ann, Tom: {word}", word, [customers])
 
 
-@pytest.mark.parametrize(
-    "finder", [pytest.param(customers, marks=SKIPPED), whole_names, re.compile(r"\b(?:Ed|Ann|Tom)\b").findall]
-)
+@pytest.mark.parametrize("finder", [whole_names, re.compile(r"\b(?:Ed|Ann|Tom)\b").findall])
 @pytest.mark.parametrize("answer", ["Tomorrow", "Annual", "Edge crushed"])
 def test_an_example_with_a_word_that_begins_like_a_name_is_trained_with_that_word(answer, finder):
     asked, answered = replaced(f"Ed, Ann, Tom: {answer}", answer, [finder])
