@@ -18,7 +18,7 @@ from fleettune.device.examples.inbox import Inbox
 from fleettune.device.queue import NotExamples, Queue, QueueFull
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.refusals import Reason, Refused
+from fleettune.wire.refusals import REVOKED, Reason, Refused
 from tests.support.examples import Machine, held_back_in, numbered
 
 
@@ -164,12 +164,20 @@ def test_examples_that_are_erased_in_mid_night_are_not_in_the_next_leg(tmp_path)
     assert machine.backlog.is_spent(50) and not machine.backlog.select(most_held_back=0)
 
 
-def test_a_device_that_is_not_enrolled_keeps_the_examples_that_wait(tmp_path):
+def test_a_revoked_device_keeps_only_the_examples_that_wait(tmp_path):
     (machine := Machine(tmp_path)).queue.add(numbered(range(60)))
     machine.night(most_legs=1)
     with pytest.raises(Refused), Disk(machine.state).erasing_if_revoked():
-        raise Refused(Reason.NOT_ENROLLED, "")
+        raise Refused(Reason.NOT_ENROLLED, REVOKED)
     assert (machine.queue.erase(), machine.night()) == (0, list(range(50, 60)))
+
+
+def test_a_device_that_a_restored_ledger_does_not_know_erases_nothing(tmp_path):
+    (machine := Machine(tmp_path)).queue.add(numbered(range(60)))
+    machine.night(most_legs=1)
+    with pytest.raises(Refused), Disk(machine.state).erasing_if_revoked():
+        raise Refused(Reason.NOT_ENROLLED, "this device is not enrolled")
+    assert forget_examples(machine.state) == 50
 
 
 def test_only_its_owner_can_read_the_queue(tmp_path):

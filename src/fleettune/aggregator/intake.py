@@ -27,7 +27,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.caller import caller_key
 from fleettune.wire.calls import Call
 from fleettune.wire.enrollment import depot_of
-from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
+from fleettune.wire.refusals import REVOKED, Crowded, Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
 MAX_BOOKMARK_BYTES = 1536
@@ -70,7 +70,7 @@ class Intake:
     async def admit(self, device: str, call: Call) -> AsyncIterator[None]:
         known = self._ledger.state.devices.get(device)
         if known and known.is_shut_out(caller_key()):
-            raise Refused(Reason.NOT_ENROLLED, "this device has been revoked or replaced")
+            raise Refused(Reason.NOT_ENROLLED, REVOKED if known.revoked else "this device has been replaced")
         depot, free = depot_of(device), MAX_WAITING - len(self.arriving) - self._unsummed
         held = self._depot_places[depot]
         if device in self.arriving or held >= DEPOT_SHARE * (held + free):

@@ -12,7 +12,7 @@ from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.caller import caller_key, is_caller_of_another_release
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.refusals import REVOKED, Reason, Refused, TryAgain
 
 TICK_GATHER_S = 0.05
 
@@ -40,9 +40,9 @@ class LedgerCatchUp:
         if not (self._ledger.state.devices or self._ledger.state.epoch):  # so its certificate is from another ledger
             raise TryAgain("the ledger is empty: its disks or its backup have yet to be put back")
         if is_unknown() or (device := self._ledger.state.devices[name]).is_shut_out(caller_key()):
-            raise Refused(
-                Reason.NOT_ENROLLED, "this device is not enrolled, or has been revoked or replaced: give it a new token"
-            )
+            if not is_unknown() and device.revoked:
+                raise Refused(Reason.NOT_ENROLLED, REVOKED)
+            raise Refused(Reason.NOT_ENROLLED, "this device is not enrolled, or has been replaced: give it a new token")
         await self._check_release(name, device)
         return device
 

@@ -31,7 +31,7 @@ from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.bookmark_label import MOST_PROOFS, tag_of
 from fleettune.wire.files import erase_file, replace_file
-from fleettune.wire.refusals import Reason, Refused
+from fleettune.wire.refusals import REVOKED, Refused
 
 HISTORY_BYTES = 4 << 20
 _ANY_POSITION = 2**32 - 1
@@ -238,12 +238,11 @@ class Disk:
 
     @contextmanager
     def erasing_if_revoked(self) -> Iterator[None]:
-        """Erases its trained examples if a server says that this device is not one of the fleet. A restore can cause
-        that too, so those that wait are kept."""
+        """Erases its trained examples if a server says that this device is revoked. Those that wait are kept."""
         try:
             yield
         except Refused as refusal:
-            if refusal.reason == Reason.NOT_ENROLLED:
+            if refusal.why == REVOKED:
                 forget_examples(self.model.parent)
             raise
 

@@ -41,6 +41,8 @@ OWN_LIMITS = (
     Reason.TOO_LATE,
 )
 """A device may be given more of any of these in mid-round, and then goes on."""
+REVOKED = "this device has been revoked: give it a new name, token and state folder"
+"""The one cause of `NOT_ENROLLED` that the operator has surely meant. A restore can cause the others."""
 
 
 class Refused(Exception):
