@@ -23,8 +23,8 @@ _BLOBS_KEPT = 40
 
 
 class Traffic:
-    def __init__(self, store: Store) -> None:
-        self.store = store
+    def __init__(self, store: Store, blobs_kept: float = _BLOBS_KEPT) -> None:
+        self.store, self.blobs_kept = store, blobs_kept
         self.sent: set[bytes] = set()
         self.acknowledged: list[bytes] = []
         self.followed: list[Entry] = []
@@ -43,8 +43,11 @@ class Traffic:
                 await asyncio.sleep(0.05)
 
     async def check(self, trio: Trio) -> None:
-        """Compare the record with what each node holds now."""
         await trio.wait_until_level()
+        await self.check_nodes([await trio.connect(only=index) for index in NODES])
+
+    async def check_nodes(self, nodes: list[Store]) -> None:
+        """Compare the record with what each node holds now, through a client of that node alone."""
         log = await read_log(self.store)
         counts = Counter(entry.data for entry in log)
         assert [data for data in self.acknowledged if data not in counts] == [], "acknowledged entries are lost"
@@ -52,8 +55,7 @@ class Traffic:
         assert [entry.sequence for entry in log] == list(range(1, len(log) + 1))
         assert self.followed == log[: len(self.followed)], "a follower saw another log"
         assert self.breaches == []
-        for index in NODES:
-            alone = await trio.connect(only=index)
+        for index, alone in enumerate(nodes):
             assert await read_log(alone, len(log)) == log, f"node {index} holds another log"
             for key, data in self.blobs.items():
                 assert await get_when_served(alone, key) == data
@@ -78,7 +80,7 @@ class Traffic:
             with suppress(StoreUnavailable):
                 self.blobs[await self.store.blobs.put(f"half.{number}", data)] = data
                 self._note("put")
-                if len(self.blobs) > _BLOBS_KEPT:
+                if len(self.blobs) > self.blobs_kept:
                     del self.blobs[oldest := next(iter(self.blobs))]
                     await self.store.blobs.delete(oldest)
             await asyncio.sleep(0.05)
@@ -103,8 +105,8 @@ class Traffic:
 
 
 @asynccontextmanager
-async def traffic_on(store: Store) -> AsyncIterator[Traffic]:
-    traffic = Traffic(store)
+async def traffic_on(store: Store, blobs_kept: float = _BLOBS_KEPT) -> AsyncIterator[Traffic]:
+    traffic = Traffic(store, blobs_kept)
     loops = [*map(traffic._append, range(_WRITERS)), traffic._follow(), traffic._put(), traffic._get(), traffic._chat()]
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(loop) for loop in loops]
