@@ -12,10 +12,11 @@ from types import ModuleType
 
 TRACED = {
     "fleettune.split.worker.engine": (
-        "Engine.forward Engine.backward Engine.step Engine.predict Engine.load_held Engine.store_held"
+        "Engine.forward Engine.backward Engine.step Engine.predict Engine.load_held Engine.store_held "
+        "Engine.encode_gradient Engine.encode_held Engine.take_encoded"
     ),
     "fleettune.aggregator.stepper": "Stepper._gather Stepper._collect Stepper._take_step Stepper.snapshot",
-    "fleettune.aggregator.holders": "Holders._found Holders.read Holders.apply",
+    "fleettune.aggregator.holders": "Holders._found Holders.read Holders.apply Holders.supply",
     "fleettune.aggregator.owner": "Owner._load Owner._publish Owner._assemble Owner._write Owner._stack",
     "fleettune.device.training.leg": "Leg.open Leg.step Leg.close Leg.update",
     "fleettune.device.servers": "Servers.check_in Servers.hand_in",
