@@ -83,6 +83,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Answering devices without grpcio](answering-calls.md): a third of the cost for a small call, no gain in a night, and so removed.
 - [Emulated devices](emulated-devices.md): what one costs, and how it is held to its memory.
 - [Many machines](many-machines.md): one emulation across them, with no remote shell.
+- [Eight machines](eight-machines.md): why a replica over them keeps only 58% for each core, and the store under power cuts.
 - [Large fleets](large-fleets.md): what broke at 32,000 and 40,000 devices.
 - [Scaling](scaling.md): four causes of one tail, and an owner that fell behind.
 - [Predicting a night](plan.md): two fitted models of a night, and why four plain limits replaced them.

@@ -48,6 +48,7 @@ At 1 Gbit/s those bytes alone would take 0.21 s each way. That night was not run
 **Uneven dealing costs 42%.** With 96 devices on a machine, a step's passes are dealt at once, a group to each engine. A larger cluster has larger passes, and they no longer fit.
 Split servers hand them over as others go forward, the groups are no multiple of the engines, and an engine that waits for its gradients takes another group.
 So in one step of 3 s, engines had from one group to four, of about 1 s each, and all 64 waited for the one with most. The same idling took 26% of the single machine's night with 768 devices.
+Giving each pass to the engine that has had the fewest positions in that step is the first thing to try. It was not built.
 
 ## The store: nothing was lost
 
@@ -72,4 +73,4 @@ A deployment with 400 devices and the small model ran beside each, with its stor
 - **The first** met the first four faults in its second night, the first of them with over four fifths trained and the rest in its tail. Every device was merged in full, and the audit found each of both nights' 2,876 acknowledged updates in one version.
 - **The second** trained on after each of the three cuts, but had reached only 89% when the machines' time was up. **It was not audited.**
 
-So a night of 60 devices was cut on one machine, by shutting down the ext4 file system of all three nodes at once, as `benchmarks.store.power_cuts` does: at 26, 53, 75 and 91% of its examples. The audit held, for 365 acknowledged updates.
+So a night of 60 devices was cut on one machine, by shutting down the ext4 file system of all three nodes at once, as `benchmarks.store.power_cuts` does: at 26, 53, 75 and 91% of its examples. Every device was merged in full, and the audit held for 365 acknowledged updates.
