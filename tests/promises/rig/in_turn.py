@@ -36,7 +36,7 @@ def strike_until_the_close(night: Night, kinds: Collection[Fault]) -> None:
     night.open("--window", "20m")
     while True:
         night.sleep(2, 6)
-        leader = asyncio.run(_store_leader())
+        leader = asyncio.run(store_leader())
         if struck and night.operator.status().get("open") is False:
             return
         for _ in fleet.enrolled:
@@ -60,7 +60,7 @@ def strike_apart(night: Night, kinds: Collection[Fault]) -> None:
         calm_s = SERVER_FAULT_S + 5
 
 
-async def _store_leader() -> str:
+async def store_leader() -> str:
     """The host that leads the log, once every store node has caught up."""
     deployment = Deployment.load(Path("cluster.toml"))
     health = StoreHealth(deployment, deployment.operator_keys)
