@@ -1,7 +1,5 @@
 """Callers with no ticket cost a split server little memory."""
 
-import pytest
-
 from fleettune.wire.door import Door
 from tests.support.servers import running_servers
 
@@ -9,7 +7,6 @@ CALM = 300
 """As many as the flood benchmark's calm run has."""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a place for each slot is open to callers with no ticket")
 async def test_a_barge_gets_few_more_connections_than_a_calm_crowd(tmp_path, monkeypatch):
     """Each costs about 200 KB, and they are all that a barge adds. They are counted, since readings of memory vary."""
     doors, open_door = [], Door.open

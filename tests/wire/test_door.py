@@ -16,7 +16,7 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.serving import Limits, serving
 from fleettune.wire.steps import Callee, Outcome, Step
 from fleettune.wire.tree import Tree, serving_steps
-from tests.support.light import Light, framed
+from tests.support.light import OK, Light, framed
 from tests.support.orders import a_share
 from tests.support.store import reserve_ports, running_trio
 
@@ -118,6 +118,21 @@ async def test_devices_that_do_no_work_keep_no_other_out(authority, port, manner
 
     async with besieged(authority, port, [call_for_ever(number) for number in range(PLACES + 2)]):
         assert await is_answered(authority, port)
+
+
+async def test_devices_with_business_keep_their_connections_and_leave_every_place_to_others(authority, port):
+    async def hello(*_) -> pb.HelloReply:
+        return pb.HelloReply(round=7)
+
+    own, limits = authority.issue("coordinator", "coordinator"), Limits(4096, 600, PLACES, 600)
+    async with serving(address := f"127.0.0.1:{port}", own, {calls.HELLO: hello}, limits, has_business=bool):
+        lines = []
+        for number in range(3 * PLACES):
+            lines.append(await Light(authority.issue("device", f"van-{number}"), "").dial(address, "coordinator"))
+            assert (await lines[-1].send(calls.HELLO.path, framed(b""))).status == OK
+        assert await is_answered(authority, port)
+        assert await count_greeted(port, 10 * PLACES) <= PLACES
+        assert all(line.is_open for line in lines)
 
 
 async def count_greeted(port: int, callers: int, *knock: str) -> int:

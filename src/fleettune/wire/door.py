@@ -57,9 +57,10 @@ class Door:
         knock: str = "",
         diverted_to: Callable[[bytes], tuple[str, int] | None] = lambda hello: None,
     ) -> None:
-        """A device that `has_business` here keeps its place between calls, however long.
+        """A device that `has_business` here keeps its latest connection between calls, however long.
 
-        A caller that is `diverted_to` another server, which must bound its own, takes up no place.
+        That takes up no place, so the server must bound such devices itself. Nor does a caller that is `diverted_to`
+        another server.
         """
         self.inside = f"fleettune-{secrets.token_hex(8)}"
         """The abstract name on which the server is to listen."""
@@ -73,6 +74,7 @@ class Door:
         self._trusted: dict[str, Guest] = {}
         self._latest: dict[str, Guest] = {}
         """Each device's. Its other connections have no claim to a place."""
+        self._on_business = 0
 
     def guest(self, peer: str, name: str) -> Guest:
         """The connection on which a device has called. `peer` is the other end of the server's own socket."""
@@ -109,6 +111,8 @@ class Door:
         self._timer = self._loop.call_later(LOOK_EVERY_S, self._look, listener)
         self._loop.add_reader(listener.fileno(), self._accept, listener)
         self._lobby.send_away(now := time.monotonic())
+        self._on_business = sum(map(self._has_business, self._latest))
+        self._let_in()
         if wanted := self._lobby.queued:
             idle = [each for each in self._guests.values() if not self._has_claim(each, now)]
             for guest in sorted(idle, key=lambda each: each.kept_until)[:wanted]:
@@ -134,7 +138,7 @@ class Door:
             self._lobby.enter(Arrival(outer, host))
 
     def _let_in(self) -> None:
-        while self._lobby.queued and len(self._guests) < self._places:
+        while self._lobby.queued and len(self._guests) < self._places + self._on_business:
             caller, number = self._lobby.take(), str(next(self._numbers))
             other = self._diverted_to(caller.hello)
             try:
