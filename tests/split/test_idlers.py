@@ -84,9 +84,6 @@ async def test_rehearsals_that_wait_for_new_work_leave_a_place_for_it():
     assert legs_wanted(0.0, len(slots), sum(each.is_queued(each.opened_at) for each in slots), free_slots=1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="at first, nothing tells them from devices at work on their first pass"
-)
 async def test_devices_that_open_their_first_legs_and_send_nothing_leave_a_place_for_others():
     slots = [pool_of(1, 600)[1][0] for _ in range(FIRST_LEGS)]
     queued = sum(each.is_queued(each.opened_at + 5) for each in slots)

@@ -18,7 +18,7 @@ from tests.support.light import CONFIG
 from tests.support.orders import a_step
 
 USUAL_S = 1.0
-OPEN = pytest.mark.xfail(strict=True, reason="a device is judged by its mean, and against seven others at least")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a device is judged against seven others at least")
 
 
 @pytest.mark.parametrize("passes_a_leg", [30, 2])
@@ -27,7 +27,7 @@ OPEN = pytest.mark.xfail(strict=True, reason="a device is judged by its mean, an
     [
         pytest.param((2.9, 2.9, 2.9), 7, id="just in time"),
         pytest.param((1, 1, 60), 7, id="one in three late"),
-        pytest.param((0, 0, 3.0), 7, id="at once, and then just in time", marks=OPEN),
+        pytest.param((0, 0, 3.0), 7, id="at once, and then just in time"),
         pytest.param((2.9, 2.9, 2.9), 6, id="in a small cluster", marks=OPEN),
     ],
 )

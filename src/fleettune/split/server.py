@@ -50,8 +50,8 @@ T = TypeVar("T")
 
 DRAIN_S = 300
 IDLE_S = 10
-SPARE_CONNECTIONS = 64
-"""Connections beyond one for each slot. Each costs over 100 KB, and a flood takes every one that is allowed."""
+SPARE_CONNECTIONS = 368
+"""For callers with no slot: about as many as an aggregator has. Each costs 200 KB, and a flood takes them all."""
 
 
 async def run(context: Context, settings: Settings) -> None:
@@ -73,7 +73,7 @@ async def _serve(context: Context, server: "SplitServer", coordinators: Roster) 
             return
         await asyncio.sleep(0.05)
     largest = encoded_size((server.max_positions, context.base.config.width), Codec.EXACT) + 1024
-    limits = Limits(largest, read_s=600, connections=server.pool.capacity + SPARE_CONNECTIONS, idle_s=IDLE_S)
+    limits = Limits(largest, read_s=600, connections=SPARE_CONNECTIONS, idle_s=IDLE_S)
     handlers: Handlers = {
         calls.OPEN: server.open,
         calls.FORWARD: server.forward,
@@ -214,12 +214,13 @@ class SplitServer:
         now, pool, status, cores = time.monotonic(), self.pool, self.worker.status, self._context.cores
         self._opened_at = {leg: at for leg, at in self._opened_at.items() if now < at + LOST_AFTER_S}
         legs, queued = len(pool.slots), sum(slot.is_queued(now) for slot in pool.slots.values())
+        active = legs - sum(slot.is_idle(now) for slot in pool.slots.values())
         free_slots = pool.capacity - legs if status.engines else 0
         return self._context.member(
             worker=status.boot,
             cores=cores,
             is_stuck=not status.engines,
-            wants=legs_wanted(self._busy.update(now, status.busy_s), legs, queued, free_slots, cores=cores or 1),
+            wants=legs_wanted(self._busy.update(now, status.busy_s), active, queued, free_slots, cores=cores or 1),
             opened=list(self._opened_at),
             slots=pool.capacity,
             slots_taken=legs,

@@ -27,6 +27,8 @@ UNLISTED_S = 15.0
 """A leg ends when no step or roll call has named it for so long: it is void, or its round or its replica is gone."""
 SILENT_S, CROSSING_S = 30.0, 10.0
 """How long a leg may stand still, if its tensors cross a slow link in no more than the second."""
+FIRST_PASS_S = 4.0
+"""How long a place in the queue is kept for a leg's first pass. A later one is served all the same."""
 MOST_TRIES = 16
 """The most times in a row that steps take a leg's pass and get no gradient for it. A real device gives up sooner."""
 _IS_OVER = "the round has closed or the leg has no company, so it may only close"
@@ -87,14 +89,15 @@ class Slot:
     @property
     def turnaround_s(self) -> float:
         """The recent time from a prediction to its gradient; 0 until known. One late gradient is forgiven, but
-        not one in every few.
+        not one in every few. Each weighs as much as it took, since an instant one makes no step shorter.
 
         One that has missed its step counts from then on, whether or not it ever comes.
         """
         recent, exchange = [*self.turnarounds_s], self._in_flight
         if exchange and exchange.predicted_at and exchange.gradient.done():
             recent.append(time.monotonic() - exchange.predicted_at)
-        return max(median_low(recent[-3:] or [0.0]), fmean(sorted(recent)[:-1] or [0.0]))
+        counted = sorted(recent)[:-1]
+        return max(median_low(recent[-3:] or [0.0]), fmean(counted, counted) if any(counted) else 0.0)
 
     @property
     def receipt(self) -> pb.Receipt:
@@ -252,7 +255,11 @@ class Slot:
         is_first = not (self.steps or self._tries)
         if self.waiting:
             return not self._is_slow and (is_first or self.waiting.was_left_behind)
-        return is_first and not (self._is_slow or self.has_idled) and now < self.opened_at + UNLISTED_S
+        return is_first and not (self._is_slow or self.has_idled) and now < self.opened_at + FIRST_PASS_S
+
+    def is_idle(self, now: float) -> bool:
+        """It has sent no pass and is not waited for, so it says nothing of how many legs the server can use."""
+        return not (self.steps or self._tries or self.waiting or self.is_queued(now))
 
     def is_unlisted(self, now: float) -> bool:
         return now > self._listed_until
