@@ -58,7 +58,10 @@ def main() -> None:
 @click.option("--batch", default=4, show_default=True, help="A small one keeps a sound step short on few cores.")
 @click.option("--faults", default=",".join(FAULTS), show_default=True)
 @click.option("--seed", default=1, show_default=True, help="It fixes the data and the faults' order.")
-def run(folder: Path, model: Path | None, devices: int, engines: int, batch: int, faults: str, seed: int) -> None:
+@click.option("--closing", is_flag=True, help="Strike as a leg ends, when its device needs every role.")
+def run(
+    folder: Path, model: Path | None, devices: int, engines: int, batch: int, faults: str, seed: int, closing: bool
+) -> None:
     """Strike a night in a new FOLDER. It takes about 15 minutes."""
     network.isolate()
     HOSTS.append("198.18.0.5")
@@ -78,7 +81,7 @@ def run(folder: Path, model: Path | None, devices: int, engines: int, batch: int
     fleet.operator.note(fault="none", t0=time.time())
     time.sleep(30)
     for fault in dice.sample(kinds := faults.split(","), len(kinds)):
-        strike(fleet, fault)
+        strike(fleet, fault, closing)
         await_progress(folder, times=2)
         time.sleep(CALM_S)
     fleet.operator.note(fault="end", t0=time.time())
@@ -110,9 +113,11 @@ def table(folders: list[Path]) -> None:
         print(f"{len(seconds)} {what}: median, 99th percentile, most", np.percentile(seconds, [50, 99, 100]).round(1))
 
 
-def strike(fleet: Fleet, fault: str) -> None:
+def strike(fleet: Fleet, fault: str, closing: bool) -> None:
     how, role = fault.split("-")
     host, processes = victim(fleet, role)
+    if closing:
+        wait(lambda: is_a_leg_ending(host if role == "coordinator" else ""), 120, every_s=0.5)
     fleet.operator.note(fault=fault, on=[host], t0=time.time())
     if how == "pause":
         with paused(processes):
@@ -148,6 +153,16 @@ def victim(fleet: Fleet, role: str) -> tuple[str, list[psutil.Process]]:
     processes = fleet.processes.of(host)
     engines = [each for each in processes if WORKER in each.cmdline() and WORKER in each.parent().cmdline()]
     return host, processes if role == "worker" else [max(engines, key=lambda each: each.status() == "running")]
+
+
+def is_a_leg_ending(coordinator: str) -> bool:
+    """Whether a leg has two passes left at most: one that has its ticket from that host, or else any."""
+    for calls in answered(Path(), "CheckIn", "Backward"):
+        given = next(call for call in reversed(calls) if "ticket" in call["got"])
+        ticket, step = given["got"]["ticket"], calls[-1]["sent"].get("stamp", [0, 0, 0])[2]
+        if given["to"].startswith(coordinator) and 1 < ticket["max_examples"] / ticket["pass_examples"] - step <= 3:
+            return True
+    return False
 
 
 def answered(folder: Path, *names: str) -> list[list[dict]]:
