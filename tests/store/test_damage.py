@@ -191,7 +191,10 @@ async def test_a_scrub_finds_a_flipped_bit_that_nothing_else_has_read_and_the_no
     async with running_trio(tmp_path) as trio:
         entries, store = await fill(trio, 20, 60), await trio.connect()
         flip_a_bit(trio.nodes[1], entries[10])
-        assert await store.log.scrub() in ([], [f"{trio.addresses[1]} cannot supply entry 11 of the log"])
+        holes = Segments(trio.nodes[1].data_folder).holes  # a node that was behind has several entries in one frame
+        assert all(first <= 11 <= last for first, last in holes)
+        found = [f"{trio.addresses[1]} cannot supply entry {first} of the log" for first, _ in holes]
+        assert await store.log.scrub() in ([], found)
         async with asyncio.timeout(60):
             while Segments(trio.nodes[1].data_folder).holes:
                 await asyncio.sleep(0.1)
