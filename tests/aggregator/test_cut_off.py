@@ -37,7 +37,7 @@ class Scene:
         for module in (presence, takeover):
             monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: self.now))
         self.ledger = Mock(state=State(clusters={"c1": Cluster(Version(0, 0), owner="a")}), propose=AsyncMock())
-        self.store = Mock(log=Mock(last_sequence=self.commit), is_in_reach=True)
+        self.store = Mock(log=Mock(last_sequence=self.commit), is_in_reach=True, is_heard_since=lambda _: False)
         context = SimpleNamespace(name="b", store=self.store)
         self.standby = takeover.Standby(context, self.ledger, self.roster)
 
@@ -89,6 +89,23 @@ async def test_one_that_reaches_a_single_node_and_hears_no_peer_there_takes_noth
     scene.store.is_in_reach = True
     assert not await scene.takes_over_within(1, b=WELL)
     assert not await scene.takes_over_within(10, a=WELL, b=WELL)
+
+
+async def test_an_owner_that_is_lost_with_the_ledgers_leader_is_replaced_as_the_election_ends(monkeypatch):
+    await (scene := Scene(monkeypatch)).takes_over_within(5, a=WELL, b=WELL)
+    scene.store.is_heard_since, scene.commit.side_effect = bool, lambda: setattr(scene, "now", scene.now + 6)
+    assert await scene.takes_over_within(1.5, b=WELL)
+
+
+async def test_an_owner_that_is_late_before_an_election_and_again_after_it_is_not_replaced(monkeypatch):
+    def elect() -> None:
+        scene.now += 4.5
+        scene.roster._hear(with_version(msgspec.msgpack.encode(Member("aggregator", "a", "", 0))))
+        scene.now += 1.5
+
+    await (scene := Scene(monkeypatch)).takes_over_within(5, a=WELL, b=WELL)
+    scene.store.is_heard_since, scene.commit.side_effect = bool, elect
+    assert not await scene.takes_over_within(2.5, b=WELL)
 
 
 async def test_a_slow_store_delays_a_takeover_by_one_write(monkeypatch):

@@ -2,6 +2,7 @@
 
 An outage of the store silences every aggregator, or makes each say that it is cut off, and no two learn of its start
 or its end at once. So an owner's absence counts only from a write that the store has committed during it.
+If the store was heard throughout, that write only waited for an election, which silences nobody. Its time then counts.
 """
 
 import logging
@@ -35,8 +36,11 @@ class Standby:
         absent = {clusters[name].owner for name in heirs} - present - given_up - {me}
         self._lost_at = {owner: at for owner, at in self._lost_at.items() if owner in absent}
         if unproven := absent - self._lost_at.keys():
-            await self._context.store.log.last_sequence()  # which commits an empty write first
-            self._lost_at |= dict.fromkeys(unproven, time.monotonic() + LOST_AFTER_S - LATE_AFTER_S)
+            store, began = self._context.store, time.monotonic()
+            await store.log.last_sequence()  # which commits an empty write first
+            are_silent = unproven.isdisjoint(peer.name for peer in self._peers.alive())
+            since = began if are_silent and store.is_heard_since(began - LATE_AFTER_S) else time.monotonic()
+            self._lost_at |= dict.fromkeys(unproven, since + LOST_AFTER_S - LATE_AFTER_S)
             return
         for name, heir in heirs.items():
             owner, term = clusters[name].owner, clusters[name].term

@@ -74,6 +74,10 @@ class Store:
     def is_in_reach(self) -> bool:
         return sum(link.is_up for link in self._stream.links) > NODES_PER_GROUP // 2
 
+    def is_heard_since(self, moment: float) -> bool:
+        """Whether two nodes have been, with no break. Then so has every server that has been in reach of the store."""
+        return sum(link.is_heard_since(moment) for link in self._stream.links) > NODES_PER_GROUP // 2
+
     async def fullest(self) -> tuple[str, float]:
         """Whether the log or the blobs have used more of their quota, and how much of it."""
         extent = await self.log.extent()

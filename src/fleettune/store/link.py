@@ -28,6 +28,7 @@ Listener = Callable[[Msg], None]
 _PING_S = 2
 _MISSED_PINGS = 2  # a paused node leaves its socket open; only silence gives it away
 _CONNECT_S = 5
+_SILENT_S = 1.0
 _REDIAL_S = (0.05, 0.1, 0.1, 0.2, 0.2, 0.3, 0.3, 0.5, 0.5, 1.0)
 _WATCH_S = 0.25
 _NO_RESPONDER = "503"
@@ -64,6 +65,11 @@ class Link:
     @property
     def is_up(self) -> bool:
         return self._client is not None and self._client.is_connected
+
+    def is_heard_since(self, moment: float) -> bool:
+        """Whether its node, which beats four times a second to a reader of the log, has not fallen silent since."""
+        client = self._client
+        return bool(client and client.heard_since <= moment and time.monotonic() < client.heard_at + _SILENT_S)
 
     async def close(self) -> None:
         while not self._keeper.done():  # the NATS client swallows a cancellation here and there
@@ -199,6 +205,9 @@ class Link:
 class _WatchfulParser(Parser):
     async def parse(self, data: bytes = b"") -> None:
         await super().parse(data)
+        if (now := time.monotonic()) > self.nc.heard_at + _SILENT_S:
+            self.nc.heard_since = now
+        self.nc.heard_at = now
         if self.state == AWAITING_MSG_PAYLOAD and self.needed >= _LARGE_BYTES:
             self.nc.large_message_moved_at, self.nc._pings_outstanding = time.monotonic(), 0
 
@@ -208,6 +217,7 @@ class _PromptClient(Client):
 
     def __init__(self) -> None:
         super().__init__()
+        self.heard_since = self.heard_at = -math.inf
         self.large_message_moved_at = -math.inf
         """Replies and pongs wait behind such a message, so while it arrives the node is not silent."""
         self._ps = _WatchfulParser(self)
