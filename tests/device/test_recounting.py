@@ -167,11 +167,16 @@ def test_an_answer_that_was_held_until_passes_are_due_to_be_stored_is_not_asked_
 
 async def test_a_recount_that_has_waited_for_the_ledger_is_not_held_as_long_again(monkeypatch):
     monkeypatch.setattr(intake, "time", clock := Mock(monotonic=lambda: 0.0))
-    monkeypatch.setattr(intake, "ask_for_version", AsyncMock())
     counts = dict.fromkeys(("stored_steps", "stored_examples", "stored_tokens", "stored_answer_tokens"), 0)
     leg = Mock(number=1, assignment=Mock(device="a"), heard_at=0, assigned_at=0, **counts)
     ledger = AsyncMock(state=Mock(legs={1: leg}))
     ledger.up_to_date.side_effect = lambda: setattr(clock, "monotonic", lambda: intake.RECOUNT_HOLD_S)
-    ledger.changed.side_effect = AssertionError("it was held")
-    reply = await intake.Intake.recount(Mock(_ledger=ledger), "a", pb.RecountRequest(stamp=pb.Stamp(leg=1, step=3)))
-    assert not reply.HasField("receipt")
+    server = Mock(_ledger=ledger, _settle=AsyncMock(side_effect=AssertionError("it was held")))
+    reply = await intake.Intake.recount(server, Mock(), "a", pb.RecountRequest(stamp=pb.Stamp(leg=1, step=3)))
+    assert not reply.HasField("receipt") and not reply.is_final
+
+
+def test_a_device_does_not_wait_for_passes_that_will_never_be_stored():
+    link = Mock(call=Mock(return_value=pb.RecountReply(is_final=True)))
+    recounting.recount(link, ["aggregator"], Limits(), 0, pb.RecountRequest(stamp=pb.Stamp(step=3)), time.monotonic())
+    assert link.call.call_count == 1

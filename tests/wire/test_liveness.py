@@ -108,6 +108,45 @@ async def test_a_server_that_falls_silent_is_given_up_although_its_kernel_takes_
             await echo(link, wire.address)
 
 
+@asynccontextmanager
+async def working_link(authority: Authority, is_lost: bool):
+    """That of a device which has had a leg, and whose coordinator says that of every server."""
+
+    async def locate(*_) -> pb.LocateReply:
+        return pb.LocateReply(is_lost=is_lost)
+
+    with listener() as (_, address):
+        own, limits = authority.issue("coordinator", "coordinator"), Limits(4096, LIMIT_S, 8, LIMIT_S)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(connection, "SILENCE_S", 8)
+        patch.setattr("fleettune.wire.link.LOCATE_S", LIMIT_S)
+        async with serving(address, own, {calls.LOCATE: locate}, limits):
+            link = GrpcLink(authority.issue("device", "d"), coordinators=lambda: [address])
+            link._is_working = True
+            yield link
+
+
+@pytest.mark.parametrize(("is_lost", "why"), [(True, "for 5 s, and a coordinator has lost it"), (False, "for 8 s")])
+async def test_a_silent_server_is_given_up_sooner_only_if_a_coordinator_has_lost_it_too(authority, is_lost, why):
+    async with split_server(authority) as wire, working_link(authority, is_lost) as link:
+        link._is_working = False
+        await echo(link, wire.address)
+        wire.rate, link._is_working = 0, True
+        with pytest.raises(TryAgain, match=why):
+            await echo(link, wire.address)
+
+
+async def test_a_server_that_answers_pings_is_waited_for_though_a_coordinator_has_lost_it(authority):
+    async with split_server(authority, think_s=7) as wire, working_link(authority, is_lost=True) as link:
+        assert await echo(link, wire.address) == 1
+
+
+async def test_a_handshake_is_not_waited_for_if_a_coordinator_has_lost_the_server(authority):
+    async with working_link(authority, is_lost=True) as link:
+        with listener() as (_, address), pytest.raises(TryAgain, match="for 2 s, and a coordinator has lost it"):
+            await echo(link, address)
+
+
 async def test_a_server_that_never_shakes_hands_is_given_up(authority):
     with listener() as (_, address), pytest.raises(TryAgain, match="did not pick up"):
         await echo(GrpcLink(authority.issue("device", "d")), address)

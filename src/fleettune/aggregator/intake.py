@@ -22,7 +22,7 @@ from fleettune.store.context import Context
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import HALF, Label
-from fleettune.store.receipts import ask_for_version
+from fleettune.store.settling import Settling, Unfinished
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.caller import caller_key
 from fleettune.wire.calls import Call
@@ -86,18 +86,18 @@ class Intake:
             if not self._depot_places[depot]:
                 del self._depot_places[depot], self._depot_readers[depot]
 
-    async def recount(self, device: str, request: pb.RecountRequest) -> pb.RecountReply:
+    async def recount(self, settling: Settling, device: str, request: pb.RecountRequest) -> pb.RecountReply:
         """The receipt that the leg's split server would have given, from what that told the cluster's owner."""
         give_up_at = time.monotonic() + RECOUNT_HOLD_S
         await self._ledger.up_to_date()
         leg = self._ledger.state.legs.get(request.stamp.leg)
         if leg is None or leg.assignment.device != device:
             raise Refused(Reason.LEG_VOID, "the leg has expired, or a later one has replaced it")
-        if leg.stored_steps < request.stamp.step:
-            sure_steps = request.stamp.step - 1  # the last pass may have been lost with its server
-            await ask_for_version(self._context.store.bus, leg.number, sure_steps)
-            while leg.stored_steps < sure_steps and (left_s := give_up_at - time.monotonic()) > 0:
-                await self._ledger.changed(self._ledger.state.sequence, left_s)
+        is_final = False
+        if leg.stored_steps < request.stamp.step and (left_s := give_up_at - time.monotonic()) > 0:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(left_s):
+                    is_final = await self._settle(settling, leg)
         if leg.stored_steps > request.stamp.step + (leg.last_stored_pass is not None):
             raise Refused(Reason.STALE_STAMP, "a pass is stored whose gradient the device has not had")
         receipt = pb.Receipt(
@@ -112,7 +112,18 @@ class Intake:
         if leg.stored_steps > request.stamp.step and leg.last_stored_pass:  # its reply never came
             for name, count in zip(_COUNTS, (1, *leg.last_stored_pass), strict=True):
                 setattr(receipt, name, getattr(receipt, name) - count)
-        return pb.RecountReply(receipt=self._context.seal.sign(receipt) if receipt.steps and receipt.examples else None)
+        sealed = self._context.seal.sign(receipt) if receipt.steps and receipt.examples else None
+        return pb.RecountReply(receipt=sealed, is_final=is_final)
+
+    async def _settle(self, settling: Settling, leg: Leg) -> bool:
+        """Has its owner end the leg. Returns whether this ledger then has every pass of it that will ever be stored."""
+        state, cluster = self._ledger.state, leg.assignment.cluster
+        term = state.clusters[cluster].term
+        legs = Unfinished(cluster=cluster, term=term, device=leg.assignment.device, through=leg.number)
+        sequence = await settling.settle(legs)
+        while sequence and state.sequence < sequence:
+            await self._ledger.changed(state.sequence, RECOUNT_HOLD_S)
+        return bool(sequence)
 
     async def hand_in(self, device: str, request: pb.HandInRequest) -> pb.HandInReply:
         try:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from contextlib import suppress
+from functools import partial
 from typing import NoReturn
 
 from fleettune.aggregator.cadence import Cadence
@@ -26,7 +27,7 @@ from fleettune.store.pins import Pins
 from fleettune.store.presence import LATE_AFTER_S, Member, Roster, announce, beat
 from fleettune.store.reach import StoreReach
 from fleettune.store.receipts import waiting_legs
-from fleettune.store.settling import Unfinished, answer_coordinators
+from fleettune.store.settling import Settling, Unfinished, answer_coordinators
 from fleettune.wire import calls
 from fleettune.wire.serving import Handlers, Limits, serving
 from fleettune.wire.tree import Tree
@@ -49,9 +50,9 @@ async def run(context: Context, settings: Settings) -> None:
     # An update is a quarter of that size, except under the exact codec.
     request_bytes = update_bytes + MAX_BOOKMARK_BYTES + 1024
     limits = Limits(request_bytes, 5 + update_bytes / 4 / calls.SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
-    peers = await Roster.of(context.store, "aggregator")
-    tree = Tree(context.credentials, context.route)
-    workers = Workers(await Roster.of(context.store, "split"), tree, lambda: context.store.is_in_reach)
+    peers, split_servers = [await Roster.of(context.store, role) for role in ("aggregator", "split")]
+    tree = Tree(context.credentials, context.route, split_servers.is_lost)
+    workers = Workers(split_servers, tree, lambda: context.store.is_in_reach)
 
     def describe() -> Member:
         is_full = time.monotonic() < context.vitals.found_store_full_at + FULL_LATELY_S
@@ -62,7 +63,8 @@ async def run(context: Context, settings: Settings) -> None:
     async with context.following_ledger() as ledger:
         cache = UpdateCache(context, 2 * slots)
         intake = Intake(context, ledger, cache, slots)
-        handlers: Handlers = {calls.RECOUNT: intake.recount, calls.HAND_IN: intake.hand_in}
+        recount = partial(intake.recount, await Settling.on(context.store.bus))
+        handlers: Handlers = {calls.RECOUNT: recount, calls.HAND_IN: intake.hand_in}
         reach = StoreReach(context.store, intake.admit)
         async with (
             serving(

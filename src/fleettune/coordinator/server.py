@@ -88,7 +88,14 @@ async def run(context: Context, settings: Settings) -> None:
                 reply.call_again_s = 0
             return reply
 
+        async def locate(name: str, request: pb.LocateRequest) -> pb.LocateReply:
+            """One that does not hear its own beats knows nothing of others'."""
+            await catch_up.enrolled(name)
+            is_lost = any(each.is_lost(request.address) for each in (coordinators, split_servers, aggregators))
+            return pb.LocateReply(is_lost=is_lost and not coordinators.is_lost(context.address))
+
         handlers: Handlers = {
+            calls.LOCATE: locate,
             calls.HELLO: hello,
             calls.CHECK_IN: catch_up.in_this_era(check_ins.check_in),
             calls.CANDIDATES: CandidateService(context, view, catch_up.enrolled).tickets,

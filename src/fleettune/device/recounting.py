@@ -28,25 +28,25 @@ def recount(
     request: pb.RecountRequest,
     stepped_at: float,
 ) -> pb.Sealed | None:
-    """Asks at once, and if some passes are not stored yet, again when they have had time to be, even if stopped."""
+    """Asks at once, and if some passes may yet be stored, again when they have had time to be, even if stopped."""
     ask = partial(_ask, link, aggregators, limits, update_bytes, request)
     receipt, stored_by = None, stepped_at + STORED_WITHIN_S
     with suppress(Refused):
-        receipt = ask()
-        is_early = time.monotonic() < stored_by
+        receipt, is_final = ask()
+        is_early = not is_final and time.monotonic() < stored_by
         if is_early and not (receipt and pb.Receipt.FromString(receipt.body).steps == request.stamp.step):
             time.sleep(max(stored_by - time.monotonic(), 0.0))
-            receipt = ask() or receipt
+            receipt = ask()[0] or receipt
     return receipt
 
 
 def _ask(
     link: Link, aggregators: Sequence[str], limits: Limits, update_bytes: int, request: pb.RecountRequest
-) -> pb.Sealed | None:
+) -> tuple[pb.Sealed | None, bool]:
     for address in aggregators[:MOST_ASKED]:
         if not limits.affords(CALL_BYTES + update_bytes):
             raise Refused(Reason.BYTE_CAP, "what is left of the cap is for the update")
         with suppress(TryAgain):
             reply = link.call(address, calls.RECOUNT, request, TIMEOUT_S)
-            return reply.receipt if reply.HasField("receipt") else None
-    return None
+            return reply.receipt if reply.HasField("receipt") else None, reply.is_final
+    return None, False

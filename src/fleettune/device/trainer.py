@@ -235,7 +235,7 @@ class Trainer:
         self, sources: Callable[[int], Sequence[Source]], after: int, measures: bool, waits_at_cap: bool = False
     ) -> tuple[int, Device]:
         try:
-            link = GrpcLink(self._credentials, self._limits.traffic)
+            link = GrpcLink(self._credentials, self._limits.traffic, self._coordinators_to_spare)
             device = Device(
                 self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind,
                 link, self._limits, measures, self._replace, self._report, waits_at_cap=waits_at_cap,
@@ -253,6 +253,10 @@ class Trainer:
         token, self._token = self._token, None
         self._credentials = join(token, self._folder / "keys")
         return self._take_part(sources, after, measures, waits_at_cap)
+
+    def _coordinators_to_spare(self) -> list[str]:
+        """For questions that only save time, and so get nothing of a byte cap's second half."""
+        return self._coordinators if self._limits.has_half_left() else []
 
     def _report(self, by_source: Mapping[str, Progress]) -> None:
         each = by_source.values()

@@ -1,6 +1,7 @@
 """Who is alive, by heartbeats. Only a hint: a wrong belief here costs time, never a right answer."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from typing import NoReturn
@@ -101,6 +102,8 @@ class Roster:
         """With `terms`, a member that has others is not heard: it has missed a rebase."""
         self._terms = terms
         self._heard: dict[str, tuple[float, Member]] = {}
+        self._heard_at: dict[str, float] = {}
+        """By address, of every member that there has been."""
         self._latest_rules = 0
 
     @classmethod
@@ -121,6 +124,10 @@ class Roster:
     def is_late(self, name: str) -> bool:
         """Whether a live member has missed a beat."""
         return self._heard[name][0] < time.monotonic() - LATE_AFTER_S
+
+    def is_lost(self, address: str) -> bool:
+        """Whether a member was heard at that address, for devices or for servers, and no longer is."""
+        return self._heard_at.get(address, math.inf) < time.monotonic() - LOST_AFTER_S
 
     def ledger_time(self) -> float | None:
         now = time.monotonic()
@@ -144,3 +151,4 @@ class Roster:
             member = _decode(data[1:])
             if self._terms is None or member.terms in (None, self._terms):
                 self._heard[member.name] = time.monotonic(), member
+                self._heard_at[member.address] = self._heard_at[member.peer_address] = time.monotonic()

@@ -25,13 +25,15 @@ from h2.settings import SettingCodes
 from hpack import Encoder, NeverIndexedHeaderTuple
 from hyperframe.frame import Frame, GoAwayFrame
 
-from fleettune.wire.addresses import dial, has_a_proxy, note_timeout, tls_name
+from fleettune.wire.addresses import by_seconds, dial, has_a_proxy, note_timeout, tls_name
 from fleettune.wire.calls import PROTOCOL, PROTOCOL_HEADER
 from fleettune.wire.traffic import SocketMeter, Traffic
 
 MAX_REPLY_BYTES = 256 << 20
 SILENCE_S = 8
 """A server that shows no sign of life for this long is given up. It is sent a ping halfway through."""
+DOUBT_S = 5
+"""By now the ping has had a second."""
 
 _PREFIX = struct.Struct(">?I")  # whether the message is compressed, and its length
 _WINDOW = 1 << 30
@@ -91,7 +93,11 @@ class _Http(H2Connection):
 
 
 class Connection:
-    """Any failure is an `OSError`, after which the connection is of no more use."""
+    """Any failure is an `OSError`, after which the connection is of no more use.
+
+    `on_quiet` is told how many seconds a dial or a handshake has taken, after each, and when a call's silence reaches
+    `DOUBT_S`. It may raise `Silence`.
+    """
 
     def __init__(
         self,
@@ -101,22 +107,26 @@ class Connection:
         deadline: float,
         traffic: Traffic,
         dial_s: float = SILENCE_S,
+        on_quiet: Callable[[int], None] = lambda _: None,
     ) -> None:
-        self.address = address
+        self.address, self._on_quiet = address, on_quiet
         self._traffic, self._counted = traffic, (0, 0)
         self._server_name = server_name
         self._ip, name = "", tls_name(address, server_name)
         try:
-            with dial(address, min(dial_s, _until(deadline))) as plain:
+            with dial(address, min(dial_s, _until(deadline)), on_quiet) as plain:
                 self._ip = plain.getpeername()[0]
                 plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                plain.settimeout(min(SILENCE_S, _until(deadline)))
                 self._socket = tls.wrap_socket(plain, server_hostname=name, do_handshake_on_connect=False)
             self._meter = SocketMeter(self._socket)
             with ExitStack() as on_failure:
                 on_failure.callback(self.close)
                 on_failure.callback(self._count)
-                self._socket.do_handshake()
+                for wait_s in by_seconds(min(SILENCE_S, _until(deadline)), on_quiet):
+                    self._socket.settimeout(wait_s)
+                    with suppress(TimeoutError):
+                        self._socket.do_handshake()
+                        break
                 on_failure.pop_all()
         except TimeoutError as error:
             note_timeout(self._ip)
@@ -243,6 +253,10 @@ class Connection:
             self._http.ping(bytes(8))
         elif self._quiet_s >= SILENCE_S:
             raise Silence(f"no sign of life for {SILENCE_S} s")
+        elif self._quiet_s == DOUBT_S:
+            began = time.monotonic()
+            self._on_quiet(DOUBT_S)
+            self._quiet_s += min(int(time.monotonic() - began), SILENCE_S - DOUBT_S - 1)
 
 
 def _headers(path: str, server_name: str, timeout_s: int) -> list[tuple[str, str]]:

@@ -1,14 +1,19 @@
 """The calling end: a device's connections to servers, over gRPC with mutual TLS."""
 
 import os
+import random
 import ssl
 import time
+from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
+from functools import partial
 from typing import Protocol, cast
 
 from google.protobuf.message import DecodeError
 
-from fleettune.wire.calls import Call, Reply, Request
-from fleettune.wire.connection import SILENCE_S, Connection, Response, Silence
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import LOCATE, MEASURE, OPEN, Call, Reply, Request
+from fleettune.wire.connection import DOUBT_S, SILENCE_S, Connection, Response, Silence
 from fleettune.wire.identity import Credentials, dns_name
 from fleettune.wire.refusals import Crowded, Misconfigured, Refused, TryAgain, Unresponsive
 from fleettune.wire.traffic import Traffic
@@ -17,6 +22,7 @@ _OK, _RESOURCE_EXHAUSTED, _FAILED_PRECONDITION = 0, 8, 9
 _NOT_YET_VALID, _EXPIRED, _OTHER_NAME = 9, 10, 62  # OpenSSL's codes
 SUSPECT_S, SUSPECT_DIAL_S = 30.0, 2.0
 """For so long after a server has fallen silent, its machine gets only so long to accept a connection."""
+SLOW_DIAL_S, LOCATE_S = 2, 2.0
 
 
 class Link(Protocol):
@@ -28,14 +34,22 @@ class Link(Protocol):
 
 
 class GrpcLink:
-    """Keeps one connection for each role: the one to the server that was called last."""
+    """Keeps one connection for each role: the one to the server that was called last.
 
-    def __init__(self, credentials: Credentials, traffic: Traffic | None = None) -> None:
+    From its first leg until the morning, it asks one of `coordinators` about any server that falls silent, and gives
+    that up early if its heartbeats have stopped too. At other times it may be one of a flood, which that would swell.
+    """
+
+    def __init__(
+        self, credentials: Credentials, traffic: Traffic | None = None, coordinators: Callable[[], Sequence[str]] = list
+    ) -> None:
+        self._coordinators, self._is_working = coordinators, False
         self._tls, self._traffic = _tls_context(credentials), traffic or Traffic()
         self._connections: dict[str, Connection] = {}
         self._suspect_until: dict[str, float] = {}
 
     def call(self, address: str, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
+        self._is_working = call is OPEN or (self._is_working and call is not MEASURE)
         try:
             response = self._exchange(address, call, request.SerializeToString(), time.monotonic() + timeout_s)
             if response.status == _OK:
@@ -67,6 +81,22 @@ class GrpcLink:
     def _is_suspect(self, host: str) -> bool:
         return time.monotonic() < self._suspect_until.get(host, 0.0)
 
+    def _give_up_if_lost(self, address: str, role: str, quiet_s: int) -> None:
+        """A crowded coordinator keeps callers waiting for seconds, so it is asked about only once."""
+        others = [each for each in self._coordinators() if each != address] if self._is_working else []
+        if not others or quiet_s not in ([DOUBT_S] if role == "coordinator" else [SLOW_DIAL_S, DOUBT_S]):
+            return
+        asked = random.choice([each for each in others if _host(each) != _host(address)] or others)
+        request, deadline = pb.LocateRequest(address=address).SerializeToString(), time.monotonic() + LOCATE_S
+        reply = pb.LocateReply()
+        with (
+            suppress(OSError, DecodeError),
+            closing(Connection(asked, dns_name(LOCATE.role), self._tls, deadline, self._traffic)) as line,
+        ):
+            reply.ParseFromString(cast(bytes, line.call(LOCATE.path, request, deadline).message))
+        if reply.is_lost:
+            raise Silence(f"no sign of life for {quiet_s} s, and a coordinator has lost it too")
+
     def _exchange(self, address: str, call: Call, message: bytes, deadline: float) -> Response:
         kept = self._connections.get(call.role)
         if kept and kept.address == address:
@@ -76,9 +106,10 @@ class GrpcLink:
                 pass  # servers close idle connections, and every call is safe to repeat
         self.hang_up(call.role)
         dial_s = SUSPECT_DIAL_S if self._is_suspect(_host(address)) else SILENCE_S
+        on_quiet = partial(self._give_up_if_lost, address, call.role)
         try:
             fresh = self._connections[call.role] = Connection(
-                address, dns_name(call.role), self._tls, deadline, self._traffic, dial_s
+                address, dns_name(call.role), self._tls, deadline, self._traffic, dial_s, on_quiet
             )
         except ssl.SSLCertVerificationError as error:
             raise Misconfigured(_why_untrusted(error, call.role, address)) from None
