@@ -79,8 +79,8 @@ class Holders:
         self._cluster, self._number, self._lineage = cluster, number, lineage
         self._orders = itertools.count(1)
         self._layers: dict[int, range] = {}
-        self._last_heard: dict[int, Member] = {}
-        """Both by each holder's boot."""
+        self._last_heard: dict[int, list[Member]] = {}
+        """The server that last answered, and then all that its worker had. Both are by each holder's boot."""
         self._supplied: dict[int, set[int]] = defaultdict(set)
         """For each lane, the workers that are known to have its weights."""
         self._founding = asyncio.Lock()
@@ -196,15 +196,15 @@ class Holders:
             return Callee(server.name, server.peer_address, [], place=place, passes=others.get(server.worker, []))
 
         async def tell(holder: int, order: AnyOrder) -> Outcome:
-            """The roster may only be late, so the server that last answered is tried unless it has since failed."""
+            """The roster may only be late, so the server that last answered is tried, unless its worker has failed."""
             below = sorted(
                 (callee(*servers[x][0]) for x in others if x != holder and servers[x]), key=lambda x: x.place
             )
-            last = self._last_heard.get(holder)
-            for place, server in servers[holder] or ([(0, last)] if last and not self._failed_at(last) else []):
+            last = self._last_heard.get(holder, [])
+            for place, server in servers[holder] or enumerate([] if any(map(self._failed_at, last)) else last[:1]):
                 outcome = await self._workers.tree.call(order, [callee(place, server), *below])
                 if outcome and holder in outcome.done:
-                    self._last_heard[holder] = server
+                    self._last_heard[holder] = [server, *(x for _, x in servers[holder] if not self._failed_at(x))]
                     return outcome
                 if holder not in {each.worker for each in self._workers.roster.alive()}:
                     break

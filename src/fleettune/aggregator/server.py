@@ -50,9 +50,9 @@ async def run(context: Context, settings: Settings) -> None:
     # An update is a quarter of that size, except under the exact codec.
     request_bytes = update_bytes + MAX_BOOKMARK_BYTES + 1024
     limits = Limits(request_bytes, 5 + update_bytes / 4 / calls.SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
-    peers, split_servers = [await Roster.of(context.store, role) for role in ("aggregator", "split")]
-    tree = Tree(context.credentials, context.route, split_servers.is_lost)
-    workers = Workers(split_servers, tree, lambda: context.store.is_in_reach)
+    peers = await Roster.of(context.store, "aggregator")
+    tree = Tree(context.credentials, context.route)
+    workers = Workers(await Roster.of(context.store, "split"), tree, lambda: context.store.is_in_reach)
 
     def describe() -> Member:
         is_full = time.monotonic() < context.vitals.found_store_full_at + FULL_LATELY_S

@@ -429,6 +429,8 @@ class Stepper:
             each.called_at = started
         workers = {legs[callee.legs[0].leg].worker for callee in callees}
         await self.holders.supply(lane.number, weights, workers)
+        if time.monotonic() > started + ROLL_CALL_S:  # it may have waited out a lost worker, and once is enough
+            callees = self._callees_of(legs)
         heading = self.holders.heading(lane.number, weights)
         gathered.sum = gathered.sum if gathered.passes else heading["number"]
         step = Step(

@@ -126,7 +126,7 @@ class Roster:
         return self._heard[name][0] < time.monotonic() - LATE_AFTER_S
 
     def is_lost(self, address: str) -> bool:
-        """Whether a member was heard at that address, for devices or for servers, and no longer is."""
+        """Whether a member was heard at that address, and no longer is."""
         return self._heard_at.get(address, math.inf) < time.monotonic() - LOST_AFTER_S
 
     def ledger_time(self) -> float | None:
@@ -151,4 +151,4 @@ class Roster:
             member = _decode(data[1:])
             if self._terms is None or member.terms in (None, self._terms):
                 self._heard[member.name] = time.monotonic(), member
-                self._heard_at[member.address] = self._heard_at[member.peer_address] = time.monotonic()
+                self._heard_at[member.address] = time.monotonic()

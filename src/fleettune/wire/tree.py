@@ -29,8 +29,6 @@ FAN_OUT = 8
 BEAT_S, SILENT_BEATS = 1.0, 5
 """A worker sends an empty piece this often while a step arrives or is worked on, and is given up after so many beats
 with no piece at all. A ping would not do: it waits behind the weights on a slow link."""
-DOUBTFUL_BEATS = 3
-"""So many are enough if its heartbeats through the store have stopped too."""
 PIECE_BYTES = 256 << 10
 HUNG_S = 3600.0
 """A last resort, far beyond any step's length: a worker whose computing has stopped leaves the step by itself."""
@@ -75,7 +73,7 @@ class _Connection:
     pieces_heard: int = 0
     """On any of its calls, since one may wait behind another."""
 
-    async def call(self, request: bytes, timeout_s: float, is_lost: Callable[[], bool] = bool) -> bytes:
+    async def call(self, request: bytes, timeout_s: float) -> bytes:
         """Raises `TimeoutError` at silence. It counts beats and not seconds, so a stall of its own costs only one."""
         method: Any = self.channel.stream_stream(f"/{_SERVICE}/{_METHOD}")
         call, pieces = method(_pieces(request), timeout=timeout_s), []
@@ -91,7 +89,7 @@ class _Connection:
         try:
             while not (await asyncio.wait([reading], timeout=BEAT_S))[0]:
                 heard, silent_beats = self.pieces_heard, silent_beats + 1 if heard == self.pieces_heard else 0
-                if silent_beats == SILENT_BEATS or (silent_beats >= DOUBTFUL_BEATS and is_lost()):
+                if silent_beats == SILENT_BEATS:
                     raise TimeoutError("it is silent")
             reading.result()
             return b"".join(pieces)
@@ -104,16 +102,11 @@ class _Connection:
 class Tree:
     """One server's connections to the workers below it."""
 
-    def __init__(
-        self,
-        credentials: Credentials,
-        route: Callable[[str], str] = str,
-        is_lost: Callable[[str], bool] = lambda address: False,
-    ) -> None:
+    def __init__(self, credentials: Credentials, route: Callable[[str], str] = str) -> None:
         self._tls = grpc.ssl_channel_credentials(
             credentials.servers_ca_pem, credentials.key_pem, credentials.certificate_pem
         )
-        self._route, self._is_lost = route, is_lost
+        self._route = route
         self._connections: dict[str, _Connection] = {}
         self._given_up: set[_Connection] = set()
         self.failed_at: dict[str, float] = {}
@@ -141,7 +134,7 @@ class Tree:
         callee, request = callees[0], msgspec.msgpack.encode(replace(order, callees=callees))
         connection = self._connection_to(callee.address)
         try:
-            reply, self._failing = await connection.call(request, HUNG_S, lambda: self._is_lost(callee.address)), None
+            reply, self._failing = await connection.call(request, HUNG_S), None
         except (grpc.aio.AioRpcError, TimeoutError) as error:
             log.debug("order %d of %s goes on without %s: %s", order.number, order.cluster, callee.name, error)
             if isinstance(error, TimeoutError) and self._connections.get(callee.address) is connection:

@@ -1,0 +1,26 @@
+"""An owner waits out a worker's silence once, and not for each of its split servers."""
+
+from contextlib import nullcontext
+from time import monotonic
+from unittest.mock import AsyncMock
+
+import pytest
+from msgspec.structs import replace
+
+from fleettune.aggregator.holders import ReplicaLost
+from fleettune.wire.steps import Outcome
+from tests.support.light import CONFIG
+from tests.support.states import Script
+from tests.support.workers import PlainWorkers
+
+
+@pytest.mark.parametrize("failed", [[], ["s0"], ["s1"]], ids=["none", "the last to answer", "its sibling"])
+async def test_a_holder_that_is_off_the_roster_is_called_only_if_none_of_its_servers_has_failed(failed):
+    workers = PlainWorkers(CONFIG, count=2)
+    workers.members["s1"] = replace(workers.members["s1"], worker=1)
+    holders = workers.new_stepper(Script("ann").state).holders
+    await holders.fork(1)
+    workers.members, workers.failed_at = {}, dict.fromkeys(failed, monotonic())
+    workers.call = AsyncMock(return_value=Outcome(done=[1]))
+    with pytest.raises(ReplicaLost) if failed else nullcontext():
+        await holders.fork(1)
