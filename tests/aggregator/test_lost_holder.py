@@ -1,5 +1,6 @@
 """An owner waits out a worker's silence once, and not for each of its split servers."""
 
+import asyncio
 from contextlib import nullcontext
 from time import monotonic
 from unittest.mock import AsyncMock
@@ -24,3 +25,15 @@ async def test_a_holder_that_is_off_the_roster_is_called_only_if_none_of_its_ser
     workers.call = AsyncMock(return_value=Outcome(done=[1]))
     with pytest.raises(ReplicaLost) if failed else nullcontext():
         await holders.fork(1)
+
+
+async def test_a_call_to_a_silent_holder_ends_once_an_earlier_one_has_given_it_up():
+    async def silence(*_) -> None:
+        workers.members, workers.failed_at = {}, {"s0": monotonic()}
+        await asyncio.Future()
+
+    holders = (workers := PlainWorkers(CONFIG)).new_stepper(Script("ann").state).holders
+    await holders.fork(1)
+    workers.call = silence
+    with pytest.raises(ReplicaLost):
+        await asyncio.wait_for(holders.read(), 60)

@@ -25,6 +25,7 @@ from fleettune.wire.tree import Tree
 
 LEAST_SHARD_BYTES = 4 << 20
 """A smaller shard saves less time than its calls take."""
+LOOK_EVERY_S = 0.25
 SHUNNED_S = 60.0
 """For so long after a split server has failed to answer, others are preferred."""
 
@@ -200,8 +201,8 @@ class Holders:
             below = sorted(
                 (callee(*servers[x][0]) for x in others if x != holder and servers[x]), key=lambda x: x.place
             )
-            last = self._last_heard.get(holder, [])
-            for place, server in servers[holder] or enumerate([] if any(map(self._failed_at, last)) else last[:1]):
+            last = [] if self._is_gone(holder) else self._last_heard.get(holder, [])[:1]
+            for place, server in servers[holder] or enumerate(last):
                 outcome = await self._workers.tree.call(order, [callee(place, server), *below])
                 if outcome and holder in outcome.done:
                     self._last_heard[holder] = [server, *(x for _, x in servers[holder] if not self._failed_at(x))]
@@ -210,9 +211,20 @@ class Holders:
                     break
             raise ReplicaLost(f"a holder did not carry out {type(order).__name__}")
 
-        return await asyncio.gather(
-            *(tell(holder, order(holder, own)) for holder, own in parts or self._layers.items())
-        )
+        telling = asyncio.gather(*(tell(holder, order(holder, own)) for holder, own in parts or self._layers.items()))
+        telling.add_done_callback(lambda _: telling.cancelled() or telling.exception())
+        try:
+            while not (await asyncio.wait([telling], timeout=LOOK_EVERY_S))[0]:
+                if any(map(self._is_gone, self._layers)):  # an earlier call has waited out its silence
+                    raise ReplicaLost("a holder has fallen silent")
+            return telling.result()
+        finally:
+            telling.cancel()
+
+    def _is_gone(self, holder: int) -> bool:
+        """One of its split servers has failed a call, and none has heartbeats."""
+        has_failed = any(map(self._failed_at, self._last_heard.get(holder, [])))
+        return has_failed and holder not in {each.worker for each in self._workers.roster.alive()}
 
     def _failed_at(self, server: Member) -> float:
         failed_at = self._workers.tree.failed_at.get(server.name, 0.0)
