@@ -62,6 +62,14 @@ def test_in_a_small_cluster_no_leg_waits_for_the_budget():
     assert len(waits) == 49 and max(waits) <= 2 * TAKES_S
 
 
+@pytest.mark.parametrize(("first_s", "is_due"), [(TAKES_S, True), (8, False)], ids=["an election", "a loaded store"])
+def test_a_waiting_leg_is_kept_for_as_long_as_a_version_takes_only_after_two_slow_ones(first_s, is_due):
+    (cadence := Cadence(RATE)).begin(0.0, MB)
+    cadence.note_version(10.0, 10.0 + first_s, MB, 4)
+    cadence.note_version(30.0, 38.0, MB, 4)
+    assert cadence.is_due(39.0, stepped=4, waiting=1, steps=1) == is_due
+
+
 def test_an_eighth_of_a_large_cluster_never_stands_idle_and_its_end_does_not_wait():
     _, waits = versions(700 * MB, 100, 800, [each / 50 for each in range(4000)] + [90.0] * 800)
     assert max(waits[:3900]) < 100 / 50 + 0.1 and max(waits[-800:]) < 0.1

@@ -19,7 +19,7 @@ LEGS_A_SECOND = 5000
 class Cadence:
     def __init__(self, bytes_per_s: float) -> None:
         self._bytes_per_s = bytes_per_s
-        self._began_at = self._ended_at = 0.0
+        self._began_at = self._ended_at = self._earlier_took_s = 0.0
         self._version_bytes, self._saved_bytes, self._rest_s = 0, 0.0, 0.0
 
     def begin(self, now: float, size: int) -> None:
@@ -39,7 +39,8 @@ class Cadence:
         if not waiting:
             return has_rested and earned_bytes >= SAVED_VERSIONS * self._version_bytes
         if stepped - waiting < FEW_ONE_IN or (steps >= LEAST_STEPS and (waiting + 1) * FEW_ONE_IN >= stepped):
-            return rested_s >= self._ended_at - self._began_at
+            # A loaded store slows every version, and an election only one.
+            return rested_s >= min(self._ended_at - self._began_at, self._earlier_took_s)
         return has_rested and (self._saved(now) if steps >= LEAST_STEPS else earned_bytes) >= self._version_bytes
 
     def is_overdue(self, now: float) -> bool:
@@ -48,6 +49,7 @@ class Cadence:
     def note_version(self, began_at: float, now: float, size: int, legs: int) -> None:
         """A version that came before its budget leaves no debt."""
         self._saved_bytes = max(min(self._saved(now), SAVED_VERSIONS * size) - size, 0)
+        self._earlier_took_s = self._ended_at - self._began_at or now - began_at
         self._began_at, self._ended_at, self._version_bytes = began_at, now, size
         self._rest_s = min(max(REST_TIMES * (now - began_at), legs / LEGS_A_SECOND, SHORTEST_REST_S), LONGEST_REST_S)
 
