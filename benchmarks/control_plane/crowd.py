@@ -3,26 +3,40 @@
 import asyncio
 import gc
 import json
+import random
 import sys
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
+from functools import cache, partial
 from pathlib import Path
 
+import msgspec
 import uvloop
 
+from fleettune.model.codec import Codec
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.connection import SILENCE_S
 from fleettune.wire.identity import Authority
-from tests.support.light import Light, check_in, made_up_half
+from tests.support.light import Light, Line, check_in, made_up_half
 from tests.support.rig import Rig
 
 PROCESSES = 4
+RECEIPTS = "receipts"
 
 _dialling = asyncio.Semaphore(32)
 """A handshake costs the client as much as the server. With too many begun, the client would be what is measured."""
+
+
+class Impatient(Light):
+    """It gives a handshake as long as a real device does."""
+
+    async def dial(self, address: str, role: str) -> Line:
+        async with asyncio.timeout(SILENCE_S):
+            return await super().dial(address, role)
 
 
 def names(count: int) -> list[str]:
@@ -83,11 +97,56 @@ async def barge(device: Light, deployment: Deployment, tally: Counter, delay_s: 
         tally[f"{call.name} status {response.status}"] += 1
 
 
+async def report(device: Light, deployment: Deployment, tally: Counter, delay_s: float) -> None:
+    """As `call_once`, but it dials whenever a real device would, and has nothing to train, so no call is held."""
+    await asyncio.sleep(delay_s)
+    await device.insist([device.coordinator], calls.HELLO, pb.HelloRequest())
+    reply = await device.insist([device.coordinator], calls.CHECK_IN, check_in(total=0, cluster="c1"))
+    tally[reply.WhichOneof("answer")] += 1
+    device.hang_up()
+
+
+@cache
+def _receipts(folder: Path) -> dict[str, bytes]:
+    return msgspec.msgpack.decode((folder / RECEIPTS).read_bytes())
+
+
+async def hand_in(device: Light, deployment: Deployment, tally: Counter, delay_s: float) -> None:
+    receipt = pb.Sealed.FromString(_receipts(deployment.data)[device.name])
+    request = pb.HandInRequest(receipt=receipt, factors=made_up_half(range(1), 8, Codec.INT8, 0.01))
+    aggregators = [each.address for each in deployment.of_role("aggregator")]
+    await asyncio.sleep(delay_s)
+    await device.insist(random.sample(aggregators, len(aggregators)), calls.HAND_IN, request)
+    tally["acknowledged"] += 1
+    device.hang_up()
+
+
+async def fetch(device: Light, deployment: Deployment, tally: Counter, delay_s: float) -> None:
+    """Calls as an idle device does, for ever, and downloads c1's release in its turn."""
+    ask, has_it = partial(device.insist, [device.coordinator]), False
+    await asyncio.sleep(delay_s)
+    while True:
+        hello = await ask(calls.HELLO, pb.HelloRequest())
+        tally["hellos"] += 1
+        if hello.released and not (has_it or hello.fetch_in_s):
+            request = pb.AdapterRequest(cluster="c1")
+            request.sha256 = (await ask(calls.ADAPTER, request)).sha256
+            while not has_it:
+                request.offset += len((piece := await ask(calls.ADAPTER, request)).data)
+                has_it = request.offset == piece.size
+            await ask(calls.HOLDINGS, pb.HoldingsRequest(holdings=[pb.Holding(cluster="c1", sha256=request.sha256)]))
+            tally.update(fetched=1, fetched_kb=request.offset >> 10)
+        await device.rest(hello.call_again_s)
+
+
+DEEDS = {deed.__name__: deed for deed in (call_once, train, barge, report, hand_in, fetch)}
+
+
 async def _share(file: str, share: int, count: int, deed: str, how: dict) -> None:
     deployment = Deployment.load(Path(file))
     authority, coordinators = Authority.load(deployment.authority), deployment.of_role("coordinator")
     devices = [
-        Light(authority.issue("device", name), coordinators[index % len(coordinators)].address)
+        Impatient(authority.issue("device", name), coordinators[index % len(coordinators)].address)
         for index, name in enumerate(names(count)[share::PROCESSES])
     ]
     for _ in range(1000):
@@ -96,7 +155,7 @@ async def _share(file: str, share: int, count: int, deed: str, how: dict) -> Non
     gc.set_threshold(200_000)  # or collecting takes half of the time
     print("ready", flush=True)
     sys.stdin.readline()
-    act, tally, started = {"call_once": call_once, "train": train, "barge": barge}[deed], Counter(), time.process_time()
+    act, tally, started = DEEDS[deed], Counter(), time.process_time()
     gap_s = how.pop("within_s") / len(devices)
     with suppress(TimeoutError):
         async with asyncio.timeout(how.pop("limit_s", None)):
