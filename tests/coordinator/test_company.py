@@ -127,6 +127,26 @@ def test_with_a_quorum_of_one_nobody_waits():
     assert night.admit("d0", most=1) == Admission(1)
 
 
+@pytest.mark.parametrize(("finished", "left", "are_late"), [(300, 64, True), (300, 65, False), (5000, 100, True)])
+def test_devices_that_outnumber_the_reserve_and_the_last_few_are_no_latecomers(finished, left, are_late):
+    (night := Night(finished + left)).finish(*night.names[left:])
+    night.call(*night.names[:left])
+    for name in night.names[-company.RESERVE :]:
+        night.state.devices[name].rehearsed = 200
+    assert night.company.is_late(night.state.devices["d0"]) == are_late
+    assert night.admit("d0") == (None if are_late else Admission(3))
+
+
+def test_rehearsal_is_called_for_the_last_few_of_a_large_cluster_though_they_are_over_sixteen():
+    (night := Night(2000)).finish(*night.names[30:])
+    night.call(*(last := night.names[:30]))
+    for name in last:
+        night.hand_in(night.assign(name), at=night.state.time, examples=60)
+    assert night.admit("d0") is None
+    night.rehearse(*night.names[30 : 30 + night.company.rehearsers_wanted(slots=24)])
+    assert night.admit("d0") == Admission(3)
+
+
 def test_a_second_shift_trains_though_the_first_has_gone():
     (night := Night(12)).finish(*night.names[:6])
     night.call(*night.names[6:9])

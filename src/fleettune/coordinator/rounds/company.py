@@ -104,9 +104,14 @@ class Company:
         return 2 * self.advanced > self.finished + self.unfinished
 
     @property
+    def is_crowded(self) -> bool:
+        """Whether those at work outnumber both the reserve and the last few. They are then one another's company."""
+        return self.working > max(RESERVE, self.trained / LAST_FEW_ONE_IN)
+
+    @property
     def is_ending(self) -> bool:
         """Whether enough have finished to outweigh all the rest by rehearsing."""
-        return self.finished >= REHEARSERS_EACH * max(self.unfinished, 1)
+        return self.finished >= REHEARSERS_EACH * max(self.unfinished, 1) and not self.is_crowded
 
     @property
     def latecomers(self) -> int:
@@ -120,7 +125,8 @@ class Company:
         return self.is_ending and not device.is_slow and (device.is_late or _is_behind(device))
 
     def rehearsers_wanted(self, slots: int) -> int:
-        wanted = max(MIXED_DEVICES - self.working, REHEARSERS_EACH * self.latecomers, 2 * self.needed)
+        mixing = min(self.working, MIXED_DEVICES // 2) if self.has_last_few else self.working
+        wanted = max(MIXED_DEVICES - mixing, REHEARSERS_EACH * self.latecomers, 2 * self.needed)
         return min(wanted, slots_for_rehearsal(slots)) if self.working else 0
 
     def latecomers_in_a_step(self, slots: int) -> int:
