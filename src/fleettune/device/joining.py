@@ -1,5 +1,6 @@
 """A device's first call: it makes a key, which never leaves it, and trades a token for a certificate."""
 
+import logging
 import random
 import time
 from pathlib import Path
@@ -12,9 +13,11 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import servers_ca_pem
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, Credentials, key_pem, own_key
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import Misconfigured, Reason, Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Misconfigured, Reason, Refused, TryAgain
 
-PATIENCE_S = 30.0
+log = logging.getLogger(__name__)
+
+PATIENCE_S, CROWDED_PATIENCE_S = 30.0, 900.0
 TIMEOUT_S = 10.0
 
 
@@ -41,16 +44,20 @@ def join(token: pb.Token, folder: Path) -> Credentials:
 
 
 def _call_join(link: GrpcLink, join_addresses: list[str], request: pb.JoinRequest) -> pb.JoinReply:
-    give_up_at, failures = time.monotonic() + PATIENCE_S, dict[str, TryAgain]()
-    while time.monotonic() < give_up_at:
+    """A coordinator that is crowded is up, so the device waits its turn for longer, as when a whole fleet joins."""
+    began_at, patience_s, failures = time.monotonic(), PATIENCE_S, dict[str, TryAgain]()
+    while (waited_s := time.monotonic() - began_at) < patience_s:
         for join_address in random.sample(join_addresses, len(join_addresses)):
             try:
                 return link.call(join_address, calls.JOIN, request, TIMEOUT_S)
             except TryAgain as error:
                 failures[join_address] = error
+                if isinstance(error, Crowded) and patience_s < CROWDED_PATIENCE_S:
+                    patience_s = CROWDED_PATIENCE_S
+                    log.warning("Many devices may be joining (%s). Trying for %d minutes.", error, patience_s // 60)
         if all(isinstance(each, Misconfigured) for each in failures.values()):
             break
-        time.sleep(random.uniform(0.5, 2))
+        time.sleep(random.uniform(0.5, 2) * max(1, waited_s / PATIENCE_S))
     failure = max(failures.values(), key=lambda each: isinstance(each, Misconfigured), default=None)
     raise UserError(
         str(failure)
