@@ -44,3 +44,11 @@ def test_a_clock_that_is_set_back_or_is_behind_the_last_leaders_opens_no_second_
     for real_s, is_due in (3600, False), (86_400 + 600, True):
         behind = evening + datetime.timedelta(seconds=real_s - 300)
         assert bool(timing.window_to_open(script.state, settings, now + real_s, behind)) == is_due
+
+
+def test_without_a_schedule_a_larger_fleet_asks_for_a_round_no_more_often_in_all():
+    again_s = (settings := Settings()).idle_call_s
+    assert timing.spread_s(settings, again_s, 1000) == again_s
+    for devices in 10_000, 100_000:
+        assert 150 < devices / (again_s + timing.spread_s(settings, again_s, devices) / 2) < 200
+    assert timing.spread_s(Settings(window_s=600), again_s, 100_000) == 60

@@ -348,7 +348,7 @@ class State(Struct):
 
     def is_unfinished(self, cluster: Cluster) -> bool:
         """Whether its owner still has updates to merge."""
-        return bool(self.mergeable(cluster))
+        return any(saved.round <= self.round.number for saved in cluster.pending.values())
 
     def title(self, cluster: str) -> str:
         """The cluster's name as it is shown to a person."""

@@ -71,7 +71,7 @@ class CheckInService:
         this, is_due = state.round, timing.window_to_open(state, self._settings, self._ledger.now(), local)
         again_s = self._settings.idle_call_s if is_due else timing.idle_call_s(self._settings, local)
         latest_s = again_s if is_due else timing.idle_call_s(self._settings, local, math.inf)
-        spread_s = min(again_s, timing.SPREAD_S * timing.crowding(len(state.devices)))
+        spread_s = timing.spread_s(self._settings, again_s, len(state.devices))
         return pb.HelloReply(
             protocol=PROTOCOL,
             round=this.number,

@@ -42,12 +42,12 @@ class MeasurementService:
         for title, cluster in list(state.clusters.items()):
             if not (cluster.measuring and name in cluster.measuring.awaited):
                 continue
-            versions = [cluster.head, cluster.baseline, Version(0, 0)]
-            if (request.cluster, request.version) == (title, cluster.head.number) and not state.mergeable(cluster):
+            versions, is_merging = [cluster.head, cluster.baseline, Version(0, 0)], state.is_unfinished(cluster)
+            if (request.cluster, request.version) == (title, cluster.head.number) and not is_merging:
                 await self._record(name, device, request, cluster)
             elif reply.WhichOneof("answer"):
                 continue
-            elif state.mergeable(cluster):
+            elif is_merging:
                 reply.call_again_s = min(wait_s, 1.0)
             elif ticket := evaluation_ticket(self._context, self._view, name, versions):
                 reply.ticket.CopyFrom(ticket)

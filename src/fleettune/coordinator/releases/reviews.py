@@ -50,6 +50,6 @@ async def review_nights(
             await ledger.changed(state.sequence, LOOK_EVERY_S)
             reviewing = {name: task for name, task in reviewing.items() if not task.done()}
             for name, cluster in state.clusters.items():
-                if cluster.measuring and name not in reviewing and not state.mergeable(cluster) and leads():
+                if cluster.measuring and name not in reviewing and not state.is_unfinished(cluster) and leads():
                     reviewing[name] = tasks.create_task(review(name, cluster))
     raise AssertionError

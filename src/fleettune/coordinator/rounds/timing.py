@@ -11,6 +11,8 @@ SPREAD_S = 30.0
 """Devices that wait for a round spread their next calls over this long."""
 LONGEST_IDLE_S = 3600
 LARGE_FLEET = 40_000
+IDLE_CALLS_PER_S = 200
+"""The most that a whole fleet makes to ask for an unscheduled round. Each is a handshake: together, about a core."""
 LONGEST_WAIT_SHARE = 0.02
 """Of a round's window, for the devices that have yet to call."""
 
@@ -18,6 +20,12 @@ LONGEST_WAIT_SHARE = 0.02
 def crowding(devices: int) -> float:
     """Stretches devices' waits, so that no number of them calls more often in all than a large fleet does."""
     return max(1.0, devices / LARGE_FLEET)
+
+
+def spread_s(settings: Settings, again_s: float, devices: int) -> float:
+    """Idle devices that are due in `again_s` spread their calls over so much longer."""
+    unscheduled_s = 0.0 if settings.opens_at else min(2 * devices / IDLE_CALLS_PER_S, settings.window_s / 10)
+    return max(min(again_s, SPREAD_S * crowding(devices)), unscheduled_s)
 
 
 def why_close(state: State, census: FleetCensus, now: float, settings: Settings) -> str | None:
@@ -28,7 +36,8 @@ def why_close(state: State, census: FleetCensus, now: float, settings: Settings)
     if now >= this.closes_at:
         return "its window is ending"
     done = census.enrolled - census.unfinished
-    awaited = census.unfinished + census.lacking_twins * (now < _all_have_heard_at(state, settings) + HERE_S)
+    may_twins_call = now < _heard_at(state, settings, census.enrolled) + HERE_S
+    awaited = census.unfinished + census.lacking_twins * may_twins_call
     if census.round != this.number or (
         awaited and (census.enrolled - awaited) / census.enrolled < settings.close_at_share
     ):
@@ -80,13 +89,16 @@ def idle_call_s(settings: Settings, local: datetime.datetime, longest_s: float =
 
 
 def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: float) -> bool:
-    """Whether the census may lack a device that is switched on, and has not yet heard that the round is open."""
+    """Whether the census may lack a device that is switched on, and has not yet heard that the round is open.
+
+    A large fleet is given no longer than a small one, since a fair sample of it has called by then.
+    """
     if census.round == state.round.number and census.reported + census.unexpected == census.enrolled:
         return False
-    return now < _all_have_heard_at(state, settings)
+    return now < _heard_at(state, settings, devices=1)
 
 
-def _all_have_heard_at(state: State, settings: Settings) -> float:
+def _heard_at(state: State, settings: Settings, devices: int) -> float:
+    """When all of a fleet of that size should have heard of the round."""
     this, call_s = state.round, settings.idle_call_s
-    spread_s = SPREAD_S if settings.opens_at else min(call_s, SPREAD_S)
-    return this.opened_at + min(call_s + spread_s, LONGEST_WAIT_SHARE * this.window_s)
+    return this.opened_at + min(call_s + spread_s(settings, call_s, devices), LONGEST_WAIT_SHARE * this.window_s)
