@@ -69,6 +69,8 @@ class Legs:
         if request is None:
             self._disk.record(night, "abandoned", leg=ticket.leg, why=str(failure))
             self._disk.give_up_leg()
+            if leg.steps:  # its server worked, so this is a new fault
+                self._failed_legs = 0
             self._servers.back_off(self._failed_legs)
             self._failed_legs += 1
             return

@@ -1,0 +1,22 @@
+"""A device backs off from a fault that lasts, and not for having met several."""
+
+from unittest.mock import MagicMock, Mock
+
+import pytest
+
+from fleettune.device import legs
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import TryAgain
+
+
+@pytest.mark.parametrize(("steps", "failures"), [(0, [0, 1, 2]), (5, [0, 0, 0])], ids=["no gradient", "gradients"])
+def test_pauses_between_lost_legs_grow_only_while_none_gets_a_gradient(monkeypatch, steps, failures):
+    leg = Mock(ticket=pb.Ticket(), steps=steps, failure=TryAgain("silence"), run=lambda *_: None, summary=dict)
+    monkeypatch.setattr(legs, "Leg", lambda *_: leg)
+    for name in "all_epochs", "opening_bytes", "step_bytes", "closing_bytes":
+        monkeypatch.setattr(legs, name, MagicMock())
+    servers, disk, limits = Mock(), Mock(position=0, notes=Mock(highest_version=0)), Mock(traffic=Mock(report=dict))
+    device = legs.Legs(servers=servers, link=Mock(), disk=disk, limits=limits, subscription=Mock())
+    for _ in failures:
+        device.run(1, Mock(), pb.CheckInReply(), Mock(first=0), stop_in=lambda *_: 8, waited_s=0.0)
+    assert [call.args[0] for call in servers.back_off.call_args_list] == failures
