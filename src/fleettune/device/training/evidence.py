@@ -19,7 +19,8 @@ CONCENTRATIONS_K = np.array([0.75, 0.33, 0.19, 0.09, 0.035, 0.003])
 REPEATS_K = np.array([0.26, 0.26, 0.26, 0.25, 0.14, 0.01])
 SAME_TASK = ((0.08, 0.045, 0.045), (0.14, 0.11, 0.1))
 """How far apart depots of one task are in their answers, answers' lengths and prompts' lengths, usually and at most."""
-OTHER_TASK = ((0.19, 0.18, 0.09), (0.28, 0.3, 0.13))
+OTHER_TASK = ((0.19, 0.18, 0.09), (0.28, 0.3, 0.13), (0.4, 0.045, 0.09))
+"""How far apart tasks are: near, far, and with other words of the same lengths."""
 ONE_ANSWER = (0.5, 0.28, 0.03)
 """How far one answer is from its task's mean. It counts as `PRIOR_ANSWERS` of the run's own."""
 PRIOR_ANSWERS = 8
