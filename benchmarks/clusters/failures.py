@@ -17,6 +17,7 @@ import click
 from fleettune.device.training.gradient import Sketcher
 from fleettune.lab.workloads import kestrel, long_tail
 from fleettune.lab.workloads.fleet import Scenario
+from fleettune.lab.workloads.task import Instructed
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.tokens import Encoder
 from fleettune.wire.fingerprint import TELLING
@@ -44,6 +45,8 @@ def play(case: str, folder: Path, old_sketches: bool, seed: int) -> tuple[bool, 
     rng, fleet = Random(seed), Fleet(model=_model(folder, old_sketches))
     scenario = Scenario(devices=rng.choice(devices), examples=rng.choice(examples), seed=seed, broken=0, **rest)
     tasks = {name: source.load(name, seed, scenario.depots) for name in scenario.task_names}
+    if source is long_tail:
+        tasks = {name: Instructed(task, long_tail.INSTRUCTIONS[name]) for name, task in tasks.items()}
     kept, mixed, waits = dict[str, Day](), [], []
     for number in (1, 2):
         night = fleet.night({name: kept.get(name, []) + day for name, day in days_of(scenario, tasks, number).items()})

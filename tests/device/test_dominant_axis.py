@@ -8,6 +8,7 @@ import pytest
 from fleettune.device.training.gradient import Sketcher
 from fleettune.lab.workloads import long_tail
 from fleettune.lab.workloads.fleet import Scenario
+from fleettune.lab.workloads.task import Instructed
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.wire import fingerprint as wire
 from tests.support.fleets import ENCODER, Fleet, Model, days_of
@@ -27,7 +28,7 @@ def base(tmp_path_factory):
 @pytest.mark.parametrize(("old_sketches", "are_parted"), [(False, True), (True, False)])
 def test_the_default_workloads_damage_and_route_are_parted_once_the_axis_is_taken_out(base, old_sketches, are_parted):
     scenario = Scenario(devices=40, examples=100, drift=0, broken=0)
-    tasks = {name: long_tail.load(name, 0, scenario.depots) for name in scenario.task_names}
+    tasks = {name: Instructed(long_tail.load(name, 0, 12), words) for name, words in long_tail.INSTRUCTIONS.items()}
     night = Fleet(model=Model(Sketcher(base, old_sketches), ENCODER)).night(days_of(scenario, tasks))
     assert (night.largest("damage") != night.largest("route")) == (not night.misplaced) == are_parted
 

@@ -19,8 +19,9 @@ CONCENTRATIONS_K = np.array([0.75, 0.33, 0.19, 0.09, 0.035, 0.003])
 REPEATS_K = np.array([0.26, 0.26, 0.26, 0.25, 0.14, 0.01])
 SAME_TASK = ((0.08, 0.045, 0.045), (0.14, 0.11, 0.1))
 """How far apart depots of one task are in their answers, answers' lengths and prompts' lengths, usually and at most."""
-OTHER_TASK = ((0.19, 0.18, 0.09), (0.28, 0.3, 0.13), (0.4, 0.045, 0.09))
-"""How far apart tasks are: near, far, and with other words of the same lengths."""
+OTHER_TASK = ((0.19, 0.18, 0.09), (0.28, 0.3, 0.13))
+OTHER_WORDS = ((0.4, 0.045, 0.09),)
+"""Another task of free text may have the same lengths. Among labels, a depot's favourites can be as far."""
 ONE_ANSWER = (0.5, 0.28, 0.03)
 """How far one answer is from its task's mean. It counts as `PRIOR_ANSWERS` of the run's own."""
 PRIOR_ANSWERS = 8
@@ -43,14 +44,15 @@ def evidence(forms_EF: np.ndarray, labels_E: np.ndarray, centres_CD: np.ndarray,
     variances_CK = noise_C1 + CONCENTRATIONS_K * wire.NORMS_D[wire.LABELS.start] ** 2 / favoured_CH.shape[1]
     by_repeats_CK = -((centres_CD[:, wire.REPEATS] - REPEATS_K) ** 2) / (noise_C1 + 0.05**2) / 2
     weights_CK = by_repeats_CK + _log_normal(favoured_CH[:, None], variances_CK[..., None])
-    same_CK, other_CK = (
+    same_CK, other_CK, reworded_CK = (
         _by_form(forms_EF[firsts_L].astype(np.float32), centres_CD[:, wire.OWN_FORM], noise_C1, distances)
-        for distances in (SAME_TASK, OTHER_TASK)
+        for distances in (SAME_TASK, OTHER_TASK, OTHER_WORDS)
     )
     rest_E = labels_E[~np.isin(labels_E, labels_L[counts_L.argsort()[-2:]])]
     own, least = repeats(labels_E) / len(labels_E), repeats(rest_E) / max(1, len(rest_E))
-    alike_K = np.where(REPEATS_K.clip(least) > wire.LABELLED, *ALIKE)
-    other_CK = np.logaddexp(same_CK + np.log(alike_K), other_CK)
+    is_labelled_K = REPEATS_K.clip(least) > wire.LABELLED
+    other_CK = np.logaddexp(same_CK + np.log(np.where(is_labelled_K, *ALIKE)), other_CK)
+    other_CK = np.where(is_labelled_K, other_CK, np.logaddexp(other_CK, reworded_CK))
     same_CK = same_CK + _by_labels(labels_L, counts_L, favoured_CH, noise_C1 / variances_CK)
     odds_C = np.logaddexp.reduce(weights_CK + same_CK, axis=1) - np.logaddexp.reduce(weights_CK + other_CK, axis=1)
     return odds_C + _by_repeats(own, least, len(labels_E), centres_CD[:, wire.REPEATS], noise_C1)
