@@ -20,7 +20,7 @@ class Bench:
 
     async def begin_pass(self, engine: Process):
         """Returns a new sum, the block that its one backward job was given, and a way to finish that job."""
-        self._engines.ready = self._engines.open = [engine]
+        self._engines.ready = [engine]
         shared = {"engines": self._engines, "blocks": self._blocks, "tasks": asyncio, "all_positions": int}
         own = OpenSum(id=1, weights=Mock(), lane=0, pace=Pace(), **shared)
         await own.forward(Trip((1, 1), b"a pass", 1), 1, 60)

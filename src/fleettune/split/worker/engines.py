@@ -8,8 +8,8 @@ import signal
 import socket
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from heapq import heappop, heappush
 from typing import Any, Concatenate, NamedTuple, NoReturn, ParamSpec, TypeVar
@@ -28,7 +28,6 @@ T = TypeVar("T")
 RANK_S = 5.0
 """A job goes before those of a rank lower that come this much later, so that none waits for ever."""
 REPLACING_S = 0.5
-POLL_S = 0.02
 MOST_TRIES = 3
 GPU_DEPTH = 3
 """A GPU's engine has so many jobs at a time: one on its way there, one being issued, and one being answered."""
@@ -66,10 +65,6 @@ class Process:
     """Its last job's time."""
     claims: int = 0
     """How much work will come back to it. Those with the least get new work first."""
-    usual_groups: int = 0
-    """Those of usual lanes that have gone forward here, and not yet backward."""
-    long_jobs: int = 0
-    """While it has any, it takes no job that another could do."""
     is_gone: bool = False
 
 
@@ -99,11 +94,6 @@ class Engines:
         """Each engine's part of the shared memory."""
         return self.memory.used_bytes // max(len(self._keepers), 1)
 
-    @property
-    def open(self) -> list[Process]:
-        """Those that take new work."""
-        return [each for each in self.ready if not each.long_jobs]
-
     def resize(self, count: int) -> None:
         while len(self._keepers) > count:
             self._keepers.pop().cancel()
@@ -120,28 +110,10 @@ class Engines:
             queued.result.set_exception(EngineLost())
             return queued.result
         heappush(on.jobs if on else self._jobs, queued)
-        idle = (each for each in ([on] if on else self.open) if len(each.running) < self._depth)
+        idle = (each for each in ([on] if on else self.ready) if len(each.running) < self._depth)
         if process := min(idle, key=lambda each: (len(each.running), each.claims), default=None):
             self._feed(process)
         return queued.result
-
-    @asynccontextmanager
-    async def set_apart(self, process: Process | None) -> AsyncIterator[Process]:
-        """Frees that engine, or any, for a job so long that it would hold up a usual step. Half of them stay open."""
-        while not process and 2 * len(self.open) <= len(self.ready) > 0:
-            await asyncio.sleep(POLL_S)
-        process = process or min(self.open, key=lambda each: (each.usual_groups, len(each.running)), default=None)
-        if not process:
-            raise EngineLost
-        process.long_jobs += 1
-        try:
-            while (process.usual_groups or process.running) and not process.is_gone:
-                await asyncio.sleep(POLL_S)
-            yield process
-        finally:
-            process.long_jobs -= 1
-            if not process.is_gone:
-                self._feed(process)
 
     async def run(self, job: Callable[Concatenate[Engine, P], T], *given: P.args, **named: P.kwargs) -> T:
         """Has a core do an urgent job, which must be harmless to repeat."""
@@ -168,7 +140,7 @@ class Engines:
                     os.kill(each.pid, signal.SIGKILL)
 
     def _feed(self, process: Process) -> None:
-        queues = [process.jobs, self._jobs] if process in self.ready and not process.long_jobs else [process.jobs]
+        queues = [process.jobs, self._jobs] if process in self.ready else [process.jobs]
         while len(process.running) < self._depth and any(queues):
             job = heappop(min(filter(None, queues), key=lambda queue: queue[0]))
             if not job.result.cancelled():

@@ -9,7 +9,7 @@ import itertools
 import time
 from collections import defaultdict
 from collections.abc import Callable, Collection
-from contextlib import AbstractAsyncContextManager, nullcontext, suppress
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -215,8 +215,8 @@ class OpenSum:
             self._timer.cancel()
         trips, positions = self._undealt, self._undealt_positions
         self._undealt, self._undealt_positions, self._timer = [], 0, None
-        engines = len(self.engines.open)
-        idle = 0 if self.lane else sum(not each.running for each in self.engines.open)
+        engines = len(self.engines.ready)
+        idle = 0 if self.lane else sum(not each.running for each in self.engines.ready)
         share = positions * max(engines / max(self.all_positions(), 1), idle / max(self.positions, 1))
         count = min(len(trips), max(1, round(share), round(positions / self.engines.group_positions)))
         sizes, groups = [0] * count, [list[Trip]() for _ in range(count)]
@@ -230,11 +230,9 @@ class OpenSum:
         number, passes = new_number(), [OnArrival(unpack, trip.work, _WITHDRAWN) for trip in group]
         with suppress(EngineLost):
             given: Any = number, self.weights, passes, self.engines.shared_bytes, [trip.tray for trip in group]
-            async with self._engine_for(group, None) as chosen:
-                process, replies = await self.engines.submit(chosen, self.lane, Engine.forward, *given)
+            process, replies = await self.engines.submit(None, self.lane, Engine.forward, *given)
             self.pace.forward_s += (process.took_s - self.pace.forward_s) / 8
             process.claims += 1
-            process.usual_groups += not self.lane
             for trip, reply in zip(group, replies, strict=True):
                 if not trip.prediction.done():
                     trip.prediction.set_result(reply)
@@ -243,26 +241,17 @@ class OpenSum:
             await asyncio.wait([trip.gradient for trip in group], timeout=self._patience_s + SPARE_S)
             for trip in (trip for trip in group if not trip.gradient.done()):
                 trip.give_up()
-            if any(trip.gradient.result() is not None for trip in group):
-                async with self._engine_for(group, process):
-                    await self._backward(process, number, group)
+            if self.sealed is None and any(trip.gradient.result() is not None for trip in group):
+                await self._backward(process, number, group)
             else:
                 self.engines.forget(process, number=number)
             process.claims -= 1
-            process.usual_groups -= not self.lane
         for trip in group:
             trip.give_up()
             self._trips.pop(trip.key, None)
 
-    def _engine_for(self, group: list[Trip], process: Process | None) -> AbstractAsyncContextManager[Process | None]:
-        """A slow device's one pass can be several products' worth."""
-        is_long = self.lane and max(trip.positions for trip in group) > self.engines.group_positions
-        return self.engines.set_apart(process) if is_long and len(self.engines.ready) > 1 else nullcontext(process)
-
     async def _backward(self, process: Process, number: int, group: list[Trip]) -> None:
         """A pass of weight zero adds nothing, so the owner need not name it."""
-        if self.sealed is not None:
-            return self.engines.forget(process, number=number)
         new = None if process in self._sums else self.blocks.take(process)
         own = self._sums[process] = EngineSum(new, is_on_gpu=self.engines.on_gpus) if new else self._sums[process]
         gradients = [(parcel := trip.gradient.result()) and OnArrival(unpack, parcel) for trip in group]
