@@ -111,6 +111,7 @@ def run_round(site: Site, window_s: int) -> dict[str, Any]:
 @click.argument("out", type=click.Path(path_type=Path, resolve_path=True))
 @click.option("--engines", type=click.Choice(["stand-ins", "gpus", "cores"]), default="stand-ins")
 @click.option("--split", default=4, help="How many of those.")
+@click.option("--aggregators", default=3)
 @click.option("--gpu-tflops", default="500", help="The useful rate of each GPU that is stood in for.")
 @click.option("--tasks", default=3)
 @click.option("--devices", default=2000, help="Those that replay.")
@@ -125,6 +126,7 @@ def main(
     out: Path,
     engines: str,
     split: int,
+    aggregators: int,
     gpu_tflops: str,
     window: int,
     settings: tuple[str, ...],
@@ -137,7 +139,8 @@ def main(
     site = Site(out)
     with free_ports() as port:
         site.run("init", "--port", port, "--model", write_model(model), *(f"--set={each}" for each in settings))
-        site.edit(f"\nsplit = {site.deployment.machines[0].split}\n", f"\nsplit = {split}\n")
+        for role, count in ("split", split), ("aggregator", aggregators):
+            site.edit(f"\n{role} = {getattr(site.deployment.machines[0], role)}\n", f"\n{role} = {count}\n")
         try:
             site.up()
             start_devices(site, **fleet)
