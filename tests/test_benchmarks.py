@@ -66,6 +66,7 @@ TINY = {
     "quality.real_model": Tiny("{model} --out={out}", f"FLEET, ANSWER_TOKENS = '{FLEET}', 2; {NO_VERDICT}"),
     "quality.simulation": Tiny("{inputs}/workload damage"),
     "robustness.holders": Tiny("{out} slow", "HONEST, HOLDERS, SECONDS = 2, 1, 3"),
+    "robustness.idlers": Tiny("{out} idle", "IDLERS, BESIDE_IDLERS, SECONDS = 1, 2, 3"),
     "robustness.hostile": Tiny(
         f"{{out}} --split-servers=1 -- {FLEET}",
         f"ONE_IN, night = 4, lambda a, b, _, d, whole=night: whole(a, b, min(POISONS), d); {NO_VERDICT}",
@@ -115,6 +116,7 @@ ONLY_IMPORTED = {
     "quality.ten_nights": "its story takes ten nights",
     "robustness.faults": "tests/promises runs small seeds of its trials",
     "robustness.fuzz": "tests/security/test_fuzz.py is the same run",
+    "robustness.stalls": "its faults take minutes, and tests/promises runs the same rig",
     "speed.flower_baseline": "it needs an environment of its own",
     "speed.libraries": "it needs the libraries that were turned down",
     "speed.real_size": "it is about a model of 2.5 GB",
