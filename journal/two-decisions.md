@@ -56,6 +56,33 @@ Only that one has run through the real commands, on CLINC150, XQuAD and DialogSu
 The table's last rule was landed next, and taken out in "Keep the verdict's tolerance at 3%": any wider cap weakens R1, which is a promise, to meet an aim. What stays is the pooling, with 1% and two errors under the cap.
 That is the bold row wherever the noise reaches the cap; it was not replayed again. More held-back examples in small fleets would cut the noise instead, and have not been tried.
 
+## Evidence that adds up over nights
+
+A small fleet's version that got 97% right stayed behind a release of 92%. To see whether more nights' evidence could release such a one, three ungated devices ran twelve real nights on the small model,
+on banking77 (200 examples each a night), on 40 intents of CLINC150 (by Larson and others; 120) and on made-up damage notes (120). Each version was marked on 1,500 unseen examples.
+The verdict was then replayed with the functions of `model/votes.py`, on 150 draws of held-back examples. Devices did not differ, and a replayed hold does not change later versions. None of the rules was built.
+
+Harm is a rise of 1.5 in `badness`, from the tenth night on. It has got through if any of three nights is released, and those figures are good to about 4 points.
+*Wrong labels* hit a tenth of the examples, and look like a gain on newer ones. *An old topic* is a tenth, which is forgotten and comes no more. *A new topic* is 30% of the last released night alone.
+
+| Rule | Sound nights not released, %: banking77, CLINC150 | Wrong labels released, %: those two, and the notes | An old topic lost | A new topic lost |
+| --- | --- | --- | --- | --- |
+| **As it is** | 6.5, 7.1 | 23, 17, 5 | 23, 10, 5 | 23, 12, 2 |
+| A clear gain, pooled over up to eight waiting nights, releases | 6.5, 7.2 | 27, 20, 9 | 23, 10, 5 | 23, 12, 2 |
+| An unmeasured night's examples count as earlier ones | 6.2, 7.4 | 73, 67, 45 | 46, 51, 29 | 21, 11, 2 |
+| ... only if the release does as well on them as on those | 6.4, 7.7 | 35, 25, 5 | 36, 25, 16 | 21, 8, 2 |
+| Devices keep ten released nights, not three | 1.4, 1.5 | 9, 2, 0 | 6, 5, 1 | 73, 55, 32 |
+| Twice as many are held back | 2.6, 3.4 | 11, 5, 0 | 13, 5, 0 | 13, 8, 0 |
+
+No sound night of the notes was stopped. As it is, 0.2 to 0.3% of sound nights are held, and the release is 0.06 to 0.10 points of accuracy behind the best version, and over 3 points on 0.1 to 0.4% of mornings.
+With two held back a night, not six, 15% of CLINC150's nights were not released, and 1.1% of mornings were so far behind.
+
+- **Newer examples gain nothing, and let wrong labels through.** A version that has learnt them beats the release on them, as one does that has learnt something true. Only the operator can tell those apart.
+- **Ten nights looked like a clear win**, until the last column was added: what was learnt last is then a tenth of the evidence. That weakens R1 for a fleet whose work changes. A second test on the last three nights was not tried.
+- **Holding back more** wins every column. But it takes another 4 to 5% of the examples from training, which the replay does not charge, to gain 0.05 points.
+
+So the rule stays, as a limit. An unclear verdict now gives the losses on the newer examples beside those on the earlier, and names `evaluate`. Its alert had said that no device measured the version.
+
 ## A cluster that spoilt work founds
 
 Spoilt work and a new task both bring examples that fit no cluster, are learnt, and cost the old task. So only the operator can tell. Leaving that cluster `unmeasured` would also leave every honest new task

@@ -16,6 +16,8 @@ With two, it is told from another 64% of the time, and not 59.9%.
 **Failed attempt** at the rest. The noise was drawn from a secret and the examples themselves, so that two copies with the same examples sent the same bytes. With one line more on either, as the clones that were seen had, the shared examples
 were in two fingerprints as before: the noise must then differ, or the difference would give that line exactly. And it made a worse leak. Someone who knew one copy's examples told from equal bytes which example the other had, 50 times of 50. It was not kept.
 
+Giving each example a keyed share of the noise fails likewise: two sums that differ by one line then give that line with only its own share. That was not built.
+
 The coordinator could grant each name one new fingerprint at a time. But the copy that was refused would not know which examples the other had used, and could describe none of those that it has.
 A new task on it would then never be found, and the ledger would need a record for each fingerprint. That was not built.
 

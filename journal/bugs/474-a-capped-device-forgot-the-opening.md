@@ -9,3 +9,5 @@
 **Fix.** Every rest is, and a long one is logged. A round that is opened by hand can still be missed, as can one whose first call fails.
 
 **Test.** `test_a_device_that_waits_a_day_for_the_next_round_keeps_to_the_cap[has a schedule and goes away]`.
+
+**Why the rest is a limit.** Devices only dial out, so one learns of a round only by spending bytes. An opening that it has not heard of looks like none, and calling as if the cap were renewed would break the cap whenever it was not.

@@ -138,6 +138,17 @@ def test_small_losses_do_not_add_up(fleet):
     assert "released" not in outcomes[-3:]
 
 
+def test_the_operator_is_shown_a_gain_on_newer_examples_and_asked_if_the_earlier_ones_cannot_tell(fleet):
+    fleet.work(OTHER)
+    fleet.extra_loss[fleet.c1.head.sha256] = 0.05
+    assert fleet.judge() == "unmeasured"
+    words = in_words(review := fleet.c1.reviews[-1], "c1")
+    assert "on 20 examples held back on released nights is 0.150 nats per token" in words
+    assert "on 20 newer examples is 0.150 nats per token, and that of its predecessor 6.000" in words
+    assert "`fleettune evaluate`" in words and f"`fleettune release c1 --version {review.version}`" in words
+    assert not fleet.release() and fleet.c1.released.weights == review.weights
+
+
 def test_a_large_panel_allows_one_percent_in_all_and_a_small_one_three():
     rng = np.random.default_rng(0)
     noise = rng.normal(0, 0.1, (256, 24))

@@ -134,7 +134,10 @@ def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> V
         where = "" if is_first else " on examples of released nights"
         return Verdict("unmeasured", f"too few of its devices measured it{where}")
     if Rise.UNCLEAR in found:
-        return Verdict("unmeasured", found[Rise.UNCLEAR] + UNCLEAR)
+        why = found[Rise.UNCLEAR] + UNCLEAR
+        if tonight.reports and earlier.reports:  # wrong labels would show a gain here too, so the operator must judge
+            why += f". If the latest answers are right, {on(tonight, 'newer examples')}"
+        return Verdict("unmeasured", why)
     drift = max(0.0, drift + consensus(earlier.rises())) if earlier.reports else 0.0
     though = f", though it is far worse on the examples of {whose}" * bool(ruined)
     return Verdict("released", on(both, "held-back examples") + though, drift=drift)
