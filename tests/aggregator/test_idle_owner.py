@@ -7,7 +7,7 @@ from fleettune.aggregator import owner
 from fleettune.aggregator.stepper import Stepper
 from fleettune.model import stored_layer
 from fleettune.store.context import running
-from tests.aggregator.test_owner import Bench
+from tests.support.owner_bench import Bench
 
 
 async def test_an_idle_owner_has_let_go_of_its_last_snapshot(monkeypatch):

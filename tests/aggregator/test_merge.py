@@ -7,24 +7,12 @@ import numpy as np
 import pytest
 
 from fleettune.aggregator.merge import LONGEST_STEP, MOST_EXAMPLES, SPEED, Merge
-from fleettune.model.adapter import VERSION_CODEC, Factors, of_layers, unpack
-from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.model.adapter import VERSION_CODEC, Factors, unpack
 from fleettune.model.muon import Muon, flatten
 from fleettune.model.probe import probe
+from tests.support.merging import CONFIG, CUT, RANK, RATE, START, random_change
 from tests.support.models import random_adapter
 from tests.support.reference import products
-
-CONFIG = ModelConfig(layers=3, width=64, mlp_width=96, heads=4, kv_heads=1, head_dim=16, vocab=50, eos_id=0)
-CUT, RANK, RATE = 2, 8, 1e-5
-START = of_layers(random_adapter(CONFIG, RANK), range(CUT))
-
-
-def random_change(rng, rank, config=CONFIG, cut=CUT):
-    shapes = {(layer, name): config.shape(name) for layer in range(cut) for name in PROJECTIONS}
-    return {
-        key: Factors(rng.standard_normal((rank, inputs), np.float32), rng.standard_normal((rank, outputs), np.float32))
-        for key, (outputs, inputs) in shapes.items()
-    }
 
 
 def size(adapter):

@@ -11,9 +11,9 @@ from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
-from tests.coordinator.test_clustering import day_of, declare, tokens
 from tests.support.fleets import SKETCHER, Day, Fleet, desks, noised
 from tests.support.servers import sums
+from tests.support.tasks import day_of, declare, tokens
 
 WORDS = "card cash lost late rate bill book flight hotel alarm song order status change cancel weather"
 

@@ -1,4 +1,3 @@
-from dataclasses import replace
 from random import Random
 
 import numpy as np
@@ -11,42 +10,12 @@ from fleettune.coordinator.clusters.regrouping import EMPTY_ROUNDS, MOST_FOUNDIN
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.choosing import Chooser
 from fleettune.lab.workloads import kestrel
-from fleettune.lab.workloads.fleet import Scenario
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
-from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice, days_of
+from tests.support.fleets import ENCODER, SKETCHER, Fleet, SimulatedDevice
 from tests.support.states import Script
-
-CALM = Scenario(devices=40, examples=100, drift=0, broken=0, tasks=kestrel.SHARES)
-LABELS = ["act", "animal", "thing", "food", "place", "person", "plant"]
-
-
-def days(night: int = 1, **changes) -> dict[str, Day]:
-    scenario = replace(CALM, **changes)
-    return days_of(scenario, {name: kestrel.load(name, 0, scenario.depots) for name in scenario.task_names}, night)
-
-
-def tokens(day: Day) -> list:
-    return Examples.of([pair for _, pair in day], ENCODER).some(0, len(day))
-
-
-def day_of(task: str, count: int, seed: int = 0) -> Day:
-    return [(task, pair) for pair in kestrel.load(task, 0, 1).examples(Random(seed), 0, count)]
-
-
-def favouring(labels: list[str], devices: int, favour: float = 0.9) -> dict[str, Day]:
-    rng = Random(labels[0])
-
-    def day(own: str) -> Day:
-        answers = (own if rng.random() < favour else rng.choice(labels) for _ in range(100))
-        return [(labels[0], (f"Which kind is number {rng.randrange(10**6)}?", answer)) for answer in answers]
-
-    return {f"{labels[0]}{row}": day(labels[row % len(labels)]) for row in range(devices)}
-
-
-def declare(fleet: Fleet, label: str, day: Day, cluster: str | None = None) -> None:
-    fleet.write(records.Declare(fleet.state.grouping, label, wire.encode_centre(SKETCHER.mean(tokens(day))), cluster))
+from tests.support.tasks import CALM, LABELS, day_of, days, declare, favouring, tokens
 
 
 def settled(**changes) -> Fleet:

@@ -17,8 +17,8 @@ from fleettune.lab.workloads import kestrel
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
-from tests.coordinator.test_clustering import LABELS, day_of, days, declare, favouring, tokens
 from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, noised
+from tests.support.tasks import LABELS, day_of, days, declare, favouring, tokens
 
 
 @pytest.mark.parametrize("seed", range(4))

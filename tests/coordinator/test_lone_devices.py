@@ -7,8 +7,8 @@ from fleettune.coordinator.clusters.proposing import SMALL_FLEET
 from fleettune.coordinator.clusters.regrouping import MOST_FOUNDINGS
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
-from tests.device.test_placing import chats
 from tests.support.fleets import SKETCHER, Day, Fleet, SimulatedDevice
+from tests.support.placing import chats
 from tests.support.servers import sums
 
 

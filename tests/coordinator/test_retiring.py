@@ -8,8 +8,8 @@ import pytest
 from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ops.operator import tasks
-from tests.coordinator.test_clustering import day_of, tokens
 from tests.support.fleets import SKETCHER, Fleet, Night
+from tests.support.tasks import day_of, tokens
 
 
 class OperatedFleet(Fleet):

@@ -18,9 +18,9 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import TryAgain
-from tests.device.test_limits import CAP, limited
-from tests.device.test_night import history, night
 from tests.support.downloads import Coordinator
+from tests.support.limited import CAP, limited
+from tests.support.nights import history, night
 from tests.support.servers import running_servers, sums
 from tests.support.site import running_site
 

@@ -4,15 +4,13 @@ import gzip
 import json
 
 import pytest
-from click.testing import CliRunner
 
-from fleettune.cli import main
 from fleettune.device.examples.files import MAX_DOCUMENT_BYTES
 from fleettune.device.examples.sources import folder_sources, with_tasks
 from fleettune.model.shapes import parse_example
+from tests.support.checking import USER, check, jsonl
 from tests.support.examples import backlog_of
 
-USER = {"role": "user", "content": "Wet?"}
 PAIR = {"prompt": "Wet?", "completion": "yes"}
 FAULTS = [
     {"text": "", "label": "wet"},
@@ -35,16 +33,6 @@ FAULTS = [
     {"messages": [USER, {"role": "assistant", "content": "no", "weight": 0}]},
     {"messages": [USER, {"role": "assistant", "content": [{"type": "image"}]}]},
 ]
-
-
-def jsonl(*records) -> bytes:
-    return b"".join((each if isinstance(each, bytes) else json.dumps(each).encode()) + b"\n" for each in records)
-
-
-def check(path, *options, code=0) -> str:
-    result = CliRunner().invoke(main, ["check", str(path), *options], catch_exceptions=False)
-    assert result.exit_code == code, result.output
-    return result.stdout
 
 
 @pytest.mark.parametrize(

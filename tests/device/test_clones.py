@@ -16,8 +16,8 @@ from fleettune.ledger import twins
 from fleettune.ops.status.data_health import problems
 from fleettune.ops.status.stages import stage_of
 from fleettune.wire import calls
-from tests.device.test_limits import limited
-from tests.device.test_night import history, night
+from tests.support.limited import limited
+from tests.support.nights import history, night
 from tests.support.servers import running_servers
 
 

@@ -10,23 +10,10 @@ from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.fingerprint import Fingerprints, fingerprint
 from fleettune.device.training.gradient import Sketcher
 from fleettune.model.base import SMALL_MODEL, BaseModel
-from fleettune.model.tokens import Encoded, Encoder
+from fleettune.model.tokens import Encoder
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
-
-SKETCHER = Sketcher(BaseModel(SMALL_MODEL))
-
-
-def made_up(rng: Random, count: int) -> list[tuple[np.ndarray, int]]:
-    lengths = [(rng.choice((1, 2, 30, 150)), rng.choice((1, 2, 3, 40))) for _ in range(count)]
-    return [(np.array(rng.choices(range(4096), k=sum(pair)), np.int32), pair[1]) for pair in lengths]
-
-
-def held(examples: list[tuple[np.ndarray, int]]) -> Examples:
-    store = Examples()
-    for ids, answer in examples:
-        store.add(Encoded(ids.tolist(), answer, trimmed=False))
-    return store
+from tests.support.fingerprints import SKETCHER, held, made_up
 
 
 def sent(path, examples: list[tuple[np.ndarray, int]], first: int = 0) -> bytes:
@@ -128,7 +115,11 @@ def test_an_example_enters_no_second_fingerprint_when_its_tokens_change(tmp_path
     assert sent_at(192) == sent_at(12)
 
 
-@pytest.mark.xfail(strict=True, reason="A coordinator that makes up centres can read the choice, which has no noise.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A coordinator that makes up centres can read the choice, which has no noise.",
+)
 def test_made_up_centres_tell_one_example_from_another_no_better_than_a_fingerprint():
     others, right = made_up(Random(6), 63), []
     for seed in range(20):

@@ -11,7 +11,7 @@ from fleettune.device.examples import retention
 from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.sources import folder_sources, with_tasks
 from fleettune.model.fields import Fields
-from tests.device.test_check import USER, jsonl
+from tests.support.checking import USER, jsonl
 from tests.support.examples import Machine, acknowledge, backlog_of, numbered
 
 ANSWER = {"role": "assistant", "content": "No."}

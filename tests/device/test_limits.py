@@ -8,7 +8,6 @@ import pytest
 
 from fleettune.device import limits as limits_module
 from fleettune.device import servers as servers_module
-from fleettune.device.limits import Limits
 from fleettune.device.memory import resident_bytes
 from fleettune.device.servers import Servers
 from fleettune.ledger import records
@@ -16,18 +15,10 @@ from fleettune.ops.status.stages import stage_of
 from fleettune.split.slot import Slot
 from fleettune.wire import calls, identity
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Misconfigured, Reason
-from tests.device.test_night import Meddler, history, night
+from tests.support.limited import CAP, limited
+from tests.support.nights import history, night
 from tests.support.servers import running_servers, sums
-
-CAP = 1 << 20
-
-
-def limited(servers, name: str, count: int, after=lambda call, reply: reply, **limits):
-    limits = Limits(**limits)
-    link = Meddler(GrpcLink(servers.trio.authority.issue("device", name), limits.traffic), after)
-    return servers.device(name, sums(count), link, limits=limits), limits.traffic
 
 
 async def test_a_byte_cap_holds_across_a_restart_and_the_rest_is_trained_on_later_nights(tmp_path):

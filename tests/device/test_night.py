@@ -1,38 +1,18 @@
 """The device's program against real servers."""
 
 import asyncio
-import json
 import shutil
 import time
 from dataclasses import replace
 
 import pytest
 
-from fleettune.device.program import Device
 from fleettune.device.training import leg
 from fleettune.ledger.records import CloseRound
 from fleettune.wire import calls
 from fleettune.wire.refusals import TryAgain
-from tests.support.servers import Servers, running_servers, sums
-
-
-def history(servers: Servers, name: str, *events: str) -> list[dict]:
-    lines = map(json.loads, (servers.folder / name / "history.jsonl").read_text().splitlines())
-    return [line for line in lines if line["event"] in events]
-
-
-async def night(device: Device, after: int = 0) -> int:
-    return await asyncio.to_thread(device.night, after)
-
-
-class Meddler:
-    """A link that calls `after` with each reply, before the device sees it."""
-
-    def __init__(self, link, after):
-        self.link, self.after, self.hang_up = link, after, link.hang_up
-
-    def call(self, address, call, request, timeout_s):
-        return self.after(call, self.link.call(address, call, request, timeout_s))
+from tests.support.nights import Meddler, history, night
+from tests.support.servers import running_servers, sums
 
 
 @pytest.mark.quick

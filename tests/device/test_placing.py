@@ -1,11 +1,9 @@
 """Where a device's examples train, and which cluster's version they measure, when some of them are few."""
 
 import asyncio
-import json
 import math
 import threading
 from contextlib import asynccontextmanager
-from pathlib import Path
 from random import Random
 from unittest.mock import Mock
 
@@ -14,25 +12,14 @@ import pytest
 from fleettune.device import placing
 from fleettune.device.disk import Disk
 from fleettune.device.examples import backlog
-from fleettune.device.examples.encoding import Examples
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Stopped
 from fleettune.device.servers import Servers
 from fleettune.device.training import choosing, fingerprint, voting
-from fleettune.ledger import records
-from fleettune.wire import fingerprint as wire
 from fleettune.wire.refusals import TryAgain
-from tests.support.fleets import ENCODER, SKETCHER, desks
+from tests.support.fleets import ENCODER, desks
+from tests.support.placing import chats, declare, history
 from tests.support.servers import running_servers, sums
-
-
-def chats(count: int, first: int = 0) -> list[tuple[str, str]]:
-    return [(f"Is van {n} late?", f"No, van {n} is at the gate and leaves soon.") for n in range(first, first + count)]
-
-
-async def declare(servers, label: str, pairs: list) -> None:
-    centre = wire.encode_centre(SKETCHER.mean(Examples.of(pairs, ENCODER).some(0, len(pairs))))
-    await servers.ledger.propose(records.Declare(servers.ledger.state.grouping, label, centre, None))
 
 
 @asynccontextmanager
@@ -52,10 +39,6 @@ async def night(servers, **gathered) -> dict[str, int]:
     await asyncio.gather(*(asyncio.to_thread(servers.device(name, pairs).night) for name, pairs in gathered.items()))
     await servers.until(lambda: state.reviewed)
     return {name: cluster.trained for name, cluster in state.clusters.items() if cluster.trained}
-
-
-def history(folder: Path) -> list[dict]:
-    return [json.loads(line) for line in (folder / "history.jsonl").read_text().splitlines()]
 
 
 @pytest.fixture(autouse=True)

@@ -6,22 +6,16 @@ import re
 import pytest
 
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.replacing import KINDS, Replacer
+from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.sources import Source
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.shapes import parse_example
 from fleettune.model.tokens import Unusable
 from fleettune.ops.launch.deployment import Privacy
-from tests.device.test_check import check, jsonl
+from tests.support.checking import check, jsonl
 from tests.support.examples import acknowledge, backlog_of
-
-KEY = bytes(32)
-
-
-def replaced(prompt: str, completion: str = "ok", rules=tuple(KINDS)) -> tuple[str, str]:
-    example = Replacer(rules, KEY).replace({"prompt": prompt, "completion": completion})
-    return example["prompt"], example["completion"]
+from tests.support.replacing import KEY, replaced
 
 
 def shape(text: str) -> str:

@@ -7,8 +7,8 @@ import pytest
 
 from fleettune.device.examples import following, sources
 from fleettune.device.examples.sources import folder_sources
-from tests.device.test_check import jsonl
-from tests.device.test_night import night
+from tests.support.checking import jsonl
+from tests.support.nights import night
 from tests.support.servers import running_servers, sums
 
 LINES = jsonl(*({"prompt": prompt, "completion": answer, "id": n} for n, (prompt, answer) in enumerate(sums(40))))

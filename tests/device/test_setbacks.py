@@ -16,8 +16,8 @@ from fleettune.device.disk import Disk
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.wire import calls
-from tests.device.test_limits import limited
-from tests.device.test_night import history, night
+from tests.support.limited import limited
+from tests.support.nights import history, night
 from tests.support.servers import running_servers
 
 CAP = 2 << 20

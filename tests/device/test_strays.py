@@ -21,10 +21,10 @@ from fleettune.ops.status.stages import awaited
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fingerprint as wire
-from tests.coordinator.test_clustering import LABELS, favouring
-from tests.device.test_placing import chats, declare, history
 from tests.support.fleets import ENCODER, SKETCHER, Fleet, SimulatedDevice
+from tests.support.placing import chats, declare, history
 from tests.support.servers import running_servers, sums
+from tests.support.tasks import LABELS, favouring
 
 
 @pytest.fixture

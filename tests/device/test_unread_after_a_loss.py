@@ -6,7 +6,7 @@ import pytest
 
 from fleettune.device.examples.sources import Source
 from fleettune.ledger import records
-from tests.device.test_night import night
+from tests.support.nights import night
 from tests.support.servers import running_servers, sums
 
 EXAMPLES = [{"prompt": prompt, "completion": answer, "id": n} for n, (prompt, answer) in enumerate(sums(40))]

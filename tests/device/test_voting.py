@@ -11,7 +11,7 @@ from fleettune.device.training.choosing import Chooser
 from fleettune.errors import UserError
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
-from tests.device.test_fingerprint import SKETCHER, held, made_up
+from tests.support.fingerprints import SKETCHER, held, made_up
 
 
 @pytest.fixture(autouse=True)

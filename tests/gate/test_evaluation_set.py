@@ -26,7 +26,7 @@ from fleettune.split.versions import VersionCache
 from fleettune.store.context import running
 from fleettune.store.marks import JobRunner
 from fleettune.store.presence import Roster
-from tests.model.test_chat import say
+from tests.support.chats import say
 from tests.support.models import random_adapter
 from tests.support.servers import running_servers, sums
 

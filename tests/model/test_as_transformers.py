@@ -19,7 +19,7 @@ from fleettune.model.inference import Inference
 from fleettune.model.shapes import parse_example
 from fleettune.model.tokenizer_settings import SETTINGS_FILE, open_tokenizer
 from fleettune.model.tokens import Encoder, Unusable
-from tests.model.test_chat import TOOLS, say
+from tests.support.chats import TOOLS, say
 from tests.support.models import WHOLE_BLOCKS, random_model
 
 TEMPLATE = "{{ bos_token }}{% for turn in messages %}{{ turn.content + '\n' }}{{ eos_token }}{% endfor %}"

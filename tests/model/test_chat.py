@@ -8,7 +8,6 @@ import pytest
 import torch
 from tokenizers import Tokenizer
 from tokenizers.models import BPE
-from tokenizers.processors import TemplateProcessing
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from fleettune.model.adapter import initial_adapter
@@ -20,56 +19,12 @@ from fleettune.model.prediction import Prediction
 from fleettune.model.shapes import example_of
 from fleettune.model.tokenizer_file import load_tokenizer
 from fleettune.model.tokens import Encoder, Unusable
+from tests.support.chats import HEADERS, TOOLS, model, ours, say, theirs
 
-HEADERS = """{{ bos_token }}{% if tools %}Tools: {{ tools | tojson }}
-{% endif %}
-{% for message in messages %}
-    {% if message.role not in ('system', 'user', 'assistant') %}{{ raise_exception('no such role') }}{% endif %}
-<{{ message.role }}>
-    {% if message.role == 'assistant' %}
-        {% generation %}{{ message.content | trim }}{{ eos_token }}{% endgeneration %}
-    {% else %}
-{{ message.content | trim }}
-    {% endif %}
-{% endfor %}
-{% if add_generation_prompt %}<assistant>
-{% endif %}"""
 REASONS_IN_THE_LAST_TURN = HEADERS.replace("{% generation %}", "{% generation %}{{ '<think/>' if loop.last }}")
 
 
-def say(*contents: str) -> list[dict]:
-    return [{"role": ("user", "assistant")[index % 2], "content": text} for index, text in enumerate(contents)]
-
-
 CHAT = [{"role": "system", "content": "Be brief."}, *say("Is it wet?", " Yes, très. ", "Yes?", "Yes", "And?", "Go on")]
-TOOLS = [{"type": "function", "function": {"name": "weigh", "description": "<é>"}}]
-
-
-def model(folder, template: str | None):
-    """The small model's tokenizer, with a start token."""
-    folder.mkdir()
-    config = json.loads((SMALL_MODEL / "config.json").read_text())
-    (folder / "config.json").write_text(json.dumps(config | {"vocab_size": config["vocab_size"] + 1}))
-    tokenizer = Tokenizer.from_file(str(SMALL_MODEL / "tokenizer.json"))
-    tokenizer.add_special_tokens(["<s>"])
-    tokenizer.post_processor = TemplateProcessing("<s> $A", special_tokens=[("<s>", tokenizer.token_to_id("<s>"))])
-    tokenizer.save(str(folder / "tokenizer.json"))
-    settings = {"tokenizer_class": "TokenizersBackend", "bos_token": "<s>", "eos_token": "<|endoftext|>"}
-    (folder / "tokenizer_config.json").write_text(json.dumps(settings))
-    if template:
-        (folder / "chat_template.jinja").write_text(template)
-    return folder
-
-
-def ours(folder, record, limit: int = 999) -> tuple[list[int], list[int]]:
-    ids, answer, _, ignored = Encoder(folder, limit).encode_or_explain(example_of(record))
-    return ids, [0] * (len(ids) - answer) + [int(place not in ignored) for place in range(answer)]
-
-
-def theirs(folder, messages, **options) -> tuple[list[int], list[int]]:
-    tokenizer = AutoTokenizer.from_pretrained(folder)
-    encoded = tokenizer.apply_chat_template(messages, return_assistant_tokens_mask=True, **options)
-    return encoded["input_ids"], encoded["assistant_masks"]
 
 
 @pytest.mark.parametrize("template", [HEADERS, REASONS_IN_THE_LAST_TURN], ids=["headers", "reasoning"])

@@ -12,9 +12,9 @@ from fleettune.model.gpu import half as gpu_half
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
 from fleettune.model.gpu.layer import layer
-from fleettune.model.prediction import decode_prediction
 from fleettune.model.server_half import ServerHalf, warm_up
-from tests.support.models import WHOLE_BLOCKS, random_adapter, random_examples, random_model
+from tests.support.gpu_half import batches_of, model_of_whole_blocks, results
+from tests.support.models import WHOLE_BLOCKS, random_adapter, random_model
 from tests.support.passes import error, exchange, flat, pass_of, true_gradient
 
 devices = pytest.mark.parametrize("device", ["cpu", *["cuda"] * torch.cuda.is_available()])
@@ -27,25 +27,7 @@ FAMILIES = {
 
 @pytest.fixture(scope="module")
 def base(tmp_path_factory):
-    return BaseModel(random_model(tmp_path_factory.mktemp("model"), **WHOLE_BLOCKS))
-
-
-def batches_of(base, *counts):
-    """Their examples begin alike."""
-    examples = (random_examples(base.config, count, seed) for seed, count in enumerate(counts))
-    return [Batch.as_tree([(np.r_[1:9, ids], answer) for ids, answer in some]) for some in examples]
-
-
-def results(base, half, batches, passes, keep_graph=True):
-    """All that the devices get, decoded, and then the sum."""
-    replies, gradients = exchange(base, half, batches, passes, np.linspace(1, 2, len(passes)), keep_graph)
-    for each, reply, gradient in zip(passes, replies, gradients, strict=True):
-        if each.with_loss:
-            yield from decode_prediction(reply, (each.layout.answer_positions, half.width), each.codec)
-            yield decode(gradient, (each.layout.positions, half.width), each.codec)
-        else:
-            assert reply.hidden == reply.log_sum_exp == gradient == b""
-    yield half.take_sum()
+    return model_of_whole_blocks(tmp_path_factory.mktemp("model"))
 
 
 @devices

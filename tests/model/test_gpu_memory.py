@@ -10,13 +10,18 @@ from fleettune.model.batch import Batch
 from fleettune.model.codec import BadTensor, Codec
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
-from tests.model.test_gpu import base, batches_of, results  # noqa: F401
+from tests.support.gpu_half import batches_of, model_of_whole_blocks, results
 from tests.support.models import random_adapter
 from tests.support.passes import error, exchange, pass_of
 
 
+@pytest.fixture(scope="module")
+def base(tmp_path_factory):
+    return model_of_whole_blocks(tmp_path_factory.mktemp("model"))
+
+
 @pytest.fixture
-def half(base):  # noqa: F811
+def half(base):
     return GpuHalf(Gpu(base, "cpu", torch.float32), random_adapter(base.config, 8), 1)
 
 

@@ -11,7 +11,7 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.export import export_peft
 from fleettune.model.marking import GROUP_EXAMPLES, GROUP_TOKENS, Marker, Question, finished, grouped
 from fleettune.model.tokens import Encoder
-from tests.model.test_leg import VARIANTS, random_model
+from tests.support.families import VARIANTS, random_model
 from tests.support.models import random_adapter
 
 

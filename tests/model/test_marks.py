@@ -8,7 +8,7 @@ from transformers import AutoTokenizer
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.shapes import Broken, parse_example
 from fleettune.model.tokens import Encoder, Unusable
-from tests.model.test_chat import TOOLS, model, ours, say
+from tests.support.chats import TOOLS, model, ours, say
 
 ASKED, ANSWERED = say("Wet?", "No")
 SHARED = [{"from": "human", "value": "Wet?"}, {"from": "gpt", "value": "No"}]

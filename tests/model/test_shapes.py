@@ -10,7 +10,7 @@ from fleettune.model.base import SMALL_MODEL
 from fleettune.model.fields import Fields
 from fleettune.model.shapes import Broken, parse_example
 from fleettune.model.tokens import Encoder
-from tests.model.test_chat import HEADERS, model, ours, say, theirs
+from tests.support.chats import HEADERS, model, ours, say, theirs
 
 CALLS = (
     "{% for m in messages %}[{{ m.role }}]{{ m.content }}{% for c in m.tool_calls or [] %}"

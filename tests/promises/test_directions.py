@@ -7,9 +7,9 @@ import pytest
 
 from fleettune.aggregator import merge
 from fleettune.model.muon import Muon
-from tests.aggregator.test_merge import CONFIG, START, random_change
 from tests.promises.histories.merges import steps_follow_their_sums
 from tests.promises.record import Record
+from tests.support.merging import CONFIG, START, random_change
 
 
 def night_of(merges: int, seed: int, rate: float = 1e-5) -> Record:

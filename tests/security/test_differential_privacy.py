@@ -17,12 +17,12 @@ from fleettune.model.recipe import Recipe
 from fleettune.model.replica import Move
 from fleettune.wire import calls
 from fleettune.wire.fingerprint import BLANK
-from tests.device.test_night import history, night
-from tests.split.test_leg import running_bench
-from tests.split.test_worker import Cluster
 from tests.support.mishaps import Mishaps
+from tests.support.nights import history, night
 from tests.support.servers import running_servers, sums
 from tests.support.site import restore, running_site
+from tests.support.split_bench import running_bench
+from tests.support.worker_cluster import Cluster
 
 EXAMPLES = 20
 

@@ -24,12 +24,12 @@ from fleettune.split.worker.engine import Engine, Setup
 from fleettune.split.worker.engines import GPU_DEPTH
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
-from tests.split.test_leg import running_bench
-from tests.split.test_worker import DEVICES, ROUNDING, Cluster
 from tests.support.emulation import calm_workload, start, succeed
 from tests.support.mishaps import Mishaps
 from tests.support.models import random_examples
 from tests.support.servers import running_servers
+from tests.support.split_bench import running_bench
+from tests.support.worker_cluster import DEVICES, ROUNDING, Cluster
 
 
 @pytest.fixture

@@ -11,9 +11,10 @@ from fleettune.model.codec import Codec
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
-from tests.split.test_leg import Bench, bench  # noqa: F401
+from tests.split.test_leg import bench  # noqa: F401
 from tests.support.gate import HeldBack
 from tests.support.models import random_examples
+from tests.support.split_bench import Bench
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 

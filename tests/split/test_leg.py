@@ -1,12 +1,8 @@
 """A leg through a real split server, over TLS: it equals PEFT on one machine, and nothing else gets through."""
 
 import asyncio
-import itertools
-from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager
-from dataclasses import dataclass, replace
-from pathlib import Path
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -14,11 +10,11 @@ import pytest_asyncio
 
 from fleettune.aggregator.lanes import LAST_LANE
 from fleettune.device.training.leg import Leg
-from fleettune.model.adapter import VERSION_CODEC, Adapter, pack, unpack
+from fleettune.model.adapter import unpack
 from fleettune.model.batch import Batch
-from fleettune.model.codec import Codec, encode
+from fleettune.model.codec import Codec
 from fleettune.split import slot
-from fleettune.store.context import Context, Vitals
+from fleettune.store.context import Vitals
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.caller import _key_in
@@ -26,90 +22,18 @@ from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 from fleettune.wire.seal import Seal
 from fleettune.wire.steps import Callee, LegProgress
-from tests.support.models import random_adapter, random_examples
+from tests.support.models import random_examples
 from tests.support.orders import a_step
-from tests.support.owner import ScriptedOwner
 from tests.support.reference import Reference, distance, products
-from tests.support.servers import Servers, running_servers
+from tests.support.split_bench import Bench, backward, forward, running_bench
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
-_legs = itertools.count(1)
-
-
-@dataclass
-class Bench:
-    servers: Servers
-    split: Context
-    version: Adapter
-    weights: str
-
-    def ticket(self, device: str, **changes) -> pb.Ticket:
-        split = changes.pop("split", self.split)
-        fields = {
-            "leg": next(_legs), "device": device, "cluster": f"c{next(_legs)}", "version": 7, "weights": self.weights,
-            "version_rank": self.servers.recipe.version_rank, "server": split.name, "server_address": split.address,
-            "server_boot": split.boot, "cut": 1, "rank": 4, "batch": 4, "max_positions": 192, "codec": Codec.EXACT,
-            "weight": 1, "max_examples": 100, "seconds": 600,
-            "expires_at": self.servers.ledger.now() + 600,
-        }  # fmt: skip
-        return pb.Ticket(**fields | changes)
-
-    def leg(self, device: str, **changes) -> Leg:
-        return Leg(self.servers.link(device), self.servers.base, self.servers.seal.sign(self.ticket(device, **changes)))
-
-    async def call(self, device: str, call, request, role: str = "device", at: Context | None = None):
-        address = (at or self.split).address
-        return await asyncio.to_thread(self.servers.link(device, role).call, address, call, request, 30)
-
-    async def step(self, device: str, request: pb.ForwardRequest) -> pb.BackwardReply:
-        return await self.call(device, calls.BACKWARD, backward(await self.call(device, calls.FORWARD, request)))
-
-    def owner(self, *servers: Context, cluster: str = "", role: str = "aggregator") -> ScriptedOwner:
-        credentials = self.servers.trio.authority.issue(role, "owner")
-        return ScriptedOwner(credentials, self.version, servers or [self.split], cluster or f"c{next(_legs)}")
-
-    async def opened(self, device: str, **changes) -> Leg:
-        await asyncio.to_thread((leg := self.leg(device, **changes)).open)
-        return leg
-
-    def expected(self, passes) -> tuple[list[float], np.ndarray, list]:
-        """PEFT's losses, the sum of its upper gradients as a worker weighs them, and its lower gradients."""
-        reference = Reference(self.servers.base.folder, self.version, 1)
-        losses, uppers, lowers = zip(*map(reference.one_pass, passes), strict=True)
-        shares = [(len(examples) / self.servers.recipe.batch) ** 0.5 for examples in passes]
-        return [*losses], sum(share * upper for share, upper in zip(shares, uppers, strict=True)), [*lowers]
-
-    async def refusal(self, device: str, call, request) -> Reason:
-        with pytest.raises(Refused) as refusal:
-            await self.call(device, call, request)
-        return refusal.value.reason
-
-
-@asynccontextmanager
-async def running_bench(folder: Path) -> AsyncIterator[Bench]:
-    async with running_servers(folder) as servers:
-        _, split = await asyncio.gather(servers.start("coordinator", "coordinator"), servers.start("split", "split"))
-        config, rank = servers.base.config, servers.recipe.version_rank
-        packed = pack(random_adapter(config, rank), VERSION_CODEC)
-        version = unpack(packed, config, range(config.layers), rank, VERSION_CODEC)
-        yield Bench(servers, split, version, await servers.store.blobs.put("test.0", packed))
 
 
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
 async def bench(tmp_path_factory):
     async with running_bench(tmp_path_factory.mktemp("leg")) as bench:
         yield bench
-
-
-def forward(leg: Leg, /, step: int = 0, fill: float = 0.5, lengths=(5,), answers=(2,), **stamp) -> pb.ForwardRequest:
-    own = {"leg": leg.ticket.leg, "version": leg.ticket.version, "step": step}
-    hidden = encode(np.full((sum(lengths), 128), fill, np.float32), Codec.EXACT)
-    return pb.ForwardRequest(stamp=pb.Stamp(**own | stamp), lengths=lengths, answers=answers, hidden=hidden)
-
-
-def backward(asked: pb.ForwardRequest | pb.ForwardReply, fill: float = 0.01) -> pb.BackwardRequest:
-    gradient = np.full((2, 128), fill, np.float32)
-    return pb.BackwardRequest(stamp=asked.stamp, gradient=encode(gradient, Codec.EXACT))
 
 
 def assert_close(ours: np.ndarray, theirs: np.ndarray) -> None:

@@ -12,8 +12,9 @@ from fleettune.split.step import ServerStep
 from fleettune.wire import calls
 from fleettune.wire.refusals import Refused
 from fleettune.wire.steps import Drop
-from tests.split.test_leg import Bench, backward, bench, forward  # noqa: F401
+from tests.split.test_leg import bench  # noqa: F401
 from tests.support.servers import memory_of, worker_processes
+from tests.support.split_bench import Bench, backward, forward
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 

@@ -46,6 +46,8 @@ async def test_a_stranger_who_gets_round_the_proxy_keeps_none_of_them_out():
     assert await honest_among_the_first(4, "10.0.0.66", hellos, may_be_proxied=True) == 4
 
 
-@pytest.mark.xfail(strict=True, reason="the whole fleet has one knock, which is sent in the clear")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the whole fleet has one knock, which is sent in the clear"
+)
 async def test_one_who_knows_the_knock_and_is_at_the_devices_own_address_keeps_none_of_them_out():
     assert await honest_among_the_first(ROOM, "10.0.0.7", [KNOCKING] * 3 * ROOM)

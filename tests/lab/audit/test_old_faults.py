@@ -10,12 +10,12 @@ from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import lineage, stints
 from fleettune.ledger import records as r
 from fleettune.ops.transcript.export import judge
-from tests.aggregator.test_owner import Bench
-from tests.ledger.test_set_aside import Fleet
 from tests.promises.histories import lineages, merges
 from tests.promises.record import Record
 from tests.support import states
+from tests.support.owner_bench import Bench
 from tests.support.scripted import NO_LEAD, Script
+from tests.support.set_aside import Fleet
 
 CHECKS = lineages.set_aside_is_counted, lineages.revocations_end_replicas, merges.versions_follow_their_updates
 CHECKS += (merges.steps_follow_their_sums,)

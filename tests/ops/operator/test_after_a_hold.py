@@ -13,7 +13,7 @@ from fleettune.coordinator.releases.metrics import Results
 from fleettune.ledger import records as r
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.ops.operator import heldout, session, versions
-from tests.ledger.test_seams import TASK, Nights
+from tests.support.ledger_nights import TASK, Nights
 
 DEPLOYMENT = SimpleNamespace(token_limit=192, coordinator=SimpleNamespace(metrics=()))
 

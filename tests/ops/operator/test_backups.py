@@ -10,7 +10,6 @@ from itertools import count
 from types import SimpleNamespace
 
 import pytest
-from msgspec.structs import replace
 
 from fleettune.aggregator import server as aggregator
 from fleettune.errors import UserError
@@ -20,38 +19,12 @@ from fleettune.ops.operator import recovery, trimming
 from fleettune.ops.operator.scrubbing import scrub
 from fleettune.store import backup, snapshots
 from fleettune.store.blobs import Blobs
-from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull
 from fleettune.store.follower import Ledger
 from fleettune.store.log import Log
 from fleettune.store.stream import Stream
-from tests.support.states import Script
+from tests.support.backups import Killed, Night
 from tests.support.store import NODES, running_trio
-
-
-class Night(Script):
-    """A script whose records and versions are also put in a store."""
-
-    def __init__(self, store: Store) -> None:
-        self.store, self.unsent, self.weights = store, [], ""
-        super().__init__("a")
-        self.report_backlog("a", 10**6)
-
-    def write(self, record, at=0.0):
-        self.unsent.append(record := replace(record, weights=self.weights) if isinstance(record, r.Publish) else record)
-        return super().write(record, at)
-
-    async def new_version(self) -> str:
-        leg = self.state.legs.get(self.state.devices["a"].leg) or self.assign("a")
-        label = f"version-c1.{self.state.clusters['c1'].head.generation + 1}"
-        self.weights = await self.store.blobs.put(label, os.urandom(30_000))
-        self.write(self.replica_update(leg, examples=1))
-        while self.unsent:
-            await self.store.log.append(r.encode(r.Envelope(self.unsent.pop(0), 0, 0.0)))
-        return self.weights
-
-    async def latest(self):
-        return self.state
 
 
 @pytest.fixture
@@ -157,10 +130,6 @@ async def test_a_backup_is_private_dated_and_overwrites_nothing_but_a_killed_bac
         await recovery.back_up(store, folder)
         assert time.time() - backup.verified(folder).last_time < 3600
         assert {stat.S_IMODE(path.stat().st_mode) for path in folder.rglob("*") if path.is_file()} == {0o600}
-
-
-class Killed(BaseException):
-    pass
 
 
 async def test_a_restore_that_is_killed_at_each_write_is_never_served_and_can_be_finished(

@@ -15,8 +15,8 @@ from fleettune.store import backup
 from fleettune.store.blobs import Blobs
 from fleettune.store.context import Context
 from fleettune.store.follower import Ledger
-from tests.ops.operator.test_backups import Killed, Night
-from tests.ops.operator.test_rebase import other_model
+from tests.support.backups import Killed, Night
+from tests.support.other_model import other_model
 from tests.support.store import running_trio
 
 OLD = r.Terms("the old model", Recipe.version_rank, Recipe.cut)

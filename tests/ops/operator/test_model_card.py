@@ -14,7 +14,7 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.tokens import Encoder
 from fleettune.ops.operator.versions import _how_to_ask
 from fleettune.wire import fleet_pb2 as pb
-from tests.model.test_chat import HEADERS, model
+from tests.support.chats import HEADERS, model
 
 
 @pytest.mark.parametrize("bare_pairs", [False, True])

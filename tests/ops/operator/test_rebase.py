@@ -4,27 +4,16 @@ import json
 import shutil
 
 import numpy as np
-from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.export import import_peft
 from fleettune.ops.operator import session
 from fleettune.ops.operator.recovery import _replay
 from fleettune.store import backup
-from tests.support.models import random_model
+from tests.support.other_model import other_model
 from tests.support.site import running_site, until
 
 EXAMPLES = 60
-
-
-def other_model(folder):
-    """Of another width and depth, with a vocabulary in which most of the small model's tokens do not exist."""
-    vocabulary = {piece: index for index, piece in enumerate(["<|endoftext|>", *pre_tokenizers.ByteLevel.alphabet()])}
-    random_model(folder, vocab_size=len(vocabulary), bos_token_id=0, eos_token_id=0)
-    tokenizer = Tokenizer(models.BPE(vocabulary, []))
-    tokenizer.pre_tokenizer, tokenizer.decoder = pre_tokenizers.ByteLevel(), decoders.ByteLevel()
-    tokenizer.save(str(folder / "tokenizer.json"))
-    return folder
 
 
 def test_devices_stay_enrolled_and_train_their_examples_again_on_the_new_model(tmp_path):

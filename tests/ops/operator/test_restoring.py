@@ -11,7 +11,7 @@ from fleettune.ledger.recovery import needed_blobs
 from fleettune.ops.operator import recovery
 from fleettune.store import backup, snapshots
 from fleettune.store.log import Log
-from tests.ops.operator.test_backups import Killed, Night
+from tests.support.backups import Killed, Night
 from tests.support.servers import sums
 from tests.support.site import restore, running_site
 from tests.support.store import running_trio

@@ -1,0 +1,42 @@
+"""A cluster's stepper, with legs that the test scripts."""
+
+import asyncio
+
+from fleettune.wire.steps import CountedPass, Outcome
+from tests.support.light import CONFIG
+from tests.support.states import Script
+from tests.support.workers import PlainWorkers
+
+
+class Cluster(Script, PlainWorkers):
+    """A real stepper, whose one worker has a pass ready for each leg of a device that is not `silent`."""
+
+    def __init__(self, *devices: str, silent: tuple[str, ...] = (), slow: tuple[str, ...] = ()) -> None:
+        Script.__init__(self, *devices)
+        PlainWorkers.__init__(self, CONFIG)
+        self.silent, self.calls, self.ended = set(silent), 0, set()
+        self.stepper = self.new_stepper(self.state)
+        self.stepper._turnarounds_s = {name: 1.0 if name in slow else 0.01 for name in devices}
+
+    @property
+    def steps(self) -> list[list[str]]:
+        """The devices in each sum that has moved the weights."""
+        return [sorted(self.state.legs[leg].assignment.device for leg in each.legs) for each in self.applied]
+
+    async def gather(self, step, callees):
+        self.calls += 1
+        if step.is_last:
+            self.ended |= {self.state.legs[each.leg].assignment.device for callee in callees for each in callee.legs}
+        return await super().gather(step, callees)
+
+    def take_passes(self, step, callee):
+        legs = (each.leg for each in callee.legs if self.state.legs[each.leg].assignment.device not in self.silent)
+        return Outcome(passes=[CountedPass(leg, 8) for leg in legs])
+
+    def has_weight(self, leg):
+        return not self.state.legs[leg].assignment.is_replay
+
+    async def until(self, condition) -> None:
+        async with asyncio.timeout(60):
+            while not condition():
+                await asyncio.sleep(0.001)
