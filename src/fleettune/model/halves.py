@@ -74,10 +74,6 @@ class DeviceHalf:
         """Takes a pass out of the leg's gradient, given what it added as one encoded row."""
         self._sum -= decode(added, (1, len(self._sum)), codec)[0]
 
-    def put_back(self, added: bytes, codec: Codec) -> None:
-        """The reverse of `take_back`."""
-        self._sum += decode(added, (1, len(self._sum)), codec)[0]
-
     def change(self) -> Adapter:
         """The leg's one step, of `update_rank`. Only its direction counts: the merge sets its length."""
         trained, gradients = self._stack.as_factors(self._stack.parameters), self._stack.as_factors(self._sum)

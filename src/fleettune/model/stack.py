@@ -47,7 +47,6 @@ class Stack(Layers):
         self._start = {(layer, name): start.top(layer, name) for layer in layers for name in PROJECTIONS}
         self.parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
         """The trained factors, end to end. An optimizer moves them in place."""
-        self.widths = [x.shape[1] for pair in self._start.values() for x in pair]
         self._trained = self.as_factors(self.parameters)
         self._run = run
         super().__init__([Layer(start, i, self._trained, run) for i in layers])
@@ -61,10 +60,6 @@ class Stack(Layers):
                 self._run.sum_outer(*outer, out)
 
         return self._backward(graphs, gradient_TD, write), self._run.rotate_back(gradient)
-
-    def read(self) -> Floats:
-        """A copy of the parameters."""
-        return self.parameters.copy()
 
     def write(self, parameters: Floats) -> None:
         self.parameters[:] = parameters

@@ -1,7 +1,6 @@
 """The worker's head. It answers its machine's split servers, whose calls are its public methods but for `serve`."""
 
 import asyncio
-import logging
 import secrets
 import socket
 import time
@@ -32,7 +31,6 @@ from fleettune.split.worker.trays import Parcel
 from fleettune.store.presence import LATE_AFTER_S
 from fleettune.wire.steps import LONGEST_UNSTORED_S, Collect, Order, Outcome, Step
 
-log = logging.getLogger(__name__)
 
 TIDY_S = 0.5
 KEEP_S = 10.0
