@@ -38,6 +38,8 @@ class Settings:
     """What the whole fleet may take to fetch a release. Devices' turns are spread out to stay under it."""
     measure_s: float = 900.0
     """The longest wait for devices to measure a night's last version."""
+    # Holds a night for harm that loss and accuracy miss, such as invalid JSON. No gain was measured. Off, since only
+    # you know what else an answer must be. Set it if your application has such a test (journal/evaluation-sets.md).
     metrics: tuple[str, ...] = ()
     """Your own, for evaluation sets: each "MODULE:FUNCTION", or "TASK=MODULE:FUNCTION" for one task. Given the model's
     answer and the right one, it returns a number. A night on which that clearly falls is held."""

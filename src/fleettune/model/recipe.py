@@ -19,6 +19,7 @@ MIXED_DEVICES = 16
 @dataclass(frozen=True)
 class Recipe:
     version_rank: int = 32
+    """The LoRA rank of each published adapter. Only `fleettune rebase` changes it."""
     cut: int = 1
     """How many of the model's first layers the devices run."""
     batch: int = 16

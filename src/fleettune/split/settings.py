@@ -19,10 +19,11 @@ class Settings:
     # Its gain was not measured: only the small model has run on a GPU, and learnt as on a core. With a stand-in for
     # one, its host fed 50,000 to 100,000 tokens a second at 1B. Off for that reason, and since a server that finds no
     # GPU does not start. Turn it on for a model that is too slow on cores, once `make gpu` passes on that machine
-    # (journal/gpu.md).
+    # (journal/gpu.md, journal/gpu-on-the-worker.md).
     gpu: bool = False
     """Whether `split` counts GPUs. The default budget is then each one's free memory, and the host's for slots."""
     # Its gain was not measured. Each worker holds the model and every cluster's weights, and sums cross between workers
-    # as between machines, so one is the default. Raise it on a machine with several memory nodes.
+    # as between machines, so one is the default. Raise it on a machine with several memory nodes
+    # (journal/one-worker.md).
     workers: int = 1
     """How many workers each machine's cores are parted among."""

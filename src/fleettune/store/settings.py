@@ -17,6 +17,7 @@ class Settings:
     s3_endpoint: str | None = None
     """The bucket's server, such as "https://s3.example.com". Unset, it is Amazon's for the region."""
     s3_region: str = "us-east-1"
+    """The bucket's region."""
 
     def __post_init__(self) -> None:
         if not is_place(self.blobs):

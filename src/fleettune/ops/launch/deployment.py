@@ -150,7 +150,9 @@ class Machines(_Section):
     store: int = Field(default=0, ge=0, le=10)
     """Store nodes on each machine. Every three in the file form a group, and the first group holds the ledger."""
     coordinator: int = Field(default=0, ge=0, le=10)
+    """Coordinators on each machine. They open rounds, and give devices their turns."""
     aggregator: int = Field(default=0, ge=0, le=20)
+    """Aggregators on each machine. They acknowledge updates, and publish versions."""
     split: int = Field(default=0, ge=0, le=MOST_SPLIT_SERVERS)
     """The cores, or GPUs, that compute on each machine. Up to four cores share a split server, and a GPU has four."""
     # Spreads an emulation's devices over machines, for a fleet that one cannot hold. It gains a real deployment

@@ -37,7 +37,7 @@ def backup(folder: Path, deployment_file: Path, as_json: bool) -> None:
 def restore(folder: Path, deployment_file: Path, as_json: bool) -> None:
     """Put the backup in FOLDER into an empty store.
 
-    Stop every server, remove the store nodes' folders, and run `fleettune up --only store` first.
+    Stop every server, move the store nodes' folders away, and run `fleettune up --only store` first.
     """
     from fleettune.ops.operator import recovery, session
 
@@ -92,7 +92,7 @@ def scrub(deployment_file: Path, backups: tuple[Path, ...], gives_up: bool) -> N
         click.echo("\n".join(findings))
         raise UserError(
             "Start any node that is down, and scrub again. If a blob has no sound copy, put it back with "
-            "--from BACKUP, or go on without it with --give-up. See docs/store.md."
+            "--from BACKUP, or go on without it with --give-up. See docs/blobs.md."
         )
     click.echo("Every copy is sound.")
 
