@@ -31,7 +31,6 @@ from fleettune.split.worker.trays import Parcel
 from fleettune.store.presence import LATE_AFTER_S
 from fleettune.wire.steps import LONGEST_UNSTORED_S, Collect, Order, Outcome, Step
 
-
 TIDY_S = 0.5
 KEEP_S = 10.0
 """How long fixed versions and the engines' sums are kept without use."""
