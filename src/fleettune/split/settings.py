@@ -8,9 +8,8 @@ SERVERS_A_GPU = 4
 
 @dataclass(frozen=True)
 class Settings:
-    # A limit caps what a barge of callers adds to the memory, which was up to 200 MB with the small model. Its gain was
-    # not measured. Off, since a server finds its own limit. Set it where memory is short (journal/admission.md,
-    # journal/bugs/112).
+    # A limit caps the memory that legs take. Its gain was not measured. Off, since a server finds its own limit. Set it
+    # where memory is short (journal/admission.md).
     slots: int | None = None
     """A limit on its legs at once. None is needed: a server asks for legs until it is busy, or out of memory."""
     budget_mb: int | None = None
