@@ -95,7 +95,7 @@ Each was read beside the one that it replaced, and not run.
 
 ## Runs
 
-Three to five ran at once on five cores of an overloaded host, while the designs of 0.2.0 were landing. "Held" means every row that had a case; P2 is broken against the brief in all.
+Three to five ran at once on five cores of an overloaded host, while the designs of 0.2.0 were landing. "Held" means every row that had a case; P2 is broken against the specification in all.
 The checks grew meanwhile, so an early run was judged on fewer rows. Each run ends with a quiet night and the audit.
 
 | Commit | Seed | Devices | Nights | Faults | Acknowledged | Result |

@@ -2,9 +2,9 @@
 
 The list as it stood then, with each row's source and results. [Today's list](../docs/promises.md) has the same ids.
 
-Listed on commit 850ef65 from the customer's brief, `README.md` and every file in `docs/`, and not from the code or the tests.
+Listed on commit 850ef65 from the customer's specification, `README.md` and every file in `docs/`, and not from the code or the tests.
 The ids are stable: add rows, and never renumber or weaken one. A source such as "protocol, HandIn" is `docs/protocol.md` at that
-heading or word, as it then was. Where the brief promises more than the documents do, the brief is the yardstick.
+heading or word, as it then was. Where the specification promises more than the documents do, the specification is the yardstick.
 
 [The runs](promise-runs.md) says how the rows were checked, and lists every run. "Held" means in those runs, and a bare number
 is how many cases were judged. Bugs are numbered as in [the journal](bugs/README.md).
@@ -14,26 +14,26 @@ is how many cases were judged. Bugs are numbered as in [the journal](bugs/README
 
 | Id | Promise | Source | How a client-side record checks it | Result on 850ef65 | Result on 5258dfb | Result on caf93bb | Result on c988abf |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| U1 | An update is called saved or carried only once it, its passes' versions and their records are durable, so it is still there after any failure that follows. | brief, promise 1; protocol, HandIn | Every answer "saved" or "carried" that a device got has an accepted record in the ledger that is read back after the last fault. | held: 3,021 updates. No power cut lost unsynced writes | held: 1,740. No power cut lost unsynced writes | held: 844 | held: 742. No power cut lost unsynced writes |
-| U2 | Every acknowledged update is in exactly one version of its cluster: never in none, never in two. | brief, promise 1; README, promise 1; architecture, The promises | Count, for each acknowledged id, the versions that name it, after a last round with no faults. | held: 3,021 | held: 1,740 | held: 844 | held: 742 |
+| U1 | An update is called saved or carried only once it, its passes' versions and their records are durable, so it is still there after any failure that follows. | specification, promise 1; protocol, HandIn | Every answer "saved" or "carried" that a device got has an accepted record in the ledger that is read back after the last fault. | held: 3,021 updates. No power cut lost unsynced writes | held: 1,740. No power cut lost unsynced writes | held: 844 | held: 742. No power cut lost unsynced writes |
+| U2 | Every acknowledged update is in exactly one version of its cluster: never in none, never in two. | specification, promise 1; README, promise 1; architecture, The promises | Count, for each acknowledged id, the versions that name it, after a last round with no faults. | held: 3,021 | held: 1,740 | held: 844 | held: 742 |
 | U3 | An acknowledged update really counts in that version: only a rollback, a revocation or a restore gives it a weight of zero, and the ledger then says why. | architecture, promise 1; protocol, Lineages | The weight of each acknowledged update, and of the passes that it counts, is not zero or next to zero beside its peers'; each zero has a recorded cause. | **broken**: 8 of 3,021, with 1,956 examples, weighed under 2e-16 (bug 1) | held: 870 | held: 422 | held: 371 |
 | U4 | No example is counted twice: a device's acknowledged updates cover consecutive ranges of its examples, with no overlap and no gap. | architecture, promise 1 and The ledger decides | Chain each device's tickets' positions and acknowledged counts; hash the examples of each pass, and find none in two acknowledged legs. | held: 3,021 updates, 482,599 examples | held: 871 | held: 422 | held: 371 |
 | U5 | An update is accepted only when all the passes that it counts are in versions, each once, and they leave a trace in the weights. | architecture, The ledger decides; audit, promise 1 | The steps of each acknowledged receipt are covered, once and in order, by the replica's updates that versions name; no such update has a null change. | **broken**: all passes were in versions once, but 26 of 5,439 replica updates left no trace; 23 by bug 1, 3 by bug 2 | held: 2,357 | held: 945 | held: 1,184 |
 | U6 | The first answer to a leg is final: for seven rounds a retry gets the same one, from any aggregator, whatever bytes it carries. | protocol, HandIn; architecture, promise 4 | Send each hand-in again, to other aggregators, in later rounds and with other bytes; compare the answers. | held: 585 retries, within a run's 8 rounds | held: 188 | held: 67 | held: 55 |
 | U7 | A refused update is in no version, the device's position has not moved, and its examples are trained again. | protocol, HandIn; reference, Refusals | No version names a refused id; the device's next ticket starts at the same position. | held: 49 refusals | held: 34 | held: 4 | held: 16 |
-| U8 | An update that arrives after its round has closed is carried into a later round or refused with a reason, never dropped in silence. | brief, promise 4; README, promise 4 | Each hand-in that was sent ends with an answer; "carried" ones are merged in a later round, "saved" ones were recorded before the close; each refusal has a listed reason. | held: 3,070 answers, 51 carried | held: 904 | held: 426 | held: 387 |
+| U8 | An update that arrives after its round has closed is carried into a later round or refused with a reason, never dropped in silence. | specification, promise 4; README, promise 4 | Each hand-in that was sent ends with an answer; "carried" ones are merged in a later round, "saved" ones were recorded before the close; each refusal has a listed reason. | held: 3,070 answers, 51 carried | held: 904 | held: 426 | held: 387 |
 | U9 | A device keeps an update on disk, and sends it, until it has an answer, also across its own restart. | protocol, HandIn; scanner, Stopping | Kill devices while they send; each update that was ever sent is answered before that device's next ticket. | held: 3,129 hand-ins | held: 948 | held: 435 | held: 398 |
 | U10 | Only the steps, examples and tokens that a split server counted, and nothing that the device claims, move its position. | protocol, Close; threat-model, What is protected | The ledger's count for each update equals the examples in the passes that the device really made in that leg, up to the receipt's step. | held: 3,021 | held: 870 | held: 422 | held: 371 |
 | U11 | A device has one leg at a time, which starts at its position, and a new ticket voids its earlier leg. | architecture, The ledger decides; protocol, CheckIn | No update is first accepted after the same device's later ticket. | held: 3,021 | held: 870 | held: 422 | held: 371 |
-| U12 | Updates of different ranks are merged without corruption: a version is finite, has the fixed rank, and is its parent plus the step that the named updates give. | brief, paragraphs 1 and 2; learning, The devices' layers | Load each fetched adapter: finite, of `recipe.version_rank`, and with a lower held-out loss than the base model. | held: 119 releases are finite, of rank 32 and better than the base. The sums were not redone | held for 38 releases, but **broken** on 21971c7 by a bug that has since been mended (finding 7). The sums were not redone | held for 72 releases. The sums were not redone | **broken**: 1 of 64 adapters, a stand-in, was worse than the base model (finding 33). The sums were not redone |
+| U12 | Updates of different ranks are merged without corruption: a version is finite, has the fixed rank, and is its parent plus the step that the named updates give. | specification, paragraphs 1 and 2; learning, The devices' layers | Load each fetched adapter: finite, of `recipe.version_rank`, and with a lower held-out loss than the base model. | held: 119 releases are finite, of rank 32 and better than the base. The sums were not redone | held for 38 releases, but **broken** on 21971c7 by a bug that has since been mended (finding 7). The sums were not redone | held for 72 releases. The sums were not redone | **broken**: 1 of 64 adapters, a stand-in, was worse than the base model (finding 33). The sums were not redone |
 | U13 | Acknowledged work that is carried past a close keeps its weight in the next night, even if the night's version is held. | releases, Measuring | Hold an update back over a close; look at its weight in the version that names it. | held: 51 carried; not checked with a hold | held: 7. Not checked with a hold | held: 6. Not checked with a hold | held: 6 |
 
 ## Versions
 
 | Id | Promise | Source | How a client-side record checks it | Result on 850ef65 | Result on 5258dfb | Result on caf93bb | Result on c988abf |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| V1 | A cluster's version numbers only rise, and no number of a leg or a version is ever used twice. | brief, promise 2; protocol, Numbers | Numbers rise in the ledger; no two devices hold a ticket for one leg; one version number always means the same bytes. | held: 9,432. One record can give several clusters' versions the same number, which harmed nothing | held: 2,732 | held: 1,203 | held: 1,478 |
-| V2 | No device is handed a version older than one that it has trained on, across restarts, changes of cluster and the loss of its disk. | brief, promise 2; architecture, promise 2 | The versions on each device's tickets, recorded outside its disk, never fall. | held: 3,405 tickets | held: 1,037 | held: 446 | held: 391 |
+| V1 | A cluster's version numbers only rise, and no number of a leg or a version is ever used twice. | specification, promise 2; protocol, Numbers | Numbers rise in the ledger; no two devices hold a ticket for one leg; one version number always means the same bytes. | held: 9,432. One record can give several clusters' versions the same number, which harmed nothing | held: 2,732 | held: 1,203 | held: 1,478 |
+| V2 | No device is handed a version older than one that it has trained on, across restarts, changes of cluster and the loss of its disk. | specification, promise 2; architecture, promise 2 | The versions on each device's tickets, recorded outside its disk, never fall. | held: 3,405 tickets | held: 1,037 | held: 446 | held: 391 |
 | V3 | A device is never given an adapter to use that is older than a version that it has trained on. | releases, On a device | Compare each fetched version with the highest that the device had trained on when it asked. | held: 1,370 offers | held: 439 | held: 473 | held: 434 |
 | V4 | What a device fetches, and what `export` and `ask` use, is a released version, never a held or unmeasured one. | releases, Measuring; audit, promise 2 | Each fetched or exported version has a release in the ledger. | held: 1,370 offers; `ask` not checked | held: 439. `ask` not checked | held: 473, and 52 answers of `ask` | held: 434, and the answers of `ask` |
 | V5 | A download is checked against the ledger's hash before the link changes, so `adapter` is always a whole release, and the same on every device. | releases, On a device | Hash the fetched files on all devices, also after kills in mid-download; equal versions have equal hashes, and equal the export. | held: 1,632 copies and exports | held: 543 | held: 414 | held: 338 |
@@ -45,8 +45,8 @@ is how many cases were judged. Bugs are numbered as in [the journal](bugs/README
 
 | Id | Promise | Source | How a client-side record checks it | Result on 850ef65 | Result on 5258dfb | Result on caf93bb | Result on c988abf |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| G1 | A returned gradient applies only to the version, replica and step that made its prediction. | brief, promise 3; protocol, Stamps | The stamp of each accepted Backward and of its reply equal that of the prediction that the device used; leg and version are the ticket's. | held: 125,113 stamps and stored passes | held: 33,899 | held: 11,485 | held: 15,305 |
-| G2 | Stale or mismatched tensors are refused with a reason and change nothing. | brief, promise 3; protocol, Stamps | Send earlier steps' tensors, other legs' and other versions' stamps in mid-leg; each is refused, and the leg's counts are as without them. | held: 939 of 939 refused | held: 294 | held: 87 | held: 63 |
+| G1 | A returned gradient applies only to the version, replica and step that made its prediction. | specification, promise 3; protocol, Stamps | The stamp of each accepted Backward and of its reply equal that of the prediction that the device used; leg and version are the ticket's. | held: 125,113 stamps and stored passes | held: 33,899 | held: 11,485 | held: 15,305 |
+| G2 | Stale or mismatched tensors are refused with a reason and change nothing. | specification, promise 3; protocol, Stamps | Send earlier steps' tensors, other legs' and other versions' stamps in mid-leg; each is refused, and the leg's counts are as without them. | held: 939 of 939 refused | held: 294 | held: 87 | held: 63 |
 | G3 | A request that is identical to the last gets the same reply, and is not counted again. | protocol, Stamps and Outcomes | Repeat Forward, Backward and Close; compare the replies and the receipt's counts. | held: 958 | held: 289 | held: 73 | held: 67 |
 | G4 | A leg's steps go 0, 1, 2 and so on; a pass that the replica lost is taken again, and is never counted without being taken. | architecture, A step; audit, promise 3 | Follow the stamps of each leg; a receipt never counts more steps than the device has finished. | held: 68,190 | held: 18,839 | held: 6,403 | held: 8,335 |
 | G5 | A tensor that is not finite, or an impossible gradient, ends the leg and never reaches a version. | protocol, Forward and Backward; threat-model | Send such tensors; they are refused, and later adapters are finite. | held: 26 gradients that were not finite; not checked for impossible ones | held: 22. Not checked for impossible ones | held: 4. Not checked for impossible ones | held: 12, impossible ones too |
@@ -56,8 +56,8 @@ is how many cases were judged. Bugs are numbered as in [the journal](bugs/README
 
 | Id | Promise | Source | How a client-side record checks it | Result on 850ef65 | Result on 5258dfb | Result on caf93bb | Result on c988abf |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| P1 | Raw examples never leave a device: no request holds their text, token ids or labels. | brief, promise 5; README, promise 5 | Plant strings in the examples, and search every request before encryption, as text and as token ids. | held: 236,416 requests | held: 71,945 | held: 34,548 | held: 37,181 |
-| P2 | Only activations, fingerprints and adapter factors leave a device (the documents add gradients, counters, losses and a bookmark). | brief, promise 5; architecture, promise 5 | List the fields that requests really carry. | **broken** against the brief, as the documents admit: the output's gradient, losses and a bookmark leave too | **broken** against the brief: the output's gradient, losses, counters and a bookmark still leave | **broken** against the brief, as before | **broken** against the brief, as before |
+| P1 | Raw examples never leave a device: no request holds their text, token ids or labels. | specification, promise 5; README, promise 5 | Plant strings in the examples, and search every request before encryption, as text and as token ids. | held: 236,416 requests | held: 71,945 | held: 34,548 | held: 37,181 |
+| P2 | Only activations, fingerprints and adapter factors leave a device (the documents add gradients, counters, losses and a bookmark). | specification, promise 5; architecture, promise 5 | List the fields that requests really carry. | **broken** against the specification, as the documents admit: the output's gradient, losses and a bookmark leave too | **broken** against the specification: the output's gradient, losses, counters and a bookmark still leave | **broken** against the specification, as before | **broken** against the specification, as before |
 | P3 | No server stores or logs an example, an activation or a fingerprint; a device's history holds no example or tensor. | threat-model; clusters, The guarantee; reference, Health, metrics and logs | Search the servers' folders, the backup and the devices' histories for the planted strings and for fingerprints' bytes. | held for examples: 2,077 files. Not checked for activations or fingerprints | held: 1,503 files, for examples only | held: 2,574 files, for examples only | held: 2,118 files, for examples only |
 | P4 | An example enters one fingerprint only: a device sends the same bytes again until its examples are trained, also after a restart. | clusters, The guarantee | The fingerprints that a device sends change only when it has new examples or has lost its disk. | held: 5,843 pairs of check-ins | held: 2,551 | held: no example was in two fingerprints (finding 30). Clones, which [break it](bugs/212-a-clone-fingerprints-its-originals-examples.md), not checked | held: no example was in two fingerprints (finding 35). Two clones did not show [the open bug](bugs/212-a-clone-fingerprints-its-originals-examples.md) |
 | P5 | With `privacy.replace`, a matched secret never reaches a split server, a fingerprint, a held-back example or an adapter, and no file is changed. | privacy, Replace them on the device | Decode the tokens that the device trains on, and search them. | not checked | held: 1,363 texts and files. Adapters were not questioned | held: 4,146 texts and files. Adapters were not questioned | held: 1,727 texts. Adapters were not questioned |
@@ -82,8 +82,8 @@ is how many cases were judged. Bugs are numbered as in [the journal](bugs/README
 | F1 | Killing, pausing, cutting off or restarting any node may cost time, and never breaks one of the five promises. | architecture, The promises; README | All rows above, under random and overlapping faults. | held for the five promises as counts, through 498 faults of servers and 974 of devices; but see U3 and U5 | held for the five promises as counts, through 419 faults of servers and devices | held for the five promises as counts, through 386 faults | held for the five promises as counts, through 450 faults, and three pauses across a `rebase` |
 | F2 | The failure of one server pauses its work for less than 60 s, if another of its role and two store nodes are running. | architecture, The promises | The longest time in which a device with a leg or an update made no progress, under one fault at a time. | **broken**: 77 and 80 s, in a cut of 75 s (bug 46). Otherwise at most 18 s in 12 kinds of cut link, and 10 s under other single faults | held: 210 | held: 461 | held: 172 |
 | F3 | No failure of one server stalls a working device for 30 s. | README, Measured (the aim, and the full night's result) | As F2, with the lower limit; includes long acknowledgements at a night's end. | **broken**: the same. With no fault near, an acknowledgement took 7.2 s at most, at this size | **broken**: 4 of 210 waits, of 32 to 37 s, under one cut link (finding 9) | held: 461 | held: 172 |
-| F4 | Devices with no fault of their own are merged in full if the window allows. | architecture, The promises; brief ("must finish the round") | At each close, every such device's usable examples are acknowledged. | **broken** after a restore: 9 of 30 devices were stuck until the round was closed by hand (bug 20). Otherwise held: 562 | held: 272 | held: 146 | **flagged**: 7 of 97 times a device's examples waited for a later night. It was told why (findings 34 and 35) |
-| F5 | Slow or silent devices do not stall the others. | brief, paragraph 1 and Failures; architecture, A step | Pause devices in mid-step, and measure the others' steps. | held: 25 waits, none of 30 s | held: 9 | held: 2 | held: 1 |
+| F4 | Devices with no fault of their own are merged in full if the window allows. | architecture, The promises; specification ("must finish the round") | At each close, every such device's usable examples are acknowledged. | **broken** after a restore: 9 of 30 devices were stuck until the round was closed by hand (bug 20). Otherwise held: 562 | held: 272 | held: 146 | **flagged**: 7 of 97 times a device's examples waited for a later night. It was told why (findings 34 and 35) |
+| F5 | Slow or silent devices do not stall the others. | specification, paragraph 1 and Failures; architecture, A step | Pause devices in mid-step, and measure the others' steps. | held: 25 waits, none of 30 s | held: 9 | held: 2 | held: 1 |
 | F6 | A cluster whose owner is lost is taken over after 4 s of silence, and an owner that is at work publishes a version every few seconds. | architecture, A version and What survives what | The gaps between versions of a cluster while its devices make passes or its updates wait. | held: 767 updates were merged within 15 s. A backlog of hundreds cannot be made with 30 devices | held: 263 | held: 238. One gap of 17 s under a cut link (seed 81008) | held: 179 |
 | F7 | With one store node down the night goes on; with two down everything waits, nothing is lost, and it goes on when they return. | runbook, A store node is down; store | U1 and U2 across such faults; progress resumes unaided. | held: 2 times with two nodes down, and many with one | held: once with two nodes down, and often with one | held: once with two nodes down, and often with one | held: once with two nodes down, and often with one |
 | F8 | The store keeps all that it acknowledged with one bad disk at a time (old, empty, full or damaged), and the node rejoins by itself. | store, What it promises; runbook | U1 and U2 across such faults; `scrub` ends clean. | held: 35 old or empty disks and 24 full ones; 45 of 45 mornings' scrubs came clean. Damaged disks not checked | held: 18 scrubs. Damaged disks not checked | held: 30 scrubs, and 5 damages | held: 22 scrubs, and 3 damages |
@@ -92,7 +92,7 @@ is how many cases were judged. Bugs are numbered as in [the journal](bugs/README
 | F11 | `fleettune up` restarts a server that ends, and no server or device crashes or hangs because of another's failure. | runbook, A server is down | Count exits and tracebacks that no fault caused; every process answers at the end. | held: no traceback or unexplained end. 10 devices that were still joining gave up with one line | held here, but **broken** on 21971c7 by a harmless traceback, since mended (finding 8) | held: 298 | held: 220 |
 | F12 | `fleettune restart` and `reload` lose no leg. | runbook, Routine changes | No leg that is under way during the command ends refused or abandoned. | held: 161 legs through 8 restarts; `reload` not checked | held: 59. `reload` not checked | held: 21 | held: 22, with `reload` |
 | F13 | A round closes when every enrolled device is done or refused, when its window ends, or when told to, and never on silence. | architecture, Admission | Compare each close with the devices' records and the operator's commands. | held: 969 | held: 380 | held: 241 | held: 175. The 10 that were flagged had been refused (finding 35) |
-| F14 | A flood of devices waits on the devices: no server's memory outgrows its budget. | brief, Failures; architecture, Admission | Start all devices at once, and sample the servers' memory. | not checked | held: 500 more devices at once, which opened 447 legs and made no passes | not checked | held: 400 devices at once, through two kills |
+| F14 | A flood of devices waits on the devices: no server's memory outgrows its budget. | specification, Failures; architecture, Admission | Start all devices at once, and sample the servers' memory. | not checked | held: 500 more devices at once, which opened 447 legs and made no passes | not checked | held: 400 devices at once, through two kills |
 | F15 | A device that reaches no server, or is told a server is crowded, gives it up after 8 s of silence and goes on at another. | protocol, Outcomes | The length of each call to a paused or cut-off server. | held: 17,087 calls that got no answer; for Close, see F2 | held: 7,284 | held: 2,716 | held: 3,577 |
 
 ## Releases and the operator
@@ -108,7 +108,7 @@ is how many cases were judged. Bugs are numbered as in [the journal](bugs/README
 | R7 | `fleettune status` tells the truth about the round, the servers, each device and each update. | runbook, first lines; audit | Compare its counts and states with the devices' records and the faults. | held: 738 counts and lists of servers, with no fault near. See F10 | held: 262 | held: 406 | held: 342 |
 | R8 | `fleettune audit` exits with 1 if a promise was broken, and not otherwise; what it cannot know is "not checked". | audit, The audit | Compare its verdict with the independent one. | **broken**: in 1 of 6 runs it gave no verdict and exited with 1 (bug 70). It saw none of bugs 1, 2 and 8. After the restore it called lost and retrained examples counted twice | held in 5 runs, but **broken** on 47a7725 by a bug that has since been mended (finding 6). Not judged after a restore | held in 5 runs. Not judged after a restore | held in 4 runs. Not judged after a restore |
 | R9 | `fleettune archive` holds every record once, or says what was trimmed. | ledger, The archive | Every ticket and answer that a device got has its line. | held: 3,558 tickets | held: 1,094 | held: 501 | held: 453 |
-| R10 | Devices are grouped by task: each task's devices end in one cluster, and unrelated tasks are not united. | brief, paragraph 1; clusters | Compare tickets' clusters with the true tasks. | **broken** in 2 of 7 runs, as the documents allow: a first night founded a second cluster for one task, which took 1,098 and 156 examples and was then left | **broken** in 1 of 5 runs, by the same retirement (finding 4) | **broken** in 1 of 7 runs, by the same retirement (finding 4) | **broken** in 1 of 5 runs: a retirement joined two tasks in a fleet of eight ([bug 131](bugs/131-a-retired-task-trains-in-another.md), open in part) |
+| R10 | Devices are grouped by task: each task's devices end in one cluster, and unrelated tasks are not united. | specification, paragraph 1; clusters | Compare tickets' clusters with the true tasks. | **broken** in 2 of 7 runs, as the documents allow: a first night founded a second cluster for one task, which took 1,098 and 156 examples and was then left | **broken** in 1 of 5 runs, by the same retirement (finding 4) | **broken** in 1 of 7 runs, by the same retirement (finding 4) | **broken** in 1 of 5 runs: a retirement joined two tasks in a fleet of eight ([bug 131](bugs/131-a-retired-task-trains-in-another.md), open in part) |
 | R11 | Acknowledged updates of a retired cluster are still merged, and its versions can still be exported. | clusters, Saying what the tasks are | Retire a cluster in mid-round; U2. | held: 65 updates; one retirement | held: 68 | held: 17 | held: 41 |
 | R12 | A mistake at the command line, or a failure under a command, ends with one line and code 1. | reference, Commands | No command that is run during the faults ends in a traceback, or hangs. | held: 1,695 commands | held: 622 | held: 897 | held: 756 |
 
@@ -120,7 +120,7 @@ is how many cases were judged. Bugs are numbered as in [the journal](bugs/README
 | S2 | A token works only until it expires, is used up or is withdrawn, and a revoked name never returns, even after a restore. | threat-model, Who holds which secret; runbook | Join with such tokens. | held: 7 used tokens and revoked names; not across a restore | held: 6. Not across a restore | held: 8. No revoked name across a restore | held: 6. No revoked name across a restore |
 | S3 | No message that a device can send crashes a server or makes it read more than its limit. | protocol, Outcomes; threat-model | Send malformed and huge messages; F11. | not checked | held: about 1,800 spoilt messages. Of 42 of 64 MB, no server took over 140 KB | held: about 1,500 spoilt messages and calls | held: about 1,400 spoilt messages and calls in one run, and more in another |
 
-## Where the documents promise less than the brief, or admit a breach, on 850ef65
+## Where the documents promise less than the specification, or admit a breach, on 850ef65
 
 [The journal](known-faults.md) says what became of each, and [the known issues](../docs/known-issues.md) what is still open.
 

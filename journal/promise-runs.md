@@ -238,7 +238,7 @@ A run with faults ends with a quiet night and `fleettune audit`. "Examples" is a
 36. **The runs of 2754c04** had 365 faults and 244 acknowledged updates, of which none was lost or doubled, but for what a restore loses by design. Two directed nights showed faults in bug 287's first fix, which was then changed.
     Seed 110001's night of shuffled labels was released, since it beat a first night that had barely trained. Once, while a machine was frozen, two coordinators refused a token half a second old as expired. They were probably lagging, which was not confirmed.
 
-P2 is broken against the brief in every run, and the table does not repeat it. The six runs of 5258dfb ran at once, on a host that other work overloaded.
+P2 is broken against the specification in every run, and the table does not repeat it. The six runs of 5258dfb ran at once, on a host that other work overloaded.
 The three of 400fbcb also ran at once. They began just before that commit was made, on a draft that differs from it in one docstring.
 The nights that broke D5, R8, R10 and U12 were run on neither 400fbcb nor cb1fc03. The runs of 5d6c7ce went four or five at a time on six cores, and checked neither F14 nor
 D6's limit on memory. 750338a had two short runs.

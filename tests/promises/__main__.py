@@ -114,7 +114,9 @@ def _judge_rig(folder: Path) -> None:
     waits = sorted(stalls.stalls(run), key=lambda each: each.seconds)
     print("Longest waits, by faults near:", {min(each.faults, 2): round(each.seconds, 1) for each in waits})
     print("Longest waits under one fault:", {each.cause: round(each.seconds, 1) for each in waits if each.cause})
-    print("P2: beyond the brief's three, these left devices:", ", ".join(examples.fields_beyond_the_brief(run)))
+    print(
+        "P2: beyond the three first promised, these left devices:", ", ".join(examples.fields_beyond_the_promise(run))
+    )
     _conclude(judge(run), folder)
 
 

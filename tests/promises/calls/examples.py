@@ -11,7 +11,7 @@ from tests.promises.record import Line
 STRAYS = 16
 """A run of one task is told from the next only roughly, so a leg may have this many of another's examples."""
 FIELDS = {"stamp", "ticket", "receipt", "round", "version", "hidden", "columns", "fingerprint", "factors"}
-"""What the brief lets leave a device, and the envelopes."""
+"""What promise 5, as first worded, lets leave a device, and the envelopes."""
 
 
 def acknowledged_once(run: Run) -> Cases:
@@ -137,7 +137,7 @@ def in_one_fingerprint(run: Run) -> Cases:
             yield unless(is_kept, f"{device} sent a second fingerprint of some examples at {call['t']:.0f}")
 
 
-def fields_beyond_the_brief(run: Run) -> list[str]:
+def fields_beyond_the_promise(run: Run) -> list[str]:
     """P2, which the documents admit to be broken."""
     calls = run.every("Backward", "HandIn", "Measure")
     return sorted({f"{call['call']}.{field}" for call in calls for field in call["sent"].keys() - FIELDS})
