@@ -123,11 +123,12 @@ def late_are_carried_or_refused(run: Run) -> Cases:
 
 
 def sent_until_answered(run: Run) -> Cases:
-    """U9."""
+    """U9. The answer must come before that machine's next ticket. A twin's own tickets say nothing of it."""
     for device, lines in run.records.items():
-        tickets = [ticket["t"] for ticket in run.tickets.values() if ticket["device"] == device]
+        tickets = [c for c in run.calls[device] if c["call"] == "CheckIn" and "ticket" in c.get("got", {})]
         for leg, (first, *_) in grouped((e for e in lines if "sending" in e), lambda e: e["sending"]).items():
-            later = min((t for t in tickets if t > first["t"]), default=inf)
+            own = (call["t"] for call in tickets if call.get("is_twin") == first.get("is_twin"))
+            later = min((t for t in own if t > first["t"]), default=inf)
             is_answered = any(call["t"] < later for call in run.answers.get(leg, []))
             yield unless(
                 is_answered or run.disks_lost(device, first["t"], later), f"u{leg} was sent, and never answered"
