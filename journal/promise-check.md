@@ -348,3 +348,31 @@ The design lets eight rows be reworded, and no other be weakened. Each row was c
 | D5's test of two files | After a cut fell six examples early, its bounds went from 82–98 to 87–103, round a true 95. They are as wide as before, and now rightly centred. But that run had found a breach, which was then listed as a limit. It is a fault: the task changed with the file, which a device can see |
 | F4 | It rightly has no exception for a task of under 100 examples: only company and the allowance may be added. A refusal as `fits_no_cluster` loses nothing, but breaks the row, and the rig goes on flagging it |
 | F8 | Weakened for a folder or a bucket, though it is not among the eight. The design asks for those stores, and the changelog has the step. It matters that `init` chooses a folder for one machine |
+
+## The kinds that had run least
+
+Four runs shared four cores of an overloaded host, with nine devices each, while the last fixes were landing.
+
+| Commit | Seed | Nights | Faults | Acknowledged | Result |
+| --- | --- | --- | --- | --- | --- |
+| 3a73fcee | 1100 | trial, thieves, restore | 96 | 76 | **D2, D3**: 65 examples were lost, by [580](bugs/580-a-restore-made-a-device-erase-its-examples.md). **F4**: a task of 43 examples. Flag 1 |
+| 3a73fcee | 1101 | a folder: census, examined, retrain, blobs | 97 | 78 | **F11**: [581](bugs/581-up-ends-if-the-blobs-disk-is-missing.md) |
+| 3a73fcee | 1102 | reload, wrong, reorder, operator | 121 | 86 | Held |
+| 3a73fcee | 1103 | calm, upgrade | 4 | 58 | Held |
+| e2571673 | 1104 | a bucket: flood, blobs, retire, rekey | 91 | 65 | Held |
+| by a60873fd | 1105 | secrets: early, epochs, window, blackout | 90 | 118 | **F2, F3**: two devices waited 335 and 353 s with no fault, by [582](bugs/582-a-device-waits-for-company-that-cannot-come.md) |
+| by a60873fd | 1106 | marooned, overlap, rolling, damage | 52 | 119 | Held |
+| by a60873fd | 1107 | machines, late, closed, clones | 88 | 73 | Held, but for flag 2 |
+| d8899c39 | 1108 | six devices on SmolLM2-135M: workers | 38 | 13 | Held |
+| d8899c39 | 1109 | devices, capped, single | 141 | 74 | **F4, F13**: [583](bugs/583-one-lost-call-held-a-round-open.md) |
+| d8899c39 | 1110 | a folder: clock, clones, storm | 91 | 61 | Held, but for flags 2 and 3 |
+| 8c69cefd | 1100 | as above, with 580 mended | 91 | 57 | **F4** as before. The restore withdrew no key, so the fix was not tried |
+| 8c69cefd | 1111 | storm, upgrade | 37 | 48 | Held |
+| 8c69cefd | 1112 | clones | 44 | 24 | **R10, D2, D3**: a task of 154 examples got no cluster in two nights, since its witnesses had 94. Three devices kept 140, and 14 trained with another task. Also [584](bugs/584-stray-twins-repeat-the-census.md) |
+| before 4e9ae384 | 1113 | storm | 22 | 14 | Held |
+
+These flags were the rig's own.
+
+1. U12 took version 0 for a release, and wanted it better than the base model. It must now equal it.
+2. U9 wanted a twin's update answered before the other twin's next ticket. It now goes by that machine's own. All three were answered, and the records now pass.
+3. R3 looked for a release on the first twin's disk, though the other had trained that cluster, and had fetched it. It now reads both disks. Seed 1110 has only one, and cannot be judged again.
