@@ -371,7 +371,7 @@ Four runs shared four cores of an overloaded host, with nine devices each, while
 | 8c69cefd | 1112 | clones | 44 | 24 | **R10, D2, D3**: a task of 154 examples got no cluster in two nights, since its witnesses had 94. Three devices kept 140, and 14 trained with another task. Also [584](bugs/584-stray-twins-repeat-the-census.md) |
 | before 4e9ae384 | 1113 | storm | 22 | 14 | Held |
 
-These flags were the rig's own.
+These flags were the rig's own. A second model read each change, and those for seed 910, and found them as strict.
 
 1. U12 took version 0 for a release, and wanted it better than the base model. It must now equal it.
 2. U9 wanted a twin's update answered before the other twin's next ticket. It now goes by that machine's own. All three were answered, and the records now pass.
