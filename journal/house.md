@@ -32,3 +32,22 @@ defined once, and a field of the check-in that nothing read is gone. No file is 
 
 **Left as it is.** `fleettune plan` repeats the planner's rule for the rank, in three lines. `emulate --seats` and two old names of fault points are still taken,
 so that older workloads run. A ledger's `Plan` still carries the cut, though it is now the same for all.
+
+## Release 0.2.0: both aims were missed
+
+The product was to end under 0.1.0's 32,601 lines, and has about 42,200. The manual was to go from 49,000 words to 15,000, and has about 26,400.
+
+**Dead code is not why the product is long.** Three searches found eleven lines to remove.
+
+| Search | What it found |
+| --- | --- |
+| `vulture`, which goes by names | Nothing: each report was a library's hook, or a field that is serialised or unpacked |
+| Names resolved through imports, and the protocol's fields | A logger and an attribute. `AdapterReply.examined` is unused too, and stays in the protocol |
+| Each attribute resolved to its class by mypy's types | Two methods, which others of the same name had hidden |
+
+`model/inference.py`, the server halves' `load` and `take_sum`, and `Device.pull` serve only the lab, benchmarks and tests. They are about 50 lines, and stay.
+Five files are over 400 lines. None was split: `ops/launch/deployment.py` could give up its layout of ports, and `model/shapes.py` its reading of a conversation's turns.
+
+**The manual had been cut past clarity.** Its 26,100 words held such sentences as "Over four cores share four" and "Followed files cannot tell these, and the queue can".
+Making them plain added about as many words as moving internals and runs to the journal took out. What is left is mostly formats, limits and procedures, and 3,900 words of promises,
+so 15,000 would have meant dropping facts that are still true. The wrong guess was that the rest was repetition.
