@@ -5,6 +5,7 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from fleettune.device import legs
+from fleettune.device.servers import Servers
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import TryAgain
 
@@ -20,3 +21,9 @@ def test_pauses_between_lost_legs_grow_only_while_none_gets_a_gradient(monkeypat
     for _ in failures:
         device.run(1, Mock(), pb.CheckInReply(), Mock(first=0), stop_in=lambda *_: 8, waited_s=0.0)
     assert [call.args[0] for call in servers.back_off.call_args_list] == failures
+
+
+def test_word_of_a_spent_byte_cap_goes_to_the_next_coordinator_if_one_is_cut_off():
+    link = Mock(call=Mock(side_effect=[TryAgain("silence"), pb.CheckInReply()]))
+    Servers(link, ["a:1", "b:1", "c:1"], "van").say_stopped(pb.CheckInRequest(at_byte_cap=True))
+    assert len({call.args[0] for call in link.call.call_args_list}) == link.call.call_count == 2

@@ -52,10 +52,14 @@ class Servers:
         return self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S)
 
     def say_stopped(self, request: pb.CheckInRequest) -> None:
-        """Tells a coordinator why the device has stopped. That is only shown to the operator, so it is tried once."""
+        """Tells a coordinator why the device has stopped. A round waits for word of a byte cap, so that tries each."""
         request.nonce = self.nonce
-        with suppress(Refused, TryAgain):
-            self._link.call(self._coordinator, calls.CHECK_IN, request, TIMEOUT_S)
+        with suppress(Refused):
+            for _ in range(len(self._coordinators) if request.at_byte_cap else 1):
+                with suppress(TryAgain):
+                    self._link.call(self._coordinator, calls.CHECK_IN, request, TIMEOUT_S)
+                    return
+                self._turn += 1
 
     def candidates(self, clusters: Sequence[str]) -> pb.CandidatesReply:
         return self._ask_coordinator(calls.CANDIDATES, pb.CandidatesRequest(clusters=clusters), 0.0)
