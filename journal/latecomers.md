@@ -123,3 +123,29 @@ normal devices finished 3, 7 and 3% later on average, and the last of them 2, 12
 | 5 minutes for company, each night | Devices that were gone for good counted as members | The same fact leaves them out |
 | 10 to 35 s at the end | [Rehearsal took the slots](bugs/322-rehearsal-kept-out-the-work-it-was-for.md) | The rules bound it |
 | 34 s more at the end, on SmolLM2 | Small devices' last legs had one example a pass, among rehearsal of four times the usual size | On the small model, 115 rehearsed examples for 426, at the same loss |
+
+## Measured again, on the worker
+
+The source is "Count only one file's held-back examples in the test of two files", with the small model, on three cores of a busy machine. Each figure is one night.
+
+**Thieves** (`benchmarks/robustness/thieves.py`, seed 5401): one device of 100, or ten that squat. The limit is 0.05 over the honest loss of 0.774. Every night was released.
+
+| | Honest | Padding | Boasting | Abandoning | Squatting | A restart | Lurking, and a restart |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Added loss | | -0.021 | -0.031 | -0.012 | -0.007 | -0.008 | -0.030 |
+| Seconds | 43 | 84 | 106 | 56 | 100 | 57 | 100 |
+
+So a thief costs time, and no loss. The gain is probably the fleet's rehearsal beside it.
+
+**A small device** with two labels of its own, beside three of 400 examples, through the real commands. On three seeds it came first with 300 examples (with and without the common labels), last with 48, and on time with 48.
+In all twelve nights it was acknowledged, and got 64 of 64 of its own labels. Once, first and with only its own labels, it had a cluster to itself.
+
+**Slow and silent devices miss the limit of 10%** (the first two fleets of `benchmarks/speed/slowest.py`, with 60 devices). Of 17 slow ones with examples, 17 were merged.
+
+| Seed | Normal devices' mean finish, without and with them | The last one's |
+| --- | --- | --- |
+| 5411 | 43.3 s, 45.0 s: 4% | 58.8 s, 60.6 s: 3% |
+| 5412 | 46.1 s, 62.8 s: 36% | 60.7 s, 76.0 s: 25% |
+| 5413 | 51.5 s, 53.0 s: 3% | 68.9 s, 69.7 s: 1% |
+
+The cause was not traced. Each pair ran in turn beside other work, and in seed 5412 the second night had half the rate from its first seconds, so the machine may have a part in it. It needs quiet cores.
