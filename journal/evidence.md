@@ -55,7 +55,7 @@ Seeking a stretch by one of its ends cut 5 to 17% of the queues of one task, so 
 Keeping out the doubters of a group that the census found too small left 13, and would need that group in the ledger. Training only at better than even odds left 8, but 37 fleets still had examples waiting after two nights, not 7.
 
 **`workload`'s damage and route share a cluster on SmolLM2**, in 16 of 16 draws of 300 devices, and in 3 of 3 on 0.1.0. Their lengths are the same, and their answers 0.19 apart (0.40 on the small model), where one task's depots reach 0.14.
-[Each fix that parted them cut another task](like-tasks.md).
+[Three fixes cut another task, and a fourth removed the cause](like-tasks.md).
 
 **What the two costs above come to**, in the simulation. Of 1,920 one-task queues of 2,000 examples of fresh text, 84 were cut. Their pieces went home all the same, but for 8 examples, and none waited or founded a cluster.
 The depot with long labels of its own founds a second cluster on night 2 in 85 of 100 draws, and loses no example. Its labels are all new and of another length, which is also how a second task shows in bug 420, so that stays.

@@ -346,4 +346,5 @@ The rest were found while those were mended, or were known limits. What is open 
 | 451 | [Nights without noise that nobody chose](451-nights-without-noise-that-nobody-chose.md) | mended |
 | 474 | [A device at its byte cap forgot the next opening after a failed call](474-a-capped-device-forgot-the-opening.md) | mended for scheduled rounds |
 | 475 | [Examples that recur are taken for another task](475-recurring-examples-are-taken-for-another-task.md) | mended for copies; a limit for near-copies |
+| 530 | [All sentences looked alike on SmolLM2](530-all-sentences-looked-alike.md) | mended, but for upgraded deployments |
 | 580 | [A restore made a device erase the examples that it needed again](580-a-restore-made-a-device-erase-its-examples.md) | mended |
