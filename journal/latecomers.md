@@ -140,7 +140,7 @@ So a thief costs time, and no loss. The gain is probably the fleet's rehearsal b
 **A small device** with two labels of its own, beside three of 400 examples, through the real commands. On three seeds it came first with 300 examples (with and without the common labels), last with 48, and on time with 48.
 In all twelve nights it was acknowledged, and got 64 of 64 of its own labels. Once, first and with only its own labels, it had a cluster to itself.
 
-**Slow and silent devices miss the limit of 10%** (the first two fleets of `benchmarks/speed/slowest.py`, with 60 devices). Of 17 slow ones with examples, 17 were merged.
+**Slow and silent devices miss the limit of 10% on one seed of three** (the first two fleets of `benchmarks/speed/slowest.py`, with 60 devices). Of 17 slow ones with examples, 17 were merged.
 
 | Seed | Normal devices' mean finish, without and with them | The last one's |
 | --- | --- | --- |
