@@ -19,6 +19,7 @@ from typing import Any, NamedTuple
 import click
 import torch
 
+from benchmarks.quality.fp8 import Fp8Matrix
 from benchmarks.speed.llama_shape import SIZES, write_weights
 from benchmarks.speed.step import ANSWER, PROMPT, RANK, flops_an_example, layout_of, stepper
 from fleettune.model.base import BaseModel
@@ -86,7 +87,13 @@ def products(trial: Trial) -> Steps:
     return {"": step}
 
 
-SIDES = {"ours": ours, "peft": peft, "compiled-peft": partial(peft, compiled=True), "products": products}
+SIDES = {
+    "ours": ours,
+    "ours-fp8": partial(ours, matrix=Fp8Matrix),
+    "peft": peft,
+    "compiled-peft": partial(peft, compiled=True),
+    "products": products,
+}
 
 
 def seconds(step: Callable[[], None], steps: int) -> float:

@@ -69,8 +69,9 @@ class StandIn(GpuHalf):
     def refresh(self) -> None:
         self._prepared_LP.copy()
 
-    def write_sum(self) -> None:
+    def write_sum(self) -> Sequence[None]:
         self._sum[:] = self._noise
+        return ()
 
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
         time.sleep(self._gpu_s(layout) / 2)

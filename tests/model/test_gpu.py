@@ -9,9 +9,9 @@ from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
 from fleettune.model.codec import BadTensor, Codec, decode, encode, encode_flat
 from fleettune.model.gpu import half as gpu_half
+from fleettune.model.gpu import pointwise
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
-from fleettune.model.gpu.layer import layer
 from fleettune.model.server_half import ServerHalf, warm_up
 from tests.support.gpu_half import batches_of, model_of_whole_blocks, results
 from tests.support.models import WHOLE_BLOCKS, random_adapter, random_model
@@ -61,10 +61,11 @@ def test_passes_of_every_codec_share_a_call(base, device, monkeypatch):
 
 @devices
 @pytest.mark.parametrize("codec", [Codec.EXACT, Codec.INT8])
-def test_bad_passes_leave_the_others_as_they_were(base, device, codec):
+@pytest.mark.parametrize(("dtype", "bound"), [(torch.float32, 0.01), (torch.bfloat16, 0.05)], ids=str)
+def test_bad_passes_leave_the_others_as_they_were(base, device, codec, dtype, bound):
     torch.compiler.reset()
     version, batches = random_adapter(base.config, 8), batches_of(base, 2, 3, 1, 4, 2, 3)
-    half = GpuHalf(Gpu(base, device, torch.float32), version, 1)
+    half = GpuHalf(Gpu(base, device, dtype), version, 1)
     passes = [pass_of(base, version, batch, 1, codec) for batch in batches]
     _, (calm,) = exchange(base, half, batches[2:3], passes[2:3], [1.0])
     calm_sum, nan_TD = half.take_sum(), np.full((passes[1].layout.positions, half.width), np.nan, np.float32)
@@ -75,23 +76,28 @@ def test_bad_passes_leave_the_others_as_they_were(base, device, codec):
     gradients = half.backward(activations, given, [1.0] * 6)
     assert [isinstance(reply, BadTensor) for reply in replies] == [True] * 2 + [False] * 4
     assert list(map(type, gradients)) == [type(None), type(None), bytes, BadTensor, type(None), bytes]
-    assert error(*(decode(x, (passes[2].layout.positions, half.width), codec) for x in (gradients[2], calm))) < 0.01
-    assert error(half.take_sum(), calm_sum) < 0.01
+    assert error(*(decode(x, (passes[2].layout.positions, half.width), codec) for x in (gradients[2], calm))) < bound
+    assert error(half.take_sum(), calm_sum) < bound
 
 
 @devices
-def test_no_size_compiles_the_layer_again(base, device):
+def test_the_compiled_parts_are_right_and_no_size_compiles_them_again(base, device, monkeypatch):
     torch.compiler.reset()
-    gpu, version = Gpu(base, device), random_adapter(base.config, 8)
+    monkeypatch.setattr(pointwise, "COMPILED_ON", {device})
+    version = random_adapter(base.config, 8)
     counter = CompileCounterWithBackend("inductor" if device == "cuda" else "aot_eager")
-    gpu.layer = torch.compile(layer, backend=counter, fullgraph=True)
-    warm_up(half := GpuHalf(gpu, version, 1))
+    with torch.compiler.set_stance(force_backend=counter):
+        warm_up(half := GpuHalf(Gpu(base, device), version, 1))
+    warm_count = counter.frame_count
     for batches in (
         [Batch.of([(np.arange(2), 1)])],
         batches_of(base, 1),
         batches_of(base, 16, 2, 7),
         batches_of(base, *[1] * 31),
     ):
-        exchange(base, half, batches, [pass_of(base, version, x, 1, Codec.INT8) for x in batches], [1.0] * len(batches))
-        half.predict(base.embed(batches[0].inputs_T), batches[0].layout)
-    assert counter.frame_count == 1
+        passes = [pass_of(base, version, x, 1, Codec.EXACT) for x in batches]
+        with torch.compiler.set_stance(force_backend=counter):
+            ours = list(results(base, half, batches, passes))
+            half.predict(base.embed(batches[0].inputs_T), batches[0].layout)
+        assert max(map(error, ours, results(base, ServerHalf(base, version, 1), batches, passes))) < 0.1
+    assert 0 < counter.frame_count == warm_count

@@ -5,6 +5,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 import torch
+from torch.utils._pytree import tree_leaves
 
 from fleettune.model.batch import Batch
 from fleettune.model.codec import BadTensor, Codec
@@ -31,19 +32,11 @@ def passes_of(half, batches):
 
 @pytest.mark.parametrize("lengths", [[[2]] * 30, [[190], *[[2] * 16] * 8], [[40] * 4] * 4], ids=str)
 def test_a_kept_graph_takes_no_more_than_is_budgeted(half, lengths):
-    batches, held = [Batch.of([(np.arange(length) % 50, 1) for length in each]) for each in lengths], {}
-    gpu = half._gpu
-    fixed = [*half._factors, *(x for layer in gpu.frozen.values() for part in layer for x in part.values())]
-
-    def note(tensor):
-        held[tensor.untyped_storage().data_ptr()] = tensor.untyped_storage().nbytes()
-        return tensor
-
-    with torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor):
-        _kept = half.forward(passes_of(half, batches), keep_graph=True)
-    taken = sum(held.values()) - sum(held.get(x.untyped_storage().data_ptr(), 0) for x in fixed)
-    gradients = 4 * len(batches) * half._weights_LN.numel()
-    assert taken + gradients <= half.graph_bytes([batch.layout for batch in batches]) < 3 * (taken + gradients)
+    batches = [Batch.of([(np.arange(length) % 50, 1) for length in each]) for each in lengths]
+    _, kept = half.forward(passes_of(half, batches), keep_graph=True)
+    storages = [x.untyped_storage() for x in tree_leaves(kept) if isinstance(x, torch.Tensor)]
+    taken = sum({each.data_ptr(): each.nbytes() for each in storages}.values())
+    assert taken <= half.graph_bytes([batch.layout for batch in batches]) < 1.1 * taken
 
 
 @pytest.mark.parametrize("where", ["_predictions", "_encode"])
@@ -62,10 +55,10 @@ def test_passes_that_do_not_fit_together_are_computed_in_parts(half, monkeypatch
 
 
 def test_a_pass_that_does_not_fit_alone_stops_no_other(half, monkeypatch):
-    def only_for_few_examples(input_TD, layouts, work=half._through_layers):
+    def only_for_few_examples(input_TD, layouts, keep_graph, work=half._through_layers):
         if any(len(each.lengths) > 4 for each in layouts):
             raise torch.OutOfMemoryError
-        return work(input_TD, layouts)
+        return work(input_TD, layouts, keep_graph)
 
     monkeypatch.setattr(half, "_through_layers", only_for_few_examples)
     batches = batches_of(half._base, 2, 5, 1)
@@ -74,7 +67,7 @@ def test_a_pass_that_does_not_fit_alone_stops_no_other(half, monkeypatch):
 
 
 def test_no_memory_for_new_weights_refuses_only_the_passes_that_meet_it(half, monkeypatch):
-    batches, twin = batches_of(half._base, 2, 1), half.at(half._weights_LN.numpy())
+    batches, twin = batches_of(half._base, 2, 1), half.at(half._prepared_LP)
     expected = half.forward(passes := passes_of(half, batches), False)[0]
     with monkeypatch.context() as patch:
         patch.setattr(half._gpu, "tensor", Mock(side_effect=torch.OutOfMemoryError))

@@ -130,8 +130,9 @@ class ServerHalf:
         """
         self._sum, self._adding = total, None
 
-    def write_sum(self) -> None:
-        """Brings the sum's memory up to date. Only a GPU needs this, since it adds in memory of its own."""
+    def write_sum(self) -> Sequence[None]:
+        """Brings the sum's memory up to date, once the result has been read. Only a GPU adds anywhere else."""
+        return ()
 
     def plain(self, total: Floats) -> Floats:
         """Turns whole layers of a sum, or of several added up, into the weights' own layout. It may work in place."""
@@ -153,7 +154,7 @@ class ServerHalf:
     @np.errstate(all="ignore")
     def forward(
         self, passes: Sequence[Pass], keep_graph: bool
-    ) -> tuple[list[EncodedPrediction | BadTensor], Activations]:
+    ) -> tuple[Sequence[EncodedPrediction | BadTensor], Activations]:
         layout, errors = Layout.joined([each.layout for each in passes]), {}
         input_TD = np.zeros((layout.positions, self.width), np.float32)
         for index, (each, rows, _) in enumerate(with_rows(passes)):
@@ -176,7 +177,7 @@ class ServerHalf:
     @np.errstate(all="ignore")
     def backward(
         self, activations: Activations, gradients: Sequence[Floats | None], weights: Sequence[float]
-    ) -> list[bytes | BadTensor | None]:
+    ) -> Sequence[bytes | BadTensor | None]:
         """Adds each pass's gradient to the sum, at a length of its weight times `pass_length`.
 
         Returns each one's gradient at the cut, which is not scaled, and is empty unless the pass is `with_loss`.

@@ -32,30 +32,22 @@ class Blocks(NamedTuple):
         return b"".join((self.scales[rows].data, self.levels[rows].data))
 
 
-def decode_rows(blocks: Blocks, codec: Codec, device: torch.device) -> Tensor:
-    scales, levels = (torch.from_numpy(x).to(device) for x in blocks)
+def decode_rows(scales: Tensor, levels: Tensor, codec: Codec) -> Tensor:
     levels = levels.unflatten(1, (scales.shape[1], -1))
     if codec == Codec.INT4:
         levels = torch.cat([levels << 4 >> 4, levels >> 4], -1)
-    return _values(levels.float(), scales.view(torch.bfloat16).float()[..., None])
+    return (levels.float() @ _rotation(levels.device).T).mul_(scales.view(torch.bfloat16)[..., None]).flatten(1)
 
 
-def encode_rows(x: Tensor, codec: Codec) -> tuple[Blocks, Tensor]:
-    """The bytes, and the rows as their receivers will see them."""
+def encode_rows(x: Tensor, codec: Codec) -> tuple[Tensor, Tensor]:
+    """The scales and the levels, as `Blocks` has them."""
     blocks = x.unflatten(1, (-1, BLOCK)) @ _rotation(x.device)
     scales = blocks.abs().amax(-1, keepdim=True).clamp(min=1e-30) / (127 if codec == Codec.INT8 else 7)
     upper_bits = (scales.view(torch.int32).clamp(0, 0x7FC00000) + 0xFFFF) >> 16  # rounded up, so no level overflows
-    scales = (upper_bits << 16).view(torch.float32)
-    levels = (rounded := (blocks / scales).round()).to(torch.int8)
+    levels = blocks.div_((upper_bits << 16).view(torch.float32)).round_().to(torch.int8)
     if codec == Codec.INT4:
         levels = levels[..., : BLOCK // 2] & 15 | levels[..., BLOCK // 2 :] << 4
-    encoded = Blocks(*(part.flatten(1).numpy(force=True) for part in (upper_bits.to(torch.int16), levels)))
-    return encoded, _values(rounded, scales)
-
-
-def _values(levels: Tensor, scales: Tensor) -> Tensor:
-    """Scaled last, since levels and the rotation are exact even in TF32."""
-    return (levels @ _rotation(levels.device).T * scales).flatten(1)
+    return upper_bits.to(torch.int16).flatten(1), levels.flatten(1)
 
 
 @cache

@@ -1,4 +1,6 @@
-"""The frozen model on a GPU: its layers, compiled, and its head."""
+"""The frozen model on a GPU: its matrices, its norms' gains and its head."""
+
+from collections.abc import Callable, Sequence
 
 import numpy as np
 import torch
@@ -6,62 +8,123 @@ from torch import Tensor
 
 from fleettune.errors import UserError
 from fleettune.model.base import BaseModel
+from fleettune.model.batch import Layout
 from fleettune.model.config import PROJECTIONS
-from fleettune.model.gpu.layer import Frozen, layer
+from fleettune.model.gpu.attention import Examples
+from fleettune.model.gpu.layer import Attend, Block, Chain, Gate, Positions
+from fleettune.model.gpu.packing import Packing, bounds
+from fleettune.model.gpu.pointwise import SOFTMAX_TIMES, softmax_of_the_rest
+from fleettune.model.gpu.projection import FUSED, Matrix, Projection
+from fleettune.model.gpu.transfers import upload
+from fleettune.model.rope import rope_angles
 from fleettune.model.weights import Weight
 
-_ANSWERS_AT_ONCE = 1024
+_ANSWERS_AT_ONCE = 2048
 
 
 class Gpu:
-    def __init__(self, base: BaseModel, device: str, dtype: torch.dtype = torch.bfloat16) -> None:
+    def __init__(
+        self,
+        base: BaseModel,
+        device: str,
+        dtype: torch.dtype = torch.bfloat16,
+        matrix: Callable[[Tensor], Matrix] = Matrix,
+    ) -> None:
         """The device may be "cpu", which is how tests run without a GPU."""
         if base.config.score_cap or base.config.logit_cap:
             raise UserError("The GPU engine does not compute soft caps, which Gemma 2 has: unset split.gpu.")
         self.base, self.config, self.device, self.dtype = base, base.config, torch.device(device), dtype
-        self.layer = torch.compile(layer) if self.device.type == "cuda" else layer
-        torch.backends.cuda.matmul.allow_tf32 = dtype != torch.float32
-        torch.backends.cuda.enable_cudnn_sdp(False)  # it would make a plan for every new size
-        self.frozen = {index: self._frozen(base, index) for index in range(1, base.config.layers)}
-        self._final_gain_D = self.tensor(base.final_norm)
-        self._head_VD = self._whole(base.head, torch.float32)
+        self._final_gain_D = torch.tensor(base.final_norm, device=device)
+        self.make_current()
+        layers = range(1, base.config.layers)
+        self._frozen = {
+            (layer, names): (
+                matrix(self._stacked([base.matrix(layer, name) for name in names], dtype)),
+                self._bias(layer, names),
+            )
+            for layer in layers
+            for names in FUSED
+        }
+        self._gains = {layer: {role: self.tensor(x) for role, x in base.gains(layer).items()} for layer in layers}
+        self._head_VD = self._stacked([base.head], torch.float16 if dtype == torch.bfloat16 else dtype)
+        self.free_bytes = torch.cuda.mem_get_info(self.device)[0] if self.device.type == "cuda" else 1 << 32
+        """What the model has left of its memory."""
 
     def make_current(self) -> None:
-        """For the calling thread, which would otherwise also take memory on GPU 0, where another server has planned."""
+        """For the calling thread, which would otherwise also take memory on GPU 0, where another engine has planned."""
         if self.device.type == "cuda" and self.device.index is not None:
             torch.cuda.set_device(self.device)
 
     def spare_bytes(self) -> int:
-        """What a server may plan on. The rest is for the head's logits, and for gaps between tensors."""
-        return int(0.8 * torch.cuda.mem_get_info(self.device)[0])
-
-    def normalize(self, output_AD: Tensor) -> Tensor:
-        return torch.rms_norm(output_AD, self._final_gain_D.shape, self._final_gain_D, self.config.norm_epsilon)
-
-    def predict(self, hidden_AD: Tensor) -> tuple[Tensor, Tensor]:
-        """The products are in TF32. The device subtracts its label's row, so the likeliest word is done apart."""
-        means, log_sum_exps = [], []
-        for some_AD in hidden_AD.split(_ANSWERS_AT_ONCE):
-            logits_AV = some_AD @ self._head_VD.T
-            best_A1 = logits_AV.argmax(1, keepdim=True)
-            best_AD = self._head_VD[best_A1[:, 0]]
-            logits_AV.scatter_(1, best_A1, best_logit_A1 := (some_AD * best_AD).sum(1, keepdim=True))
-            weights_AV = logits_AV.softmax(1)
-            best_weight_A1 = weights_AV.gather(1, best_A1)
-            log_sum_exps.append((best_logit_A1 - best_weight_A1.log())[:, 0])
-            means.append(best_AD * best_weight_A1 + weights_AV.scatter_(1, best_A1, 0) @ self._head_VD)
-        return torch.cat(means), torch.cat(log_sum_exps)
+        """What kept graphs may take. The rest is for the product that is running, and for gaps between tensors."""
+        return int(0.75 * self.free_bytes)
 
     def tensor(self, array: np.ndarray) -> Tensor:
-        return torch.from_numpy(np.require(array, requirements="W")).to(self.device)
+        return upload(array, self.device)
 
-    def _frozen(self, base: BaseModel, index: int) -> Frozen:
-        biases = {name: base.bias(index, name) for name in PROJECTIONS}
-        return Frozen(
-            {name: self._whole(base.matrix(index, name), self.dtype) for name in PROJECTIONS},
-            {name: self.tensor(bias).to(self.dtype) for name, bias in biases.items() if bias is not None},
-            {role: self.tensor(gain) for role, gain in base.gains(index).items()},
+    def chain(self, parameters_LN: np.ndarray) -> Chain:
+        """So many of the last layers, with these factors."""
+        config, layers = self.config, range(self.config.layers - len(parameters_LN), self.config.layers)
+        rank = parameters_LN.shape[1] // sum(sum(config.shape(name)) for name in PROJECTIONS)
+        values_LN, end, fused = self.tensor(parameters_LN).to(self.dtype), 0, []
+        for names in FUSED:
+            sizes, first = [rank * width for name in names for width in config.shape(name)[::-1]], end
+            end += sum(sizes)
+            factors = [x.unflatten(1, (rank, -1)) for x in values_LN[:, first:end].split(sizes, 1)]
+            a_LKI, widths = torch.cat(factors[::2], 1), [b.shape[2] for b in factors[1::2]]
+            b_LKO = a_LKI.new_zeros(*a_LKI.shape[:2], sum(widths))
+            for place, b_LRO in enumerate(factors[1::2]):
+                b_LKO.split(rank, 1)[place].split(widths, 2)[place].copy_(b_LRO)
+            own = zip(layers, a_LKI, b_LKO, strict=True)
+            fused.append([Projection(*self._frozen[layer, names], a, b, widths, first) for layer, a, b in own])
+        blocks, gains = [], list[Tensor | None]([None])
+        for layer, qkv, o, gate_up, down in zip(layers, *fused, strict=True):
+            gain = self._gains[layer].get
+            attend = Attend(config, config.attention_at(layer), (gain("query"), gain("key")), layer == layers[-1])
+            blocks += [Block(qkv, attend, o), Block(gate_up, Gate(config), down)]
+            gains += map(gain, ("attention_input", "attention_output", "mlp_input", "mlp_output"))
+        return Chain(config, blocks, [*zip(gains[::2], [*gains[1::2], self._final_gain_D], strict=True)])
+
+    def positions(self, layouts: Sequence[Layout]) -> Positions:
+        config, whole = self.config, Layout.joined(layouts)
+        (places_T, paths_K), keys, longest = Packing.of(whole), self.tensor(bounds(whole.lengths)), max(whole.lengths)
+        places_T = self.tensor(places_T)
+
+        def examples(queries: Sequence[int]) -> Examples:
+            return Examples(self.tensor(bounds(queries)), keys, max(queries), longest, None, config.score_scale)
+
+        return Positions(
+            pass_bounds=(
+                self.tensor(bounds([each.positions for each in layouts])),
+                self.tensor(bounds([each.answer_positions for each in layouts])),
+            ),
+            examples=(examples(whole.own_lengths), examples(whole.answers)),
+            answer_rows_A=self.tensor(whole.answer_rows_A),
+            paths_K=self.tensor(paths_K) if any(whole.shared) else None,
+            angles_T2H={
+                kind: self.tensor(np.stack(rope_angles(kind.rope, config.head_dim, longest), 1))[places_T]
+                for kind in set(config.attention)
+            },
         )
 
-    def _whole(self, weight: Weight, dtype: torch.dtype) -> Tensor:
-        return self.tensor(weight.read(0, weight.shape[0])).to(dtype)
+    def predict(self, hidden_AD: Tensor) -> tuple[Tensor, Tensor]:
+        """The mean row and the log-sum-exp. The products are in float16, whose rounding is an eighth of bfloat16's.
+
+        The device subtracts its label's row, so the likeliest word is done apart, in float32.
+        """
+        means, log_sum_exps, head_VD = [], [], self._head_VD
+        for some_AD in hidden_AD.tensor_split(-(-len(hidden_AD) // _ANSWERS_AT_ONCE)):
+            best_A, rest_A, weights_AV = softmax_of_the_rest(some_AD.to(head_VD.dtype) @ head_VD.T)
+            best_AD, rest_AD = head_VD[best_A].float(), (weights_AV @ head_VD).float() / SOFTMAX_TIMES
+            logit_A = (some_AD * best_AD).sum(1)
+            log_sum_exps.append(logit_A.logaddexp(rest_A))
+            means.append(best_AD.lerp(rest_AD, (rest_A - logit_A).sigmoid()[:, None]))
+        return torch.cat(means), torch.cat(log_sum_exps)
+
+    def _stacked(self, weights: Sequence[Weight], dtype: torch.dtype) -> Tensor:
+        return torch.cat([self.tensor(tile).to(dtype) for weight in weights for _, tile in weight.tiles()])
+
+    def _bias(self, layer: int, names: Sequence[str]) -> Tensor | None:
+        """In every family, projections that share an input have a bias each or none."""
+        biases = [bias for name in names if (bias := self.base.bias(layer, name)) is not None]
+        return self.tensor(np.concatenate(biases)).to(self.dtype) if biases else None

@@ -1,4 +1,7 @@
-"""A server half on a GPU. Its weights and its sum stay there, and only the wire's bytes come and go."""
+"""A server half on a GPU. Its weights and its sum stay there, and only the wire's bytes come and go.
+
+`forward` and `backward` only issue their work. Their replies wait for the GPU when they are first read.
+"""
 
 import math
 from collections import defaultdict
@@ -6,8 +9,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from copy import copy
 from functools import partial
-from itertools import accumulate
-from typing import Any, NamedTuple, Self, TypeVar
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 import torch
@@ -16,57 +18,49 @@ from torch import Tensor
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.batch import Layout
 from fleettune.model.codec import LEAST_SPREAD, BadTensor, Codec, decode, decode_flat, encode, encoded_size
-from fleettune.model.footprint import graph_bytes
+from fleettune.model.config import PROJECTIONS
 from fleettune.model.gpu.codec import Blocks, decode_rows, encode_rows
 from fleettune.model.gpu.engine import Gpu
-from fleettune.model.gpu.layer import of_any_size, positions
-from fleettune.model.gpu.packing import Packing
+from fleettune.model.gpu.layer import Chain, Graph
+from fleettune.model.gpu.packing import FILLER
 from fleettune.model.gpu.plain import PlainHalf
+from fleettune.model.gpu.pointwise import scaled_sum
+from fleettune.model.gpu.transfers import Pending, download
 from fleettune.model.gradient_sum import SHORTEST
 from fleettune.model.kernels.portable import BLOCK
 from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction
 from fleettune.model.recipe import pass_length
 from fleettune.model.server_half import Pass, with_rows
 
-MOST_PASSES = 64
-"""The most passes in one product. For a moment, each takes as much memory as the weights."""
+MOST_PASSES, MOST_POSITIONS, PRODUCT_SHARE = 256, 16_384, 0.09
+"""Of one product. Its graph, and its passes' gradients, may each take that share of the GPU's free memory."""
 _NO_MEMORY = "the GPU has no memory for this batch"
 
-T = TypeVar("T")
-Checked = tuple[int, Pass, Floats | None]
-"""A pass, with its place among the call's, and its columns."""
+
+class Checked(NamedTuple):
+    place: int  # among the call's passes
+    work: Pass
+    columns: Floats | None
 
 
-class Graph(NamedTuple):
-    """Autograd's, by its two ends."""
-
-    hidden_AD: Tensor
-    leaves: list[Tensor]  # the input, and each layer's probe
-
-
-class Product(NamedTuple):
-    """Passes of one codec that went forward together."""
-
-    indices: list[int]
-    """Among the call's passes."""
-    passes: list[Pass]
-    input_TD: Tensor
-    graph: Graph | None
-
-    def part(self, part: range) -> "Product":
-        if len(part) == len(self.passes):
-            return self
-        starts, own = [0, *accumulate(each.layout.positions for each in self.passes)], slice(part.start, part.stop)
-        return Product(self.indices[own], self.passes[own], self.input_TD[starts[part.start] : starts[part.stop]], None)
+Replies = Callable[[], Sequence[Any]]
+"""Waits for some passes' replies."""
+Issued = list[tuple[Sequence[Checked], Replies]]
+Products = list[tuple[list[Checked], list[Graph]]]
+"""Passes of one codec that went forward together, with their graph if it was kept."""
 
 
-def _in_parts_that_fit(work: Callable[[range], list[T | BadTensor]], passes: range) -> list[T | BadTensor]:
+def _in_parts_that_fit(issue: Callable[[list[Checked]], Replies], passes: list[Checked]) -> Issued:
     """Halves the passes while memory runs out. One that does not fit alone is refused, so that it stops no others."""
     with suppress(torch.OutOfMemoryError):
-        return work(passes)
+        return [(passes, issue(passes))]
     if (middle := len(passes) // 2) == 0:
-        return [BadTensor(_NO_MEMORY)]
-    return _in_parts_that_fit(work, passes[:middle]) + _in_parts_that_fit(work, passes[middle:])
+        return [(passes, lambda: [BadTensor(_NO_MEMORY)])]
+    return _in_parts_that_fit(issue, passes[:middle]) + _in_parts_that_fit(issue, passes[middle:])
+
+
+def _by_place(issued: Issued) -> dict[int, Any]:
+    return {each.place: reply for passes, wait in issued for each, reply in zip(passes, wait(), strict=True)}
 
 
 class GpuHalf(PlainHalf):
@@ -74,13 +68,15 @@ class GpuHalf(PlainHalf):
         """The products are in the GPU's type, whether or not the weights travel `exact`."""
         gpu.make_current()  # a half is made on the thread that computes with it
         super().__init__(gpu.base, version, cut, exact)
-        self._gpu, self._layers, self.group_positions = gpu, range(cut, gpu.config.layers), 8192
-        self._write(self._own_stack.parameters)
+        self._gpu, self._prepared_LP = gpu, self._own_stack.parameters.reshape(len(self._layers), -1)
+        self._chain: Chain | None = None
         self._sum_LN: Tensor | None = None
-        del self._own_stack
+        room, position = PRODUCT_SHARE * gpu.free_bytes, self.graph_bytes([Layout((1024,), (1024,))]) / 1024
+        self.group_positions = min(math.ceil(room / position), MOST_POSITIONS)
+        self._most_passes = min(math.ceil(room / self._prepared_LP.size / gpu.dtype.itemsize), MOST_PASSES)
 
     def load(self, parameters: bytes) -> None:
-        self._write(decode_flat(parameters, self._exact))
+        self._prepared_LP, self._chain = decode_flat(parameters, self._exact).reshape(len(self._layers), -1), None
 
     def at(self, prepared_LP: Floats) -> Self:
         twin = copy(self)
@@ -89,119 +85,114 @@ class GpuHalf(PlainHalf):
 
     def refresh(self) -> None:
         """The next pass uploads them, so that running out of memory there refuses only it."""
-        self._factors: list[Tensor] = []
+        self._chain = None
 
     def begin_sum(self, total: Floats) -> None:
-        super().begin_sum(total)
-        self._sum_LN = None
+        self._sum, self._sum_LN = total, None
 
-    def write_sum(self) -> None:
-        torch.from_numpy(self._sum).copy_(torch.zeros(()) if self._sum_LN is None else self._sum_LN.flatten())
+    def write_sum(self) -> Sequence[None]:
+        wait = download(torch.zeros(()) if self._sum_LN is None else self._sum_LN.flatten())
+        write = partial(np.copyto, np.asarray(self._sum))
+        return Pending(lambda: [*map(write, wait())])
 
     def take_sum(self) -> Floats | None:
         taken, self._sum_LN = self._sum_LN, None
         return None if taken is None else taken.flatten().numpy(force=True)
 
     def graph_bytes(self, layouts: Sequence[Layout]) -> int:
-        """Rows are padded to whole chunks, and every example to the longest. Each pass has a gradient of its own."""
-        config, packing = self._gpu.config, Packing.of(layouts)
-        attention = 4 * packing.paths_EL.size * config.heads * config.head_dim * len(self._layers)
-        gradients = (min(len(layouts), MOST_PASSES) + 1) * self._weights_LN.numel()
-        padded_bytes = graph_bytes(config, self._cut, len(packing.places_T))
-        return padded_bytes + self._gpu.dtype.itemsize * attention + torch.float32.itemsize * gradients
+        config, whole = self._gpu.config, Layout.joined([*layouts, FILLER])
+        stream, qkv = (1 + config.output_norms) * config.width, sum(config.shape(name)[0] for name in "qkv")
+        early = stream + qkv + len(PROJECTIONS) * self._rank
+        late = stream + config.heads * (config.head_dim + 2) + 2 * config.mlp_width
+        values = whole.positions * (len(self._layers) * (early + late) - late) + whole.answer_positions * (
+            late + stream
+        )
+        angles = config.head_dim * len(set(config.attention)) * whole.positions
+        return self._gpu.dtype.itemsize * values + 4 * angles + 32 * sum(whole.lengths)
 
-    @torch.no_grad()
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
         with suppress(torch.OutOfMemoryError):
-            with torch.enable_grad():  # as in training, or the layer would be compiled again
-                hidden_AD = self._through_layers(self._gpu.tensor(hidden_TD), [layout]).hidden_AD
+            hidden_AD, _ = self._through_layers(self._gpu.tensor(hidden_TD), [layout], keep_graph=False)
             mean_row_AD, log_sum_exp_A = self._gpu.predict(hidden_AD)
-            return Prediction(*(x.numpy(force=True) for x in (mean_row_AD, hidden_AD, log_sum_exp_A)))
+            return Prediction(
+                *(x[: layout.answer_positions] for x in download(mean_row_AD, hidden_AD, log_sum_exp_A)())
+            )
         raise BadTensor(_NO_MEMORY)
 
-    def forward(self, passes: Sequence[Pass], keep_graph: bool) -> tuple[list[EncodedPrediction | BadTensor], Any]:
-        replies: dict[int, EncodedPrediction | BadTensor] = {}
-        by_codec, products = defaultdict(list), list[Product]()
-        for index, each in enumerate(passes):
+    def forward(self, passes: Sequence[Pass], keep_graph: bool) -> tuple[Sequence[EncodedPrediction | BadTensor], Any]:
+        by_codec, refused = defaultdict(list), {}
+        for place, each in enumerate(passes):
             try:
-                by_codec[each.codec].append((index, each, self._check(each)))
+                by_codec[each.codec].append(Checked(place, each, self._check(each)))
             except BadTensor as error:
-                replies[index] = BadTensor(str(error))  # its traceback would keep this frame's graphs in a cycle
+                refused[place] = BadTensor(str(error))  # its traceback would keep this frame's graphs in a cycle
+        issued: Issued = []
+        products: Products = []
         for alike in by_codec.values():
-            for first in range(0, len(alike), MOST_PASSES):
-                some = alike[first : first + MOST_PASSES]
-                own = _in_parts_that_fit(partial(self._forward, some, keep_graph, products), range(len(some)))
-                replies.update(zip((index for index, _, _ in some), own, strict=True))
-        return [replies[index] for index in range(len(passes))], products
+            for first in range(0, len(alike), self._most_passes):
+                some = alike[first : first + self._most_passes]
+                issued += _in_parts_that_fit(partial(self._forward, products, len(some) * keep_graph), some)
+        return Pending(lambda: [*map((refused | _by_place(issued)).__getitem__, range(len(passes)))]), products
 
-    def _forward(
-        self, checked: list[Checked], keep_graph: bool, products: list[Product], part: range
-    ) -> list[EncodedPrediction | BadTensor]:
-        indices, passes, columns = map(list, zip(*checked[part.start : part.stop], strict=True))
-        input_TD = self._decode(passes, columns)
-        graph = self._through_layers(input_TD, [each.layout for each in passes])
-        replies = self._predictions(passes, graph.hidden_AD.detach())
-        products.append(Product(indices, passes, input_TD, graph if keep_graph and len(part) == len(checked) else None))
+    def _forward(self, products: Products, whole: int, checked: list[Checked]) -> Replies:
+        """Keeps the graph only if so many passes have fitted together."""
+        passes, keeps = [each.work for each in checked], len(checked) == whole
+        hidden_AD, graph = self._through_layers(self._decode(checked), [each.layout for each in passes], keeps)
+        replies = self._predictions(passes, hidden_AD)
+        products.append((checked, [graph] * keeps))
         return replies
 
     @np.errstate(all="ignore")
     def backward(
         self, activations: Any, gradients: Sequence[Floats | None], weights: Sequence[float]
-    ) -> list[bytes | BadTensor | None]:
-        replies: list[bytes | BadTensor | None] = [None] * len(gradients)
-        for product in activations:
-            given = [gradients[index] for index in product.indices]
-            if any(gradient is not None for gradient in given):
-                own = _in_parts_that_fit(partial(self._backward, product, gradients, weights), range(len(given)))
-                for index, gradient, reply in zip(product.indices, given, own, strict=True):
-                    replies[index] = None if gradient is None else reply
-        return replies
+    ) -> Sequence[bytes | BadTensor | None]:
+        issued: Issued = []
+        for checked, graphs in activations:
+            if any(gradients[each.place] is not None for each in checked):
+                issued += _in_parts_that_fit(partial(self._backward, graphs, gradients, weights), checked)
+        places = [-1 if gradient is None else place for place, gradient in enumerate(gradients)]
+        return Pending(lambda: [*map(_by_place(issued).get, places)])
 
     def _backward(
-        self, whole: Product, gradients: Sequence[Floats | None], weights: Sequence[float], part: range
-    ) -> list[bytes | BadTensor]:
-        product = whole.part(part)
-        layouts, codec = [each.layout for each in product.passes], product.passes[0].codec
-        graph = product.graph or self._through_layers(product.input_TD, layouts)
-        gradient_AD = np.zeros(graph.hidden_AD.shape, np.float32)
-        wanted = np.zeros(len(layouts) + 1, np.float32)
-        for place, (each, _, answers) in enumerate(with_rows(product.passes)):
-            if (given_AD := gradients[index := product.indices[place]]) is not None:
+        self, graphs: list[Graph], gradients: Sequence[Floats | None], weights: Sequence[float], checked: list[Checked]
+    ) -> Replies:
+        passes, layouts = [each.work for each in checked], [each.work.layout for each in checked]
+        graph = graphs.pop() if graphs else self._through_layers(self._decode(checked), layouts, keep_graph=True)[1]
+        gradient_AD = np.zeros((len(graph.at.answer_rows_A), self.width), np.float32)
+        wanted_P = np.zeros(len(passes) + 1, np.float32)
+        for index, (each, _, answers) in enumerate(with_rows(passes)):
+            if (given_AD := gradients[place := checked[index].place]) is not None:
                 gradient_AD[answers] = given_AD
-                wanted[place] = weights[index] * pass_length(given_AD, len(each.layout.lengths), self._longest_row)
-        wanted_P = self._gpu.tensor(wanted)
-        gradient_TD, *layers = torch.autograd.grad(graph.hidden_AD, graph.leaves, self._gpu.tensor(gradient_AD))
-        lengths_P = torch.stack([torch.linalg.vector_norm(own_PN, dim=1) for own_PN in layers]).norm(dim=0)
-        scales_P = torch.where(lengths_P > SHORTEST, wanted_P / lengths_P, 0)
-        if self._sum_LN is None:
-            self._sum_LN = torch.zeros(self._weights_LN.shape, device=self._gpu.device)
-        rows = [rows for each, rows, _ in with_rows(product.passes) if each.with_loss]
-        encoded, replies = iter(self._encode(gradient_TD, rows, codec)), []
-        for each, length in zip(product.passes, lengths_P[:-1].tolist(), strict=True):
-            data = next(encoded) if each.with_loss else b""
-            replies.append(data if math.isfinite(length) else BadTensor("the gradient is not finite"))
-        for sum_N, own_PN in zip(self._sum_LN, layers, strict=True):  # last, since all before it may be tried again
-            sum_N.addmv_(own_PN.nan_to_num_(0, 0, 0).T, scales_P)
+                wanted_P[index] = weights[place] * pass_length(given_AD, len(each.layout.lengths), self._longest_row)
+        gradient_TD, layers = self._uploaded().backward(graph, self._gpu.tensor(gradient_AD))
+        lengths_P = torch.stack([torch.linalg.vector_norm(x, dim=1, dtype=torch.float32) for x in layers]).norm(dim=0)
+        scales_P1 = torch.where(lengths_P > SHORTEST, self._gpu.tensor(wanted_P) / lengths_P, 0)[:, None].clone()
+        added_LN = torch.stack([scaled_sum(own_PN, scales_P1) for own_PN in layers])
+        encoded = self._encode(gradient_TD, [rows for x, rows, _ in with_rows(passes) if x.with_loss], passes[0].codec)
+        are_finite = download(lengths_P[:-1].isfinite())
+        self._sum_LN = (
+            added_LN if self._sum_LN is None else self._sum_LN.add_(added_LN)
+        )  # last: the rest may be retried
+
+        def replies() -> list[bytes | BadTensor]:
+            wanted = iter(encoded())
+            datas = [next(wanted) if each.with_loss else b"" for each in passes]
+            both = zip(datas, *are_finite(), strict=True)
+            return [data if is_finite else BadTensor("the gradient is not finite") for data, is_finite in both]
+
         return replies
 
-    def _write(self, parameters: Floats) -> None:
-        self._weights_LN = self._gpu.tensor(parameters).to(self._gpu.dtype).view(len(self._layers), -1)
-        self._factors = [factors_N.clone() for factors_N in self._weights_LN]  # views would each compile anew
+    def _uploaded(self) -> Chain:
+        self._chain = self._chain or self._gpu.chain(self._prepared_LP)
+        return self._chain
 
-    def _through_layers(self, input_TD: Tensor, layouts: Sequence[Layout]) -> Graph:
-        if not self._factors:
-            self._write(self._prepared_LP.ravel())
-        gpu, config, leaves = self._gpu, self._gpu.config, [input_TD.detach().requires_grad_()]
-        real_rows, answer_rows_A, *indices = map(gpu.tensor, Packing.of(layouts))
-        at = {kind: positions(indices, kind, config.head_dim) for kind in set(config.attention)}
-        x_TD = input_TD.new_zeros(len(indices[-1]), self.width).index_copy(0, real_rows, leaves[0])
-        nothing = input_TD.new_zeros(()).expand(len(layouts) + 1, self._weights_LN.shape[1])
-        for index, factors_N in zip(self._layers, self._factors, strict=True):
-            leaves.append(probe_PN := of_any_size(nothing.detach().requires_grad_()))
-            x_TD = gpu.layer(
-                of_any_size(x_TD), factors_N, probe_PN, gpu.frozen[index], at[config.attention_at(index)], config
-            )
-        return Graph(gpu.normalize(x_TD.index_select(0, answer_rows_A)), leaves)
+    def _through_layers(self, input_TD: Tensor, layouts: list[Layout], keep_graph: bool) -> tuple[Tensor, Graph]:
+        filled_TD, at = (
+            torch.nn.functional.pad(input_TD, (0, 0, 0, FILLER.positions)),
+            self._gpu.positions([*layouts, FILLER]),
+        )
+        hidden_AD, graph = self._uploaded().forward(filled_TD, at, keep_graph)
+        return hidden_AD.float(), graph
 
     def _has_blocks(self, codec: Codec) -> bool:
         """Other codecs are left to the host."""
@@ -215,44 +206,49 @@ class GpuHalf(PlainHalf):
             decode(each.hidden, shape, each.codec)
         return decode(each.columns, (2, self.width), Codec.HALF) if each.codec == Codec.INT4 and each.columns else None
 
-    def _decode(self, passes: list[Pass], columns: list[Floats | None]) -> Tensor:
-        gpu, codec, counts = self._gpu, passes[0].codec, [each.layout.positions for each in passes]
+    def _decode(self, checked: list[Checked]) -> Tensor:
+        gpu, passes, codec = self._gpu, [each.work for each in checked], checked[0].work.codec
         if self._has_blocks(codec):
-            input_TD = decode_rows(Blocks.join([each.hidden for each in passes], self.width, codec), codec, gpu.device)
+            scales, levels = Blocks.join([each.hidden for each in passes], self.width, codec)
+            input_TD = decode_rows(gpu.tensor(scales), gpu.tensor(levels), codec)
         else:
             rows = [decode(each.hidden, (each.layout.positions, self.width), codec) for each in passes]
             input_TD = gpu.tensor(np.concatenate(rows))
         if codec != Codec.INT4:
             return input_TD
         plain_2D = np.repeat(np.array([[0], [1]], np.float32), self.width, 1)
-        columns_P2D = gpu.tensor(np.stack([plain_2D if own is None else own for own in columns]))
-        mean_TD, spread_TD = columns_P2D[gpu.tensor(np.repeat(np.arange(len(passes)), counts))].unbind(1)
-        return input_TD * spread_TD.clamp(min=LEAST_SPREAD) + mean_TD
+        columns_P2D = gpu.tensor(np.stack([plain_2D if each.columns is None else each.columns for each in checked]))
+        owners_T = np.repeat(np.arange(len(passes)), [each.layout.positions for each in passes])
+        columns_P2D[:, 1].clamp_(min=LEAST_SPREAD)
+        mean_TD, spread_TD = columns_P2D[gpu.tensor(owners_T)].unbind(1)
+        return mean_TD.addcmul(input_TD, spread_TD)
 
-    def _encode(self, x: Tensor, tensors: list[slice], codec: Codec) -> list[bytes]:
+    def _encode(self, x: Tensor, tensors: list[slice], codec: Codec) -> Callable[[], list[bytes]]:
         if not tensors:
-            return []
+            return list
         if self._has_blocks(codec):
-            return list(map(encode_rows(x, codec)[0].bytes_of, tensors))
-        values = x.numpy(force=True)
-        return [encode(values[rows], codec) for rows in tensors]
+            wait = download(*encode_rows(x, codec))
+            return lambda: [*map(Blocks(*wait()).bytes_of, tensors)]
+        wait = download(x)
+        return lambda: [encode(wait()[0][rows], codec) for rows in tensors]
 
-    def _predictions(self, passes: list[Pass], hidden_AD: Tensor) -> list[EncodedPrediction | BadTensor]:
+    def _predictions(self, passes: list[Pass], hidden_AD: Tensor) -> Replies:
         """The predictions, as `encode_prediction` gives them."""
-        (mean_row_AD, log_sum_exp_A), replies = self._gpu.predict(hidden_AD), []
-        if self._has_blocks(codec := passes[0].codec):
-            coarse, coarse_AD = encode_rows(mean_row_AD, Codec.INT8)
-            fine, _ = encode_rows(mean_row_AD - coarse_AD, Codec.INT4)
-            hidden, rounded_AD = encode_rows(hidden_AD, Codec.INT4)
-            values_A = (log_sum_exp_A + ((rounded_AD - hidden_AD) * mean_row_AD).sum(1)).numpy(force=True)
-            for each, _, rows in with_rows(passes):
-                for_loss = (hidden.bytes_of(rows), values_A[rows].tobytes()) if each.with_loss else (b"", b"")
-                replies.append(EncodedPrediction(coarse.bytes_of(rows) + fine.bytes_of(rows), *for_loss))
+        mean_row_AD, log_sum_exp_A = self._gpu.predict(hidden_AD)
+        if has_blocks := self._has_blocks(codec := passes[0].codec):
+            coarse, hidden = encode_rows(mean_row_AD, Codec.INT8), encode_rows(hidden_AD, Codec.INT4)
+            fine = encode_rows(mean_row_AD - decode_rows(*coarse, Codec.INT8), Codec.INT4)
+            log_sum_exp_A += ((decode_rows(*hidden, Codec.INT4) - hidden_AD) * mean_row_AD).sum(1)
+            wait = download(*coarse, *fine, *hidden, log_sum_exp_A)
         else:
-            *_, values_A = parts = [x.numpy(force=True) for x in (mean_row_AD, hidden_AD, log_sum_exp_A)]
-            for each, _, rows in with_rows(passes):
-                replies.append(encode_prediction(Prediction(*(x[rows] for x in parts)), codec, each.with_loss))
-        return [
-            reply if np.isfinite(values_A[rows]).all() else BadTensor("the prediction is not finite")
-            for reply, (_, _, rows) in zip(replies, with_rows(passes), strict=True)
-        ]
+            wait = download(mean_row_AD, hidden_AD, log_sum_exp_A)
+
+        def reply(parts: list[np.ndarray], rows: slice, with_loss: bool) -> EncodedPrediction | BadTensor:
+            if not np.isfinite(values_A := parts[-1][rows]).all():
+                return BadTensor("the prediction is not finite")
+            if not has_blocks:
+                return encode_prediction(Prediction(*(x[rows] for x in parts)), codec, with_loss)
+            coarse, fine, hidden = (Blocks(*parts[first : first + 2]).bytes_of(rows) for first in (0, 2, 4))
+            return EncodedPrediction(coarse + fine, *((hidden, values_A.tobytes()) if with_loss else (b"", b"")))
+
+        return lambda: [reply(parts, rows, x.with_loss) for parts in [wait()] for x, _, rows in with_rows(passes)]

@@ -1,109 +1,132 @@
-"""`model/layer.py` again, for autograd: only the forward pass, as one function that `torch.compile` can fuse."""
+"""`model/layer.py` again, for a GPU: the layers above the cut as a chain of blocks, attention and an MLP in turn.
 
-from collections.abc import Sequence
-from typing import Any, NamedTuple
+A block is a projection, some mixing, and a second projection. Its graph keeps the stream and the first one's output.
+Only the head reads the last layer, so there a prompt's positions give keys and values and go no further.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import torch
 from torch import Tensor
-from torch.nn import functional
 
 from fleettune.model.architectures import Attention
-from fleettune.model.config import PROJECTIONS, ModelConfig
-from fleettune.model.gpu.packing import CHUNK
-from fleettune.model.rope import rope_angles
-
-
-class Frozen(NamedTuple):
-    """One layer's weights."""
-
-    matrices: dict[str, Tensor]
-    biases: dict[str, Tensor]
-    gains: dict[str, Tensor]
+from fleettune.model.config import ModelConfig
+from fleettune.model.gpu import pointwise
+from fleettune.model.gpu.attention import Examples, attend, attend_gradient
+from fleettune.model.gpu.pointwise import Gains
+from fleettune.model.gpu.projection import Projection, Sink
 
 
 class Positions(NamedTuple):
-    """A `Packing` on the GPU, and what one kind of attention needs besides."""
+    """A product's layout on the GPU. Each pair is of all positions, and then of the answers' alone."""
 
-    owners_C: Tensor
-    paths_EL: Tensor
-    places_T: Tensor
-    cosine: Tensor
-    sine: Tensor
-    visible_LL: Tensor | None  # only if there is a window
-
-
-def positions(indices: Sequence[Tensor], attention: Attention, head_dim: int) -> Positions:
-    owners_C, paths_EL, places_T = indices
-    longest, device, visible_LL = paths_EL.shape[1], paths_EL.device, None
-    cosine, sine = (torch.tensor(x[:longest], device=device) for x in rope_angles(attention.rope, head_dim, longest))
-    if attention.window:
-        visible_LL = torch.ones(longest, longest, dtype=torch.bool, device=device).tril().triu(1 - attention.window)
-    at = Positions(owners_C, paths_EL, places_T, cosine, sine, visible_LL)
-    for x, dimensions in zip(at, ([0], [0, 1], [0], [0], [0], [0, 1]), strict=True):
-        if x is not None:
-            of_any_size(x, dimensions)
-    return at
+    pass_bounds: tuple[Tensor, Tensor]
+    examples: tuple[Examples, Examples]
+    answer_rows_A: Tensor
+    paths_K: Tensor | None  # only if some text is shared
+    angles_T2H: Mapping[Attention, Tensor]
 
 
-def of_any_size(x: Tensor, dimensions: Sequence[int] = (0,)) -> Tensor:
-    """Tells the compiler that these sizes will vary. All others are constants to it."""
-    for dimension in dimensions:
-        torch._dynamo.maybe_mark_dynamic(x, dimension)
-    return x
+class Attend(NamedTuple):
+    config: ModelConfig
+    kind: Attention
+    gains: Gains
+    only_answers: bool
+
+    def forward(self, qkv_TO: Tensor, at: Positions) -> tuple[Tensor, tuple[Tensor, ...]]:
+        """The output, and what `backward` needs besides the input."""
+        attended = attend(*self._inputs(qkv_TO, at))
+        return attended[0].flatten(1), attended
+
+    def backward(
+        self, qkv_TO: Tensor, at: Positions, attended: tuple[Tensor, ...], gradient: Tensor
+    ) -> tuple[Tensor, Tensor]:
+        """The input's gradient, and the output again."""
+        q, *kv = attend_gradient(*self._inputs(qkv_TO, at), attended, gradient.view_as(attended[0]))
+        if self.only_answers:
+            q = q.new_zeros(len(qkv_TO), *q.shape[1:]).index_copy_(0, at.answer_rows_A, q)
+        if at.paths_K is not None:
+            shape = len(qkv_TO), *kv[0].shape[1:]
+            kv = [x.new_zeros(shape, dtype=torch.float32).index_add_(0, at.paths_K, x.float()).to(x.dtype) for x in kv]
+        given = qkv_TO, at.angles_T2H[self.kind], q.contiguous(), kv[0].contiguous(), kv[1].contiguous()
+        return pointwise.heads_gradient(*given, self.gains, self.config), attended[0].flatten(1)
+
+    def _inputs(self, qkv_TO: Tensor, at: Positions) -> tuple[tuple[Tensor, ...], Examples]:
+        q, *kv = pointwise.heads(qkv_TO, at.angles_T2H[self.kind], self.gains, self.config)
+        q = q.index_select(0, at.answer_rows_A) if self.only_answers else q
+        kv = kv if at.paths_K is None else [x.index_select(0, at.paths_K) for x in kv]
+        return (q, *kv), at.examples[self.only_answers]._replace(window=self.kind.window)
 
 
-class _Product(torch.autograd.Function):
-    """x @ w.T. The gradient of `w` goes to `probe_POI`, whose values are never read, and is each pass's apart."""
+class Gate(NamedTuple):
+    config: ModelConfig
 
-    @staticmethod
-    def forward(context: Any, x_TI: Tensor, w_OI: Tensor, probe_POI: Tensor, owners_C: Tensor) -> Tensor:
-        context.save_for_backward(x_TI, w_OI, probe_POI, owners_C)
-        return x_TI @ w_OI.T
+    def forward(self, gate_up_TO: Tensor, _: Positions) -> tuple[Tensor, tuple[Tensor, ...]]:
+        return pointwise.gate(gate_up_TO, self.config), ()
 
-    @staticmethod
-    def backward(context: Any, gradient_TO: Tensor) -> tuple[Tensor | None, ...]:
-        x_TI, w_OI, probe_POI, owners_C = context.saved_tensors
-        chunks_COI = gradient_TO.unflatten(0, (-1, CHUNK)).mT @ x_TI.unflatten(0, (-1, CHUNK))
-        passes_POI = probe_POI.new_zeros(probe_POI.shape).index_add(0, owners_C, chunks_COI.float())
-        return gradient_TO @ w_OI, None, passes_POI, None
+    def backward(self, gate_up_TO: Tensor, _: Positions, __: object, gradient: Tensor) -> tuple[Tensor, Tensor]:
+        return pointwise.gate_gradient(gate_up_TO, gradient, self.config)
 
 
-def layer(
-    x_TD: Tensor, factors_N: Tensor, probe_PN: Tensor, frozen: Frozen, at: Positions, config: ModelConfig
-) -> Tensor:
-    """The residual stream, the norms and RoPE are in float32, and the rest in the factors' type.
+class Block(NamedTuple):
+    first: Projection
+    mix: Attend | Gate
+    second: Projection
 
-    The layer's N parameters lie end to end. The gradient of `probe_PN` is theirs, for each pass.
-    """
-    dtype, widths = factors_N.dtype, [width for name in PROJECTIONS for width in config.shape(name)[::-1]]
-    rank = len(factors_N) // sum(widths)
-    factors, probes = (x.split([rank * width for width in widths], -1) for x in (factors_N, probe_PN))
 
-    def project(name: str, x: Tensor) -> Tensor:
-        index, x = 2 * PROJECTIONS.index(name), x.to(dtype)
-        a, b, probe_a, probe_b = (y.unflatten(-1, (rank, -1)) for y in (*factors[index:][:2], *probes[index:][:2]))
-        adapted = _Product.apply(_Product.apply(x, a, probe_a, at.owners_C), b.T, probe_b.mT, at.owners_C)
-        return functional.linear(x, frozen.matrices[name], frozen.biases.get(name)) + adapted
+class Graph(NamedTuple):
+    """What a backward pass needs from its forward pass, which it uses up."""
 
-    def normalize(role: str, x: Tensor) -> Tensor:
-        if (gain := frozen.gains.get(role)) is None:
-            return x
-        return functional.rms_norm(x.float(), gain.shape, gain, config.norm_epsilon)
+    at: Positions
+    joins: list[tuple[Tensor, Tensor | None]]
+    blocks: list[tuple[Tensor, Tensor, Tensor, tuple[Tensor, ...]]]
 
-    def turned(x: Tensor) -> Tensor:
-        first, second = x.chunk(2, -1)
-        return torch.cat([first * at.cosine - second * at.sine, second * at.cosine + first * at.sine], -1).to(dtype)
 
-    normed_TD = normalize("attention_input", x_TD)
-    q, k, v = (project(name, normed_TD).float().unflatten(1, (-1, config.head_dim)) for name in "qkv")
-    q, k, v = (x[at.paths_EL].transpose(1, 2) for x in (normalize("query", q), normalize("key", k), v))
-    k, v = (x.repeat_interleave(config.heads // config.kv_heads, 1) for x in (turned(k), v.to(dtype)))
-    attended = functional.scaled_dot_product_attention(
-        turned(q), k, v, at.visible_LL, is_causal=at.visible_LL is None, scale=config.score_scale
-    )
-    attended_TO = attended.transpose(1, 2).flatten(2).flatten(0, 1).float()[at.places_T]
-    x_TD = x_TD + normalize("attention_output", project("o", attended_TO))
-    normed_TD = normalize("mlp_input", x_TD)
-    gate_TF = project("gate", normed_TD)
-    gate_TF = functional.silu(gate_TF) if config.activation == "silu" else functional.gelu(gate_TF, approximate="tanh")
-    return x_TD + normalize("mlp_output", project("down", gate_TF * project("up", normed_TD)))
+class Chain(NamedTuple):
+    config: ModelConfig
+    blocks: Sequence[Block]
+    gains: Sequence[Gains]
+    """Of the norms between each two blocks, and at both ends. The last is the model's final norm."""
+
+    def forward(self, stream: Tensor, at: Positions, keep_graph: bool) -> tuple[Tensor, Graph]:
+        """What the head is given, and the graph, which is empty unless it is kept."""
+        added, graph = torch.zeros_like(stream, dtype=self.blocks[0].first.a_KI.dtype), Graph(at, [], [])
+        for block, gains in zip([*self.blocks, None], self.gains, strict=True):
+            if len(added) < len(stream):
+                stream = stream.index_select(0, at.answer_rows_A)
+            stream, kept, x = pointwise.join(stream, added, gains, self.config)
+            if keep_graph:
+                graph.joins.append((kept, None if gains[0] is None else added))
+            if block:
+                wide, first_thin = block.first.forward(x)
+                mixed, rest = block.mix.forward(wide, at)
+                added, second_thin = block.second.forward(mixed)
+                if keep_graph:
+                    graph.blocks.append((wide, first_thin, second_thin, rest))
+        return x, graph
+
+    def backward(self, graph: Graph, gradient_AD: Tensor) -> tuple[Tensor, list[Tensor]]:
+        """The input's gradient, and for each layer its parameters', with a row for each pass."""
+        at, config, gains, layers = graph.at, self.config, [*self.gains], list[Tensor]()
+        last = self.blocks[-1].second
+        shape = len(at.pass_bounds[0]) - 1, last.first + last.a_KI.numel() + last.b_KO.numel()
+
+        def sink(x: Tensor) -> Sink:
+            return Sink(layers[0], at.pass_bounds[len(x) == len(at.answer_rows_A)])
+
+        given = torch.zeros_like(gradient_AD), gradient_AD.to(last.a_KI.dtype)
+        stream, added, _ = pointwise.join_gradient(*graph.joins.pop(), *given, gains.pop(), config)
+        for block in reversed(self.blocks):
+            if isinstance(block.mix, Gate):
+                layers.insert(0, added.new_empty(shape))
+            wide, first_thin, second_thin, rest = graph.blocks.pop()
+            of_mixed, of_thin = block.second.backward(added)
+            of_wide, mixed = block.mix.backward(wide, at, rest, of_mixed)
+            block.second.write_gradients((of_thin, mixed), (second_thin, added), sink(added))
+            of_x, of_thin = block.first.backward(of_wide)
+            if len(stream) < len(of_x):
+                stream = stream.new_zeros(of_x.shape).index_copy_(0, at.answer_rows_A, stream)
+            stream, added, x = pointwise.join_gradient(*graph.joins.pop(), stream, of_x, gains.pop(), config)
+            block.first.write_gradients((of_thin, x), (first_thin, of_wide), sink(x))
+        return stream, layers

@@ -191,8 +191,8 @@ class Engine:
         replies = map(_packed, half.backward(activations, gradients, weights), trays)
         return zip(replies, (each is not None and bool(each.any()) for each in gradients), strict=True)
 
-    def write_sum(self, weights: Block) -> None:
-        self._halves[weights][0].write_sum()
+    def write_sum(self, weights: Block) -> Iterator[None]:
+        return iter(self._halves[weights][0].write_sum())
 
     def predict(self, weights: Weights, hidden_TD: Floats, layout: Layout) -> Prediction:
         return self._half(weights).predict(hidden_TD, layout)

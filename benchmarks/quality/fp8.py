@@ -1,0 +1,99 @@
+"""What rounding the frozen products' operands to FP8 would cost in held-out loss.
+
+    python -m benchmarks.quality.fp8 MODEL WORKLOAD [--fp8] [--seed N]
+
+One replica takes the workload's first night through the GPU's engine, in steps of sixteen passes of two examples.
+The devices' layer stays frozen. A seed fixes the examples' order, so that runs with and without FP8 can be paired.
+"""
+
+import json
+import random
+from pathlib import Path
+
+import click
+import numpy as np
+import torch
+from torch import Tensor
+
+from fleettune.model.adapter import initial_adapter
+from fleettune.model.base import BaseModel
+from fleettune.model.batch import Tokens, in_batches
+from fleettune.model.codec import Codec, encode, encode_flat
+from fleettune.model.gpu.engine import Gpu
+from fleettune.model.gpu.half import GpuHalf
+from fleettune.model.gpu.pointwise import compiled
+from fleettune.model.gpu.projection import Matrix
+from fleettune.model.halves import DeviceHalf
+from fleettune.model.inference import Inference
+from fleettune.model.prediction import decode_prediction
+from fleettune.model.server_half import Pass
+from fleettune.model.tokens import Encoder
+from tests.support.replica import Replica
+
+PASSES, EXAMPLES, RANK, FP8 = 16, 2, 32, torch.float8_e4m3fn
+
+
+@compiled
+def to_fp8(x: Tensor) -> tuple[Tensor, Tensor]:
+    scales = x.abs().amax(1, keepdim=True).float().clamp(min=1e-30) / torch.finfo(FP8).max
+    return (x / scales).to(FP8), scales
+
+
+class Fp8Matrix:
+    """A frozen matrix with a scale for each row and column of each product. A CPU only emulates its rounding."""
+
+    def __init__(self, values_OI: Tensor) -> None:
+        self._forward, self._backward = (to_fp8.__wrapped__(x.contiguous()) for x in (values_OI, values_OI.T))
+
+    def forward(self, x_TI: Tensor, thin_TK: Tensor, b_KO: Tensor) -> Tensor:
+        return _product(*to_fp8(x_TI), *self._forward).addmm_(thin_TK, b_KO)
+
+    def backward(self, gradient_TO: Tensor, thin_TK: Tensor, a_KI: Tensor) -> Tensor:
+        return _product(*to_fp8(gradient_TO), *self._backward).addmm_(thin_TK, a_KI)
+
+
+def _product(x_TI: Tensor, scales_T1: Tensor, w_OI: Tensor, scales_O1: Tensor) -> Tensor:
+    if x_TI.is_cpu:
+        return (x_TI.bfloat16() @ w_OI.bfloat16().T * scales_T1 * scales_O1.T).bfloat16()
+    return torch._scaled_mm(x_TI, w_OI.T, scales_T1, scales_O1.view(1, -1), out_dtype=torch.bfloat16)
+
+
+def read(encoder: Encoder, files: list[Path]) -> list[Tokens]:
+    examples = (encoder.encode_example(json.loads(line)) for file in files for line in file.read_text().splitlines())
+    return [(np.array(each.ids), each.answer) for each in examples if each]
+
+
+@click.command(help=__doc__)
+@click.argument("model", type=click.Path(path_type=Path))
+@click.argument("workload", type=click.Path(path_type=Path))
+@click.option("--fp8", is_flag=True)
+@click.option("--seed", default=0)
+def main(model: Path, workload: Path, fp8: bool, seed: int) -> None:
+    base, encoder = BaseModel(model), Encoder(model)
+    examples, version = read(encoder, sorted(workload.glob("data/*/night-1.jsonl"))), initial_adapter(base.config, RANK)
+    random.Random(seed).shuffle(examples)
+    gpu = Gpu(base, "cuda" if torch.cuda.is_available() else "cpu", matrix=Fp8Matrix if fp8 else Matrix)
+    batches = list(in_batches(examples, EXAMPLES, 1 << 20))
+    device, half, replica = (
+        DeviceHalf(base, version, 1, 1),
+        GpuHalf(gpu, version, 1),
+        Replica(base.config, version, 1, 0),
+    )
+    for first in range(0, len(batches) - PASSES + 1, PASSES):
+        some = batches[first : first + PASSES]
+        passes = [Pass(each.layout, encode(device.forward(each), Codec.INT8), b"", Codec.INT8, True) for each in some]
+        replies, activations = half.forward(passes, keep_graph=True)
+        labels = [base.head.rows(each.labels_A) for each in some]
+        gradients = [
+            (decode_prediction(reply, rows_AD.shape, Codec.INT8).mean_row_AD - rows_AD) / len(rows_AD)
+            for reply, rows_AD in zip(replies, labels, strict=True)
+        ]
+        half.backward(activations, gradients, [1.0] * PASSES)
+        replica.step(half.take_sum(), sum(map(len, labels)))
+        half.load(encode_flat(replica.parameters, exact=True))
+    loss = Inference(base, version | replica.published()).loss(read(encoder, sorted(workload.glob("heldout/*"))))
+    click.echo(json.dumps({"fp8": fp8, "seed": seed, "steps": len(batches) // PASSES, "loss": round(loss, 4)}))
+
+
+if __name__ == "__main__":
+    main()
