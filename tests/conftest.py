@@ -2,6 +2,7 @@
 
 import gc
 import os
+from collections import Counter
 
 import pytest
 
@@ -13,12 +14,13 @@ for name in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 os.environ["no_proxy"] = "*"
 
-LONGEST = ("test_benchmarks", "promises/", "security/", "ops/", "lab/", "upgrade/", "store/", "coordinator/", "device/")
-"""These begin first, so that no long file runs alone at the end."""
+LONGEST = ("test_benchmarks", "promises/test_rig", "promises/test_emulated", "security/test_fuzz")
+"""These begin first, so that none runs alone at the end. The rest go by their number of tests, which mixes folders."""
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    items.sort(key=lambda item: [not item.nodeid.startswith(f"tests/{each}") for each in LONGEST])
+    tests = Counter(item.path for item in items)
+    items.sort(key=lambda item: (not item.nodeid.removeprefix("tests/").startswith(LONGEST), -tests[item.path]))
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

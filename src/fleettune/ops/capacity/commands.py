@@ -41,8 +41,8 @@ _NEVER_ASSUMED = "servers", "gpu", "model", "like", "epsilon", "json"
 @click.option("--model", help="A Hugging Face name or folder, or 1b for Llama 3.2 1B.  [default: the small model]")
 @click.option("--cut", type=_SOME, default=1, help="The layers that a device runs.")
 @click.option("--servers", type=_SOME, help="Cores, or GPUs, that compute.  [default: as many as the window needs]")
-# Plans for `split.gpu`, so give it only with that. Off, since the GPU's rate is assumed, not measured
-# (journal/plan.md).
+# Plans for `split.gpu`, so give it only with that. Off, since it needs the hardware
+# (journal/gpu-on-the-worker.md).
 @click.option("--gpu", is_flag=True, help="They are GPUs, and not cores.")
 @click.option("--server-gflops", type=_POSITIVE, help="Each one's useful rate.  [default: by --model and --gpu]")
 @click.option("--like", type=click.Path(path_type=Path), help="Measure that rate from a like night's report.json.")
