@@ -40,6 +40,7 @@ class Tiny(NamedTuple):
 
 
 TINY = {
+    "clusters.failures": Tiny("--seeds=1 --cores=1 '--only=small fleets, easy'"),
     "clusters.fleets": Tiny(
         "--devices=3 --nights=1 --seeds=1 --first-seed=0 --cores=1 '--only=^three tasks$'",
         "corpora.corpus = lambda name: [(str(n % 7), (f'{name} {n}', str(n % 7))) for n in range(9000)]",
@@ -48,6 +49,7 @@ TINY = {
         "{out} --data={inputs} --tasks=banking --declare --devices=4 --examples=12 --nights=1 --heldout=4 --cores=1"
     ),
     "clusters.trial": Tiny("", "TASKS, TWINS, DEPOTS, EACH = TASKS[:2], {'damage-twin': 'damage'}, 2, 32"),
+    "control_plane.all_at_once": Tiny("opening 20"),
     "control_plane.every_device": Tiny("", "measure = lambda _, whole=measure: whole(100)"),
     "control_plane.flood": Tiny("4", ONE_FLOOD),
     "control_plane.status": Tiny("--devices=100 --records-a-second=200"),
@@ -123,6 +125,7 @@ ONLY_IMPORTED = {
     "speed.real_size": "it is about a model of 2.5 GB",
     "speed.replaying": "replayed_night runs it",
     "store.power_cuts": "it mounts file systems, as root",
+    "store.recording_writer": "it runs until it is stopped, beside faults that the user supplies",
 }
 
 

@@ -112,7 +112,7 @@ def test_a_version_waits_for_approval_and_then_reaches_a_new_device_in_the_middl
         assert passed["outcome"] == "passed" and "waiting for your approval" in site.run("status")
         assert "has been released" in site.run("fetch", "--state", "a/.fleettune", code=1)
         for share in (0, 1.5, "nan"):
-            assert "share" in site.run("release", "c1", "--share", share, code=1 if share == "nan" else 2)
+            assert "share" in site.run("release", "c1", "--share", share, code=2)
         assert site.json("release", "c1")["version"] == passed["version"]
         until(lambda: "is on 2 of 2 devices" in site.run("status"))
 
