@@ -116,6 +116,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [One address and the pool](one-address-and-the-pool.md): routing by TLS name, a proxy that hangs, lent servers with no registry, and a new base model.
 - [The console](console.md): one way to draw, for the report and the dashboard.
 - [Seeing a night](seeing-a-night.md): who answers `status`, what the report measures, and a map that was made up.
+- [The figures of this release](figures.md): each target as met, missed or not measured, and every run.
 - [The headline figures before 0.1.0](figures-before-0.1.0.md): each with its aim, its commit and its raw results.
 - [The house](house.md): the product's lines and constants before and after the third design.
 - [Libraries](libraries.md): HTTP/2, charts and the supervisor, each measured beside the libraries that could replace it.

@@ -51,7 +51,7 @@ On the Zen 3, with seed 13 and one run each:
 | With the first change | 275 s | 191 s | 153 s | 44% |
 | With both | 303 s | 200 s | 164 s | 46% |
 
-In the second run the host's other tenants made every product 15% slower. So **setting engines apart has shown no gain**, and should go unless a quiet pair of runs shows one.
+In the second run the host's other tenants made every product 15% slower. So **setting engines apart has shown no gain**, and "Set no engine apart for a slow device's long pass" took it out.
 The aim of 70% is missed. Even until 95% is saved the engines are busy for only about 60% of the time, since each step waits for several trips over the links. The servers took 26 to 30 GB.
 
 ## Later single runs, on the Zen 3 with seed 13
