@@ -77,6 +77,7 @@ On fresh public text, the share of devices at home on night 3 moved by -1 to +3 
 
 **The first real night on SmolLM2 still joined them.** It had 16 devices on four busy cores, and its first census founded a cluster on one device.
 Simulated fleets of 16 that call in waves of 1, 7 and 8 were mixed on night 1 in 8 of 32, and on night 2 in none.
+In a second real night of that data, all 16 were in the first census, which founded three clusters.
 
 ## Small fleets
 

@@ -3,8 +3,8 @@
 import pytest
 
 from fleettune.lab.workloads import kestrel
-from tests.coordinator.test_clustering import days
 from tests.support.fleets import Fleet
+from tests.support.tasks import days
 
 
 @pytest.fixture(scope="module")

@@ -106,7 +106,6 @@ def _by_repeats(own: float, least: float, count: int, repeats_C1: np.ndarray, no
     likelihoods_CR = -((repeats_C1 - LEVELS_R) ** 2) / np.where(noise_C1, noise_C1, DECLARED_REPEATS**2) / 2
     is_between_R = (least - 0.04 < LEVELS_R) & (own > LEVELS_R)
     width = 0.06 * max(1, HAND / count) ** 2  # under a hand of examples have so many fewer pairs to repeat in
-    width *= np.sqrt(1 + 1.4 * HAND / count)  # and a few hands repeat more or less by chance
     same_R = np.exp(-(((LEVELS_R - own) / width) ** 2)) + np.where(is_between_R, *UNLIKE_REPEATS)
     same_C = np.logaddexp.reduce(likelihoods_CR + np.log(same_R / same_R.mean()), axis=1)
     return same_C - np.logaddexp.reduce(likelihoods_CR, axis=1)
