@@ -20,6 +20,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The store's client](store-client.md): reading by number, and when to send again.
 - [A slow disk](slow-disk.md): why a store node that led on one restarted itself, while NATS kept the log.
 - [A split server that its owner cannot reach](cut-off-servers.md): why it held devices for 15 s, and what still takes over 10.
+- [Failures at the peak](failures-at-the-peak.md): each role killed, paused and cut off on SmolLM2, and the six causes of stalls over 10 s.
 - [The audit](audit.md): where its evidence comes from, and how it was made to fail.
 - [Injecting faults](injecting-faults.md): from outside the product, without root.
 - [Bugs](bugs/README.md): one short file for each, mended or open.

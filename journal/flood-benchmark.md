@@ -83,3 +83,16 @@ times its calm peak and the coordinator 2.4; in the earlier run, 1.8 and 4.7.
 
 What is left: a barge that stays on the line takes every connection for 10 s, under either cap, and devices with tickets wait that long. A hostile device may
 make an `Open` as large as a step's tensor, since gRPC has one size limit for all calls.
+
+## With the worker
+
+One run on six cores, which the devices shared, with the flood ended after 300 s ([raw](../benchmarks/results/flood-with-the-worker.json)). A split server's memory no longer includes its engines', so the same megabytes make a larger ratio.
+
+| Peak, MB | 300 devices | 12,000 | A barge of 300 | Of 12,000 | A calm night under that barge |
+| --- | --- | --- | --- | --- | --- |
+| Split server | 123 | 133 | 162 | 241 | 224 |
+| Aggregator | 177 | 193 | 158 | 207 | 282 |
+| Coordinator | 152 | 478 | 106 | 115 | 152 |
+| Updates a second | 22.1 | **5.3** | | | 22.1 |
+
+**The flood's rate is 0.24 of the calm one, against a bar of 0.9,** and 1,617 devices had been served by the end. The coordinator used 1.3 cores throughout, and the devices 2.9. The cause was not traced.

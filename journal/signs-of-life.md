@@ -36,7 +36,7 @@ leg on the split server 2 s into the cut, and waited 30 s while that server trie
 
 ## Measured
 
-`benchmarks/robustness/stalls.sh`: two network namespaces and eight devices, on three cores of a busy machine. Each fault lasts 65 s.
+`benchmarks/robustness/stalls.sh`, which [`stalls.py`](failures-at-the-peak.md) has since replaced: two network namespaces and eight devices, on three cores of a busy machine. Each fault lasts 65 s.
 The figure is the longest time that any device went without an acknowledgement, which includes a leg's own length
 ([raw](../benchmarks/results/stalls/two-machines.jsonl)).
 

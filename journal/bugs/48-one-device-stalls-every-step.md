@@ -47,3 +47,14 @@ eight would catch the first, but would call any link slow that has two hiccups. 
 Judging by the second worst cut the hidden dawdler's steps from 1.7 times the usual to 1.2, and called 2% and 9% of 60 alike devices slow, where the rule calls none and 1%.
 Judging the last of as few as three cut a small cluster's from 2.9 to 1.3, and called an honest device slow in half of the clusters of four whose speeds differ by up to 2.5 times, against one in thirteen.
 A slow device's steps count for half, and are cautious in so small a cluster. So each would trade a slower night for less of honest devices' lessons.
+
+**Then: instant answers hide nothing.** A step waits for the others anyway, so each of the last eight answers but the worst now weighs as much as it took.
+
+| Simulated: 60 alike devices, 100 passes, six seeds | The worst pattern of up to seven answers | (0, 0, 3) | Ever called slow: spread 0.4 | 0.6 | 0.25, and one pass in 50 five times as long |
+| --- | --- | --- | --- | --- | --- |
+| The mean | 2.19 times | 1.67 | 0.01 | 0.28 | 0.11 |
+| No answer counts as quicker than is usual | 1.71 | 1.67 | 0.01 | 0.28 | 0.11 |
+| **Weighted by length** | 1.71 | 1.10 | 0.01 | 0.20 | 0.17 |
+
+The last column is the cost. On real servers, twelve devices kept 0.87 of their passes beside such a dawdler, against 0.66 (`benchmarks.robustness.idlers`, one run of 45 s each).
+It stays **open** where under eight share a lane: there a dawdler looks like an honest device that is up to three times slower.

@@ -49,7 +49,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 42 | [One device denied a new task its cluster](42-one-device-denied-a-task-its-cluster.md) | mended |
 | 43 | [A step of over 15 s ends every leg](43-long-steps-end-every-leg.md) | mended |
 | 44 | [A stranger or a revoked device can take all of a server's connections](44-connections-can-be-hoarded.md) | open in part |
-| 45 | [A few devices close a split server, or keep their slots all night](45-a-few-devices-close-a-split-server.md) | open in part |
+| 45 | [A few devices close a split server, or keep their slots all night](45-a-few-devices-close-a-split-server.md) | mended; a limit for held-back gradients |
 | 46 | [A machine that is cut off from the other servers holds its devices](46-a-cut-off-machine-holds-its-devices.md) | mended |
 | 47 | [One hung compute thread gives its clusters a step every two minutes](47-one-hung-worker-stalls-the-cluster.md) | mended |
 | 48 | [One device stalls every step, and is never called slow](48-one-device-stalls-every-step.md) | open in part |
@@ -116,7 +116,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 109 | [The start gate waits when it cannot tell](109-the-start-gate-waits-when-it-cannot-tell.md) | a limit |
 | 110 | [Undoing a rebase left examples untrained, and called them saved](110-undoing-a-rebase-skipped-examples.md) | mended |
 | 111 | [An outage of the whole store moves clusters](111-an-outage-of-the-store-moves-clusters.md) | mended |
-| 112 | [A barge raises a split server's memory by over a quarter](112-a-barge-raises-a-split-servers-memory.md) | open in part |
+| 112 | [A barge raises a split server's memory by over a quarter](112-a-barge-raises-a-split-servers-memory.md) | bounded; a limit |
 | 113 | [A centre that blended two tasks founded a cluster](113-a-blended-centre-founded-a-cluster.md) | mended |
 | 114 | [One damaged note kept the store down](114-a-damaged-note-kept-the-store-down.md) | mended |
 | 115 | [A device took part of a reply for the whole](115-a-device-took-part-of-a-reply-for-the-whole.md) | mended |
