@@ -348,3 +348,7 @@ The rest were found while those were mended, or were known limits. What is open 
 | 475 | [Examples that recur are taken for another task](475-recurring-examples-are-taken-for-another-task.md) | mended for copies; a limit for near-copies |
 | 530 | [All sentences looked alike on SmolLM2](530-all-sentences-looked-alike.md) | mended, but for upgraded deployments |
 | 580 | [A restore made a device erase the examples that it needed again](580-a-restore-made-a-device-erase-its-examples.md) | mended |
+| 581 | [`up` ends if the blobs' disk is missing as it starts](581-up-ends-if-the-blobs-disk-is-missing.md) | a limit |
+| 582 | [A device waits five minutes for company that cannot come](582-a-device-waits-for-company-that-cannot-come.md) | open |
+| 583 | [One lost call held a round open](583-one-lost-call-held-a-round-open.md) | mended if any coordinator answers |
+| 584 | [The census is repeated while twins are strays](584-stray-twins-repeat-the-census.md) | open |
