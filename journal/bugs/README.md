@@ -352,3 +352,4 @@ The rest were found while those were mended, or were known limits. What is open 
 | 582 | [A device waits five minutes for company that cannot come](582-a-device-waits-for-company-that-cannot-come.md) | open |
 | 583 | [One lost call held a round open](583-one-lost-call-held-a-round-open.md) | mended if any coordinator answers |
 | 584 | [The census is repeated while twins are strays](584-stray-twins-repeat-the-census.md) | open |
+| 610 | [A trial misses a device's other task](610-a-trial-misses-a-devices-other-task.md) | open |
