@@ -388,18 +388,18 @@ Nine devices each, and no check was changed afterwards.
 | 1202 | engines | 10 | 83 | Held. The longest wait was 14.8 s |
 | 1203 | calm, capped | 41 | 48 | **F4, F13**: the round waited for a device that was not heard from, as in 474, and for one with no company |
 | 1204 | census, examined, retrain | 47 | 80 | **F2, F3, F4**: two devices were refused as `fits_no_cluster` in the first night, one after 363 s, and a third waited 44 s. **R7** |
-| 1205 | storm, upgrade from 82db1b2, storm | | | Not ended |
+| 1205 | storm, upgrade from 82db1b2, storm | 75 | 59 | **F16, R3** |
 | 1206 | secrets: early, epochs | 41 | 42 | **R7** |
 | 1207 | trial, window | 77 | 42 | **F13**: nobody was at work for 97 s, in a storm. **F10**: `status` did not name a full disk |
 | 1208 | reload, wrong, reorder | 81 | 92 | Held |
 | 1209 | a bucket: flood, blobs, rekey | 60 | 77 | Held |
-| 1210 | a folder: blobs, retire | 87 | 63 | **D2, D3, R10**: a task had no cluster after the retirement, and one device never trained 63 examples. **F10**: `status` once did not name the full disk, and once advised raising `store.max_gb` for it |
+| 1210 | a folder: blobs, retire | 87 | 63 | **D2, D3, R10**: a task had no cluster after the retirement, and one device was refused as `fits_no_cluster` with 63 examples untrained. **F10**: `status` once did not name the full disk, and once advised raising `store.max_gb` for it |
 | 1211 | thieves, restore | 50 | 61 | Held |
-| 1212 | marooned, overlap, rolling | 11 | 81 | **F2, F3**: a device waited 66 s of the 75 for which a machine was cut off from the other servers. **F10**, as in 1207 |
-| 1213 | late, closed, clones | | | Not ended |
+| 1212 | marooned, overlap, rolling | 11 | 81 | **F2, F3**: a device waited 66 s of the 75 for which a machine was cut off from the other servers. A coordinator answered it for 61 s with no ticket and no reason. **F10**, as in 1207 |
+| 1213 | late, closed, clones | 103 | 69 | **F4**: a device with 97 examples was refused as `fits_no_cluster` in the first night |
 | 1214 | single, blackout | 11 | 63 | Held |
-| 1215 | devices, damage, operator | | | Not ended |
-| 1216 | machines, clock | 31 | 47 | **F4**: a round closed with 643 of a device's 800 examples saved, and no refusal. D2 held at the end. **R7** |
+| 1215 | devices, damage, operator | 172 | 75 | **F13, F2, F3, F4** |
+| 1216 | machines, clock | 31 | 47 | **F4**: a round closed with 643 of a device's 800 examples saved, after it had lost its disk. It had parked the rest as unsure. **R7** |
 | 1217 | workers, lent | 38 | 70 | Held |
 
 No row of saved updates, versions, gradients or security was broken, nor of privacy but P2. In each breach of R7, one `status` called a store node down with no fault near.
