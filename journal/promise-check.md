@@ -388,7 +388,7 @@ Nine devices each, and no check was changed afterwards.
 | 1202 | engines | 10 | 83 | Held. The longest wait was 14.8 s |
 | 1203 | calm, capped | 41 | 48 | **F4, F13**: the round waited for a device that was not heard from, as in 474, and for one with no company |
 | 1204 | census, examined, retrain | 47 | 80 | **F2, F3, F4**: two devices were refused as `fits_no_cluster` in the first night, one after 363 s, and a third waited 44 s. **R7** |
-| 1205 | storm, upgrade from 82db1b2, storm | 75 | 59 | **F16, R3** |
+| 1205 | storm, upgrade from 82db1b2, storm | 75 | 59 | **F16**: no log shows five legs freed. **R3**: after the storm one device lacked its release |
 | 1206 | secrets: early, epochs | 41 | 42 | **R7** |
 | 1207 | trial, window | 77 | 42 | **F13**: nobody was at work for 97 s, in a storm. **F10**: `status` did not name a full disk |
 | 1208 | reload, wrong, reorder | 81 | 92 | Held |
@@ -398,7 +398,7 @@ Nine devices each, and no check was changed afterwards.
 | 1212 | marooned, overlap, rolling | 11 | 81 | **F2, F3**: a device waited 66 s of the 75 for which a machine was cut off from the other servers. A coordinator answered it for 61 s with no ticket and no reason. **F10**, as in 1207 |
 | 1213 | late, closed, clones | 103 | 69 | **F4**: a device with 97 examples was refused as `fits_no_cluster` in the first night |
 | 1214 | single, blackout | 11 | 63 | Held |
-| 1215 | devices, damage, operator | 172 | 75 | **F13, F2, F3, F4** |
+| 1215 | devices, damage, operator | 172 | 75 | **F4, F13**: the first round did not close, while devices waited for company and for a cluster, as in 582. **F2, F3**: one waited 118 s |
 | 1216 | machines, clock | 31 | 47 | **F4**: a round closed with 643 of a device's 800 examples saved, after it had lost its disk. It had parked the rest as unsure. **R7** |
 | 1217 | workers, lent | 38 | 70 | Held |
 
