@@ -86,6 +86,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Many machines](many-machines.md): one emulation across them, with no remote shell.
 - [Eight machines](eight-machines.md): why a replica over them keeps only 58% for each core, and the store under power cuts.
 - [Large fleets](large-fleets.md): what broke at 32,000 and 40,000 devices.
+- [100,000 devices](hundred-thousand.md): what grows with the fleet, a crowd taken for latecomers, and a night whose aggregators jammed.
 - [Scaling](scaling.md): four causes of one tail, and an owner that fell behind.
 - [Predicting a night](plan.md): two fitted models of a night, and why four plain limits replaced them.
 - [A flood](flood-benchmark.md): twelve thousand devices in one second.

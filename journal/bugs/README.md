@@ -353,3 +353,5 @@ The rest were found while those were mended, or were known limits. What is open 
 | 583 | [One lost call held a round open](583-one-lost-call-held-a-round-open.md) | mended if any coordinator answers |
 | 584 | [The census is repeated while twins are strays](584-stray-twins-repeat-the-census.md) | open |
 | 610 | [A trial misses a device's other task](610-a-trial-misses-a-devices-other-task.md) | open |
+| 560 | [Aggregators jam when legs end faster than they are taken in](560-aggregators-jam.md) | open |
+| 561 | [Devices that waited for a slot were refused as latecomers](561-waiting-devices-were-taken-for-latecomers.md) | mended |
