@@ -7,9 +7,9 @@ Each target, the runs behind it, and what was not measured. Release 0.1.0 is com
 
 | Target | Result | |
 | --- | --- | --- |
-| SmolLM2-135M, 96 devices: 5 times 0.1.0 | 2.9 to 3.3 times | Missed |
+| SmolLM2-135M, 96 devices: 5 times 0.1.0 | 2.8 times on the final source, and 2.9 to 3.3 a day before | Missed |
 | ... at a loss no more than 0.02 worse | 2.451 to 2.457, against 2.453 to 2.454 | Met |
-| ... twice Flower at its best | 3.4 times at the median, and 2.0 at worst | Met, but not timed in turn |
+| ... twice Flower at its best | 3.3 times on the final source, and 2.0 to 3.6 a day before | Met, but not timed in turn |
 | Three tasks, 300 devices with links: 70% of the engines' own rate | Engines [44 and 46% busy](a-nights-time.md#three-tasks-real-links-and-slow-devices) | Missed |
 | A pilot's servers in 3 GB | [2.1 to 2.5 GB](a-light-owner.md) on a few cores. On 32, 6.3 GB without the kernels | Not shown on 32 cores |
 | SmolLM2-360M: the same shares | 1,329 tokens a second, with engines 58% busy, in one run | Missed; 0.1.0 not run |
@@ -32,6 +32,13 @@ fleettune emulate W --out R --no-capture --model HuggingFaceTB/SmolLM2-135M-Inst
 fleettune audit R && fleettune score R --losses-only
 ```
 
+**On the final source**, as it was at "Say that slow devices' delay missed on one seed of three", before the GPU's new engine was merged. One pair, with seed 29, and no breach in either audit:
+
+| | Tokens a second | For each server core | The night | Split servers busy | Examples | Loss |
+| --- | --- | --- | --- | --- | --- | --- |
+| Ours, whose servers took 5.9 GB | 3,565 | 124.5 | 70 s | 65% | 9,930 | 2.463 |
+| 0.1.0 | 1,289 | 43.8 | 195 s | 31% | 9,931 | Not scored |
+
 At "Count only one file's held-back examples in the test of two files", a day before the final source, in turn:
 
 | Tokens a second | First pair, on a busy host | Second | Third |
@@ -39,7 +46,7 @@ At "Count only one file's held-back examples in the test of two files", a day be
 | 0.1.0 | 742 | 1,149 | 1,230 |
 | Ours | 2,169 | 3,824 | 3,665 |
 
-Our servers took 5.7 GB. The night on 360M was of that source too. Flower with compiled PEFT did [1,019 and 1,070](a-nights-time.md) on another machine of that kind, with another seed.
+There our servers took 5.7 GB. The night on 360M was of that source too. Flower with compiled PEFT did [1,019 and 1,070](a-nights-time.md) on another machine of that kind, with another seed.
 
 **We merged 8,481 examples, and 0.1.0 merged 8,484**, both in full. A like pair of nights on the small model merged 8,480 and 8,482. There, two devices each held back one more example
 for validation, and merged plus held back was equal in both. So nothing was lost.
