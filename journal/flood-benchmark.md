@@ -96,3 +96,5 @@ One run on six cores, which the devices shared, with the flood ended after 300 s
 | Updates a second | 22.1 | **5.3** | | | 22.1 |
 
 **The flood's rate is 0.24 of the calm one, against a bar of 0.9,** and 1,617 devices had been served by the end. The coordinator used 1.3 cores throughout, and the devices 2.9. The cause was not traced.
+
+The run of 5.3 updates a second shared its cores with tests. Commit `3a73fcee`, before the changes against idlers and barges, made 13.8 over its first 180 s. With one run each, we cannot tell a regression from noise.
