@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 
 _LOCK_WAIT_S = 10.0
 _RELOAD_S = 0.5
+UPGRADING_FROM = "FLEETTUNE_UPGRADING_FROM"
+"""The variable by which `fleettune upgrade` reserves the new store's nodes for itself."""
 _ATTEMPT_S = 0.5
 _MAX_STRANGERS = 32
 _PLACE_FILE = "place"
@@ -53,7 +55,7 @@ async def run_store_node(node: StoreNode, probe: DiskProbe | None = None) -> Non
         check_place(node)
         gate = Gate(node, disk := Disk(node))
         async with running_blob_node(node) as blobs, listening(node, blobs):
-            blobs.report = gate.report
+            blobs.report, blobs.upgrading_from = gate.report, os.environ.get(UPGRADING_FROM, "")
             with (probe or DiskProbe(node.folder)).running():
                 await _wait_for_room(node)
                 if node.group:  # the log is the first group's

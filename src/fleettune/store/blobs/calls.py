@@ -30,6 +30,11 @@ NODES, FOLDER = "nodes", "folder"
 """The places for blobs, besides a bucket's URL."""
 OWED = -1
 """In a listing, the size of a copy that the node knows of and does not have."""
+THE_UPGRADE = "upgrade"
+"""The name in which `fleettune upgrade` asks for the place."""
+UPGRADING = "An upgrade has not finished: wait for it, or run `fleettune upgrade` again."
+"""The answer to anybody else, from a node that `fleettune upgrade` runs. Nobody reaches a blob without the place, and
+nobody writes to the ledger before listing its snapshots, so this keeps out the servers of release 0.2.0 as well."""
 
 LABEL = re.compile(r"[\w-]+(\.[\w-]+)*", re.ASCII)
 KEY = re.compile(LABEL.pattern + r"\.[0-9a-f]{64}", re.ASCII)
@@ -44,7 +49,7 @@ _IDLE_CONNECTIONS = 16
 class Request(msgspec.Struct, frozen=True):
     """A blob's name is STORE/KEY. Each put of it on replicas makes a copy named STORE/KEY@ID."""
 
-    verb: Literal["report", "place", "health", "put", "has", "get", "check", "list", "deleted", "delete"]
+    verb: Literal["report", "upgrading", "place", "health", "put", "has", "get", "check", "list", "deleted", "delete"]
     place: str = ""
     """Where the caller believes the blobs to be. A node that keeps them elsewhere refuses."""
     name: str = ""

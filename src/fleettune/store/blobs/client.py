@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import closing
 from pathlib import Path
 
+from fleettune.errors import UserError
 from fleettune.store.blobs.calls import (
     FOLDER,
     KEY,
@@ -17,6 +18,8 @@ from fleettune.store.blobs.calls import (
     NODES,
     OWED,
     PIECE_BYTES,
+    THE_UPGRADE,
+    UPGRADING,
     Peer,
     Reply,
     Request,
@@ -156,15 +159,21 @@ class Blobs:
         shared = "The blobs' folder" if place == FOLDER else place
         return [f"{peer.address if peer else shared} cannot supply the blob {key}" for peer, key in suspects]
 
-    async def place(self) -> str:
+    async def place(self, is_the_upgrade: bool = False) -> str:
         """Where the nodes keep blobs, as two of them agree: `NODES`, `FOLDER` or a bucket's URL."""
 
         def agreed(poll: Poll) -> str:
             places = [reply.text for reply in poll.replies.values() if reply.status is Status.OK]
             return next((place for place in places if places.count(place) >= _MAJORITY), "")
 
+        def is_settled(poll: Poll) -> bool:
+            return bool(agreed(poll)) or sum(reply.text == UPGRADING for reply in poll.replies.values()) >= _MAJORITY
+
         if not self._place:
-            self._place = agreed(await self._ask(self._groups[0], Request("place"), agreed, NODES_PER_GROUP))
+            request = Request("place", name=THE_UPGRADE * is_the_upgrade)
+            if not (place := agreed(await self._ask(self._groups[0], request, is_settled, NODES_PER_GROUP))):
+                raise UserError(UPGRADING)
+            self._place = place
         return self._place
 
     async def answering(self, first_group: int) -> set[str]:

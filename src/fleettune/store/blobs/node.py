@@ -63,6 +63,8 @@ class BlobNode:
         self._puts = 0
         self.report: Callable[[], object] = lambda: None
         """The start gate's, which peers ask for on the same connections."""
+        self.upgrading_from = ""
+        """The earlier release, for as long as `fleettune upgrade` runs this node."""
 
     def use(self, store: str) -> None:
         """Repairs that store's copies from now on, without waiting for a client to name it."""
@@ -131,7 +133,11 @@ class BlobNode:
     ) -> tuple[Reply, AsyncGenerator[bytes, None] | None]:
         if request.verb == "report":
             return Reply(text=msgspec.json.encode(self.report()).decode()), None
+        if request.verb == "upgrading":
+            return Reply(text=self.upgrading_from), None
         if request.verb == "place":
+            if self.upgrading_from and request.name != calls.THE_UPGRADE:
+                raise OSError(calls.UPGRADING)
             return Reply(text=self._place), None
         if request.verb == "health":
             return await self._health(request.name), None
