@@ -29,7 +29,7 @@ def do_without(state: State, missing: set[str]) -> None:
             del cluster.pending[saved.number]
             _give_up(state, cluster, saved)
         _keep_bare_weights(cluster, missing)
-        cluster.kept = {night: kept for night, kept in cluster.kept.items() if kept.weights not in missing}
+        cluster.keep_only(lambda _, kept: kept.weights not in missing)
         cluster.former_releases = [each for each in cluster.former_releases if each.weights not in missing]
         if cluster.trial and cluster.trial.version.weights in missing:
             cluster.trial = None
@@ -54,6 +54,7 @@ def _keep_bare_weights(cluster: Cluster, missing: set[str]) -> None:
 
     cluster.head, cluster.released = bare(cluster.head), bare(cluster.released)
     cluster.kept = {night: bare(kept) for night, kept in cluster.kept.items()}
+    cluster.spares = {night: bare(spare) for night, spare in cluster.spares.items()}
     cluster.candidate = cluster.candidate and bare(cluster.candidate)
     if cluster.trial:
         cluster.trial.version = bare(cluster.trial.version)

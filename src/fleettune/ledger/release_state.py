@@ -1,6 +1,7 @@
 """The part of the ledger's state that says which of a cluster's versions are released, and why."""
 
 import hashlib
+from collections.abc import Callable
 from itertools import takewhile
 
 from msgspec import Struct, field
@@ -95,6 +96,8 @@ class Versions(Struct):
     label: str = ""
     """The operator's name for it."""
     stints: list[Stint] = field(default_factory=lambda: [Stint()])
+    spares: dict[int, Version] = {}
+    """By round: a second last version, where release 0.1.0 made one with a latecomer's work and one without."""
 
     @property
     def is_unconfirmed(self) -> bool:
@@ -114,7 +117,7 @@ class Versions(Struct):
     @property
     def versions(self) -> list[Version]:
         """All that can be released or rolled back to."""
-        return [self.head, *self.offers, self.baseline, *self.kept.values()]
+        return [self.head, *self.offers, self.baseline, *self.kept.values(), *self.spares.values()]
 
     @property
     def sound_releases(self) -> list[Version]:
@@ -122,6 +125,11 @@ class Versions(Struct):
         outcomes = {each.weights: each.outcome for each in self.reviews}
         kept = (each for each in self.kept.values() if outcomes.get(each.weights) in ("released", "overruled"))
         return [*self.offers, *self.former_releases, *kept]
+
+    def keep_only(self, is_kept: Callable[[int, Version], bool]) -> None:
+        """Of the rounds' last versions."""
+        self.kept = {night: each for night, each in self.kept.items() if is_kept(night, each)}
+        self.spares = {night: each for night, each in self.spares.items() if is_kept(night, each)}
 
     def offered_to(self, device: str) -> Version:
         return self.trial.version if self.trial and self.trial.includes(device) else self.released

@@ -187,7 +187,7 @@ def _close_round(state: State, record: r.CloseRound) -> Verdict:
     enrollment.drop_expired(state)
     state.answers.close_round(now.number, {device.saved_leg for device in state.devices.values()})
     for cluster in state.clusters.values():
-        cluster.kept = {night: kept for night, kept in cluster.kept.items() if night > now.number - KEPT_ROUNDS}
+        cluster.keep_only(lambda night, _: night > now.number - KEPT_ROUNDS)
         if not cluster.ended:
             cluster.kept[now.number] = cluster.head
     releases.begin_measuring(state)
