@@ -107,6 +107,7 @@ class LineCounts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     held_back: int = 0
     unread: int = 0
     erased: int = 0
+    vanished: int = 0
 
 
 class Retrain(Record, frozen=True):

@@ -1453,6 +1453,7 @@ class LineCounts(_message.Message):
     UNREAD_FIELD_NUMBER: _builtins.int
     REWRITTEN_FIELD_NUMBER: _builtins.int
     ERASED_FIELD_NUMBER: _builtins.int
+    VANISHED_FIELD_NUMBER: _builtins.int
     usable: _builtins.int
     broken: _builtins.int
     """not an example"""
@@ -1472,6 +1473,8 @@ class LineCounts(_message.Message):
     """those of the unsure that equal saved lines of a rewritten file. The rest are parked"""
     erased: _builtins.int
     """wanted again, by a restore or an order, after their text was erased"""
+    vanished: _builtins.int
+    """read and not trained, and their file has since been overwritten or is not there"""
     def __init__(
         self,
         *,
@@ -1485,10 +1488,11 @@ class LineCounts(_message.Message):
         unread: _builtins.int = ...,
         rewritten: _builtins.int = ...,
         erased: _builtins.int = ...,
+        vanished: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "erased", b"erased", "held_back", b"held_back", "missing", b"missing", "rewritten", b"rewritten", "skipped", b"skipped", "trimmed", b"trimmed", "unread", b"unread", "unsure", b"unsure", "usable", b"usable"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "erased", b"erased", "held_back", b"held_back", "missing", b"missing", "rewritten", b"rewritten", "skipped", b"skipped", "trimmed", b"trimmed", "unread", b"unread", "unsure", b"unsure", "usable", b"usable", "vanished", b"vanished"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -18,6 +18,7 @@ PROBLEMS = {
     "trimmed": "cut to the token limit",
     "unsure": "left out as perhaps trained before",
     "erased": "wanted again, but erased",
+    "vanished": "gone from their files before they were trained",
     "missing": "saved earlier and not found since a lost, old or cloned state folder",
     "unread": "that cannot be read",
     "nothing_usable": "found no usable example",
