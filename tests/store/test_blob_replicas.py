@@ -134,6 +134,45 @@ async def test_one_full_disk_is_caught_up_later_and_two_refuse(nodes, monkeypatc
     assert nodes.files(C, key) and health.used >= len(b"on two")
 
 
+@pytest.fixture
+def full(monkeypatch):
+    """The folders of the nodes whose disks have no room."""
+    folders, usage = set(), shutil.disk_usage
+    monkeypatch.setattr(
+        folder.shutil, "disk_usage", lambda path: SimpleNamespace(free=0) if path.parent in folders else usage(path)
+    )
+    return folders
+
+
+async def test_a_put_that_is_repeated_leaves_one_copy_and_needs_room_for_no_more(nodes, full):
+    blobs = nodes.client()
+    full.update(nodes.nodes[index].folder for index in (B, C))
+    for _ in range(10):
+        with pytest.raises(StoreFull):
+            await blobs.put("version-c1.1", b"refused")
+    await until(lambda: nodes.files(A))
+    full.symmetric_difference_update(nodes.nodes[index].folder for index in (A, B))
+    key = await blobs.put("version-c1.1", b"refused")
+    full.clear()
+    for client in (blobs, nodes.client()):
+        assert await client.put("version-c1.1", b"refused") == key
+    assert await blobs.scrub() == [] and [len(nodes.files(index)) for index in NODES] == [1, 1, 1]
+
+
+async def test_a_refused_put_that_is_repeated_outlives_a_deletion_in_between(nodes, full):
+    blobs, other = nodes.client(), nodes.client()
+    full.update(nodes.nodes[index].folder for index in (B, C))
+    with pytest.raises(StoreFull):
+        await blobs.put("half.1", b"refused")
+    async with asyncio.timeout(60):
+        while not nodes.files(A):
+            await asyncio.sleep(0.02)
+        while nodes.files(A):
+            await other.delete(*await other.keys())
+    full.clear()
+    assert await other.get(await blobs.put("half.1", b"refused")) == b"refused"
+
+
 async def test_a_disk_that_is_vouched_for_answers_without_the_lost_peer(nodes):
     key = await (blobs := nodes.client()).put("half.1", b"kept")
     await nodes.stop(B, C)

@@ -131,11 +131,11 @@ async def test_a_trimmed_log_outlasts_a_lost_disk_a_torn_snapshot_and_a_slow_one
             await ledger.propose(r.Enroll(["last"]))
         _, second, torn = await snapshots.listed(store)
         assert await store.blobs.scrub() == []
-        for copy in tmp_path.rglob(f"{torn.key}*"):
-            os.truncate(copy, torn.size // 2)
         trio.kill(0)
         trio.swap_disk(0, None)
         await compaction.trim(store, rounds=0)
+        for copy in tmp_path.rglob(f"{torn.key}*"):
+            os.truncate(copy, torn.size // 2)
         assert await snapshots.listed(store) == [second, torn]
         assert (await store.log.extent()).first == second.sequence + 1
         trio.start(0)

@@ -7,6 +7,7 @@ from contextlib import AsyncExitStack, ExitStack, asynccontextmanager
 from pathlib import Path
 
 from fleettune.store.blobs import Blobs
+from fleettune.store.blobs.calls import Peer, Request, tls_for
 from fleettune.store.blobs.node import running_blob_node
 from fleettune.store.layout import Address
 from fleettune.store.server import StoreNode
@@ -54,6 +55,16 @@ class BlobNodes:
 
     def files(self, index: int, key: str = "") -> list[Path]:
         return sorted(self.nodes[index].folder.glob(f"blobs/{STORE}/{key}*"))
+
+    async def until_all_know_of(self, key_start: str) -> None:
+        """Whether or not they have room for it."""
+        request = Request("list", "nodes", f"{STORE}/{key_start}")
+        async with asyncio.timeout(60):
+            for node in self.nodes:
+                peer = Peer(node.address, tls_for(node.credentials_folder))
+                while not (await peer.call(request)).sizes:
+                    await asyncio.sleep(0.02)
+                peer.hang_up()
 
     def copy_disk(self, index: int) -> Path:
         shutil.rmtree(copy := self.folder / "old", ignore_errors=True)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from fleettune.ledger.state import State
 from fleettune.store import snapshots
 from fleettune.store.client import Store
+from fleettune.store.errors import BlobMissing, StoreFull
 from fleettune.store.log import Extent
 from fleettune.store.snapshots import Snapshot
 
@@ -22,6 +23,8 @@ class Trim(NamedTuple):
     """The last record to drop."""
     snapshots: list[Snapshot]
     """Those to delete."""
+    relies_on: list[Snapshot]
+    """Those that stand for what is dropped: the first from which the log can be followed, and the newest two."""
 
 
 def is_snapshot_due(state: State, kept: list[Snapshot], extent: Extent) -> bool:
@@ -38,7 +41,7 @@ def plan_trim(kept: list[Snapshot], extent: Extent, rounds: int | None) -> Trim:
     and the log is never trimmed past the newest.
     """
     if not kept:
-        return Trim(0, [])
+        return Trim(0, [], [])
     newest, through = kept[-1], extent.first - 1
     if rounds is not None:
         through = max([through, *(each.sequence for each in kept[:-1] if each.round <= newest.round - rounds)])
@@ -46,8 +49,9 @@ def plan_trim(kept: list[Snapshot], extent: Extent, rounds: int | None) -> Trim:
         through = min((each.sequence for each in kept if each.sequence >= needed), default=newest.sequence)
     last_of_each_round = {each.round: each for each in kept}.values()
     usable = [each for each in kept if each.sequence >= through]
-    needed_snapshots = {*kept[-2:], *usable[:1], *set(last_of_each_round).intersection(usable)}
-    return Trim(through, [each for each in kept if each not in needed_snapshots])
+    relies_on = {*kept[-2:], *usable[:1]}
+    needed_snapshots = relies_on | set(last_of_each_round).intersection(usable)
+    return Trim(through, [each for each in kept if each not in needed_snapshots], sorted(relies_on))
 
 
 async def compact(store: Store, state: State, rounds: int | None) -> None:
@@ -59,11 +63,24 @@ async def compact(store: Store, state: State, rounds: int | None) -> None:
 
 
 async def trim(store: Store, rounds: int | None) -> tuple[list[Snapshot], Extent]:
-    """Returns what there was before."""
+    """Deletes only behind snapshots that it has just found safe. Returns what there was, less those that are not."""
     kept, extent = await snapshots.listed(store), await store.log.extent()
     plan = plan_trim(kept, extent, rounds)
+    while (plan.through >= extent.first or plan.snapshots) and (unsafe := await _newest_unsafe(store, plan.relies_on)):
+        kept.remove(unsafe)
+        plan = plan_trim(kept, extent, rounds)
     if plan.through >= extent.first:
         log.info("trimming the ledger's log through record %d", plan.through)
         await store.log.trim(plan.through)
     await store.blobs.delete(*(snapshot.key for snapshot in plan.snapshots))
     return kept, extent
+
+
+async def _newest_unsafe(store: Store, kept: list[Snapshot]) -> Snapshot | None:
+    for snapshot in reversed(kept):
+        try:
+            if not await store.blobs.secure(snapshot.key):
+                return snapshot
+        except (BlobMissing, StoreFull):
+            return snapshot
+    return None

@@ -47,14 +47,17 @@ def oldest_first(kept: list[Snapshot]) -> list[Snapshot | None]:
 
 
 async def save(store: Store, state: State) -> None:
+    """First finishes the newest snapshot, if the store refused it, so that refused ones never pile up."""
     data = msgspec.msgpack.encode(state)
     # The random word keeps two writers of one state apart, so that neither deletes what the other has finished.
     label = f"{SNAPSHOT}.{state.sequence}.{state.round.number}.{RULES}.{len(data)}.{secrets.token_hex(4)}"
+    for newest in (await listed(store))[-1:]:
+        await store.blobs.secure(newest.key)
     await store.blobs.put(label, data)
 
 
 async def listed(store: Store) -> list[Snapshot]:
-    """Oldest first."""
+    """Oldest first. Some may be damaged, or on one disk only: see `Blobs.secure`."""
     return sorted(map(Snapshot.of, await store.blobs.keys(SNAPSHOT)))
 
 

@@ -47,7 +47,7 @@ _IDLE_CONNECTIONS = 16
 
 
 class Request(msgspec.Struct, frozen=True):
-    """A blob's name is STORE/KEY. Each put of it on replicas makes a copy named STORE/KEY@ID."""
+    """A blob's name is STORE/KEY. On replicas, a copy of it is named STORE/KEY@ID."""
 
     verb: Literal["report", "upgrading", "place", "health", "put", "has", "get", "check", "list", "deleted", "delete"]
     place: str = ""

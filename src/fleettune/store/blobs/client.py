@@ -34,7 +34,7 @@ logger = logging.getLogger(__name__)
 
 _LONGEST_LABEL = 160  # with the hash and a copy's ID, it must fit a file's name
 _MAJORITY = NODES_PER_GROUP // 2 + 1
-_TRANSFERS, _MISSES_KEPT = 16, 16
+_TRANSFERS, _MISSES_KEPT, _UNCONFIRMED_KEPT = 16, 16, 4096
 _ANSWERS = Status.OK, Status.MISSING, Status.UNSURE
 _SCRUB_PAUSES_S = (0, 2, 3)  # a node that lacks a copy fetches it within seconds
 
@@ -58,18 +58,40 @@ class Blobs:
         self.missed: deque[str] = deque(maxlen=_MISSES_KEPT)
         """The latest keys of which this client found no sound copy, and has read none since."""
         self._place = ""
+        self._unconfirmed: dict[str, str] = {}
+        """The copy of each blob whose put has failed or is under way. Only one node may know of it yet."""
         self._writing, self._reading = asyncio.Semaphore(_TRANSFERS), asyncio.Semaphore(_TRANSFERS)
         self._finishing: set[asyncio.Task[None]] = set()
 
     async def put(self, label: str, data: bytes) -> str:
-        """Returns the key once the blob is synced: in the folder, in the bucket, or on two nodes."""
+        """Returns the key once the blob is synced: in the folder, in the bucket, or on two nodes.
+
+        Putting a blob again takes no more room, whether the earlier put failed or not.
+        """
         key, place = await key_of(label, data), await self.place()
-        group, name = self._group_of(key), self._name(key) + (f"@{secrets.token_hex(8)}" if place == NODES else "")
+        group = self._group_of(key)
         async with self._writing:
+            name = await self._copy_for(key) if place == NODES else self._name(key)
             await self._write(group, Request("put", place, name, size=len(data)), data)
         if place == NODES:  # the first could have lost its disk, and compared lists, before any peer had the blob
             await self._write(group, Request("has", place, name))
+        self._unconfirmed.pop(key, None)
         return key
+
+    async def secure(self, key: str) -> bool:
+        """Makes a listed blob as safe as one whose put has just returned, or says False if it finds no sound copy.
+
+        Each copy is hashed where it lies. A blob that only one node has is put again, which may raise `StoreFull`.
+        """
+        place = await self.place()
+
+        def is_settled(poll: Poll) -> bool:
+            return poll.count(Status.OK) >= self._quorum or len(poll.replies) == NODES_PER_GROUP
+
+        poll = await self._ask(self._group_of(key), Request("check", place, self._name(key)), is_settled, self._at_once)
+        if 0 < (copies := poll.count(Status.OK)) < self._quorum:
+            await self.put(key.rpartition(".")[0], await self.get(key))
+        return copies > 0
 
     async def get(self, key: str) -> bytes:
         """The bytes that have the key's hash. Raises `BlobMissing` only if no node can have them."""
@@ -207,6 +229,19 @@ class Blobs:
         """None stands for a folder or a bucket, which any node reads."""
         return self._group_of(key) if self._place == NODES else [None]
 
+    async def _copy_for(self, key: str) -> str:
+        """The name under which to put a blob on the nodes: that of an earlier put, unless that copy is deleted."""
+        group, start = self._group_of(key), f"{self._name(key)}@"
+        request = Request("list", NODES, start)
+        poll = await self._ask(group, request, lambda poll: poll.count(*_ANSWERS) >= _MAJORITY, NODES_PER_GROUP)
+        earlier = {copy for reply in poll.replies.values() for copy in reply.sizes}
+        earlier |= {self._unconfirmed[key]} if key in self._unconfirmed else set()
+        earlier -= await self._deleted_among(group, sorted(earlier))
+        copy = self._unconfirmed[key] = min(earlier, default=start + secrets.token_hex(8))
+        if len(self._unconfirmed) > _UNCONFIRMED_KEPT:
+            del self._unconfirmed[next(iter(self._unconfirmed))]
+        return copy
+
     async def _write(self, group: list[Peer], request: Request, data: bytes = b"") -> None:
         def is_settled(poll: Poll) -> bool:
             return max(poll.count(Status.OK), poll.count(Status.FULL)) >= self._quorum
@@ -217,26 +252,27 @@ class Blobs:
             raise StoreFull(f"The store has no room for a blob: {why}.")
 
     async def _list(self, group: list[Peer], start: str) -> tuple[dict[str, int], int]:
-        """The size of each copy whose name begins so, and the quota.
-
-        Whatever is confirmed is known to two nodes. So it is known to one of any two that are sure of their disks,
-        and, with one bad disk, to one of all three.
-        """
+        """The size of each copy whose name begins so, and the quota."""
         place = await self.place()
-
-        def is_whole(poll: Poll) -> bool:
-            return poll.count(Status.OK) >= self._quorum or poll.count(Status.OK, Status.UNSURE) == NODES_PER_GROUP
-
-        poll = await self._ask(group, Request("list", place, start), is_whole, self._at_once)
+        poll = await self._ask(group, Request("list", place, start), self._is_whole, self._at_once)
         listings = [reply for reply in poll.replies.values() if reply.status in _ANSWERS]
         sizes = {name: size for reply in listings for name, size in reply.sizes.items()}
-        if place == NODES and (
-            disputed := [name for name in sizes if any(name not in each.sizes for each in listings)]
-        ):
-            poll = await self._ask(group, Request("deleted", place, names=disputed), is_whole, self._at_once)
-            for name in {name for reply in poll.replies.values() for name in reply.sizes}:
+        if place == NODES:
+            disputed = [name for name in sizes if any(name not in each.sizes for each in listings)]
+            for name in await self._deleted_among(group, disputed):
                 del sizes[name]
         return sizes, min(reply.quota for reply in listings)
+
+    async def _deleted_among(self, group: list[Peer], copies: list[str]) -> set[str]:
+        if not copies:
+            return set()
+        poll = await self._ask(group, Request("deleted", NODES, names=copies), self._is_whole, NODES_PER_GROUP)
+        return {copy for reply in poll.replies.values() for copy in reply.sizes}
+
+    def _is_whole(self, poll: Poll) -> bool:
+        """Whatever is confirmed is known to two nodes. So it is known to one of any two that are sure of their disks,
+        and, with one bad disk, to one of all three."""
+        return poll.count(Status.OK) >= self._quorum or poll.count(Status.OK, Status.UNSURE) == NODES_PER_GROUP
 
     async def _ask(
         self, group: list[Peer], request: Request, is_enough: Callable[[Poll], object], at_once: int, data: bytes = b""

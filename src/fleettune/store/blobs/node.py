@@ -160,7 +160,8 @@ class BlobNode:
         shelf, replica, name = self._shelf, self._replica, request.name
         match request.verb:
             case "put":
-                await self._put(name, request.size, pieces)
+                if not (replica and replica.has(name) and await replica.check_copy(name)):
+                    await self._put(name, request.size, pieces)
             case "delete":
                 await shelf.delete(request.names)
             case "has" if replica and not replica.has(name):

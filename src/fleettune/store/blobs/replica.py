@@ -1,7 +1,7 @@
 """One node's share of three copies, and its repair from the other two.
 
-Each put makes a copy with an ID of its own, which is written once and deleted once. A node removes a copy only when
-it is told of that very deletion. What a peer merely lacks is therefore never taken for deleted.
+A copy has an ID, which is never used again once it is deleted. A node removes a copy only when it is told of that very
+deletion. What a peer merely lacks is therefore never taken for deleted.
 """
 
 import asyncio
@@ -84,17 +84,20 @@ class Replica:
         raise FileNotFoundError(name)
 
     async def check(self, name: str) -> bool:
-        """Reads every copy of the blob. One that is damaged stays on the disk until a sound one takes its place."""
+        """Reads every copy of the blob, and says whether any is sound."""
         await self._folder.write(self._folder.create)
-        for copy in list(self._copies.get(name, ())):
-            size = OWED
-            with suppress(FileNotFoundError):
-                found, pieces = await self._folder.get(copy)
-                size = found if await has_hash(name, pieces) else OWED
-            if size == OWED and self._size_of(copy) != OWED:
-                logger.error("The copy %s is damaged or gone, and will be fetched from a peer.", copy)
-            self._note(copy, size)
-        return any(size != OWED for size in self._copies.get(name, {}).values())
+        return any([await self.check_copy(copy) for copy in list(self._copies.get(name, ()))])
+
+    async def check_copy(self, copy: str) -> bool:
+        """Whether it is sound. One that is damaged stays on the disk until a sound one takes its place."""
+        size = OWED
+        with suppress(FileNotFoundError):
+            found, pieces = await self._folder.get(copy)
+            size = found if await has_hash(copy.partition("@")[0], pieces) else OWED
+        if size == OWED and self._size_of(copy) != OWED:
+            logger.error("The copy %s is damaged or gone, and will be fetched from a peer.", copy)
+        self._note(copy, size)
+        return self._size_of(copy) != OWED
 
     async def sizes(self, start: str) -> dict[str, int]:
         return self._sizes(start)
@@ -175,6 +178,8 @@ class Replica:
         return copy.partition("/")[0] in self.stores_in_use
 
     def _sizes(self, start: str) -> dict[str, int]:
+        if start.endswith("@"):  # as before every put
+            return dict(self._copies.get(start[:-1], {}))
         return {
             copy: size for name, each in self._copies.items() if name.startswith(start) for copy, size in each.items()
         }
