@@ -88,7 +88,7 @@ class Versions(Struct):
     ordered_in: int = 0
     """The number of the operator's latest command that overrides devices' own measurements."""
     ordered_weights: str | None = None
-    """Those that the operator has released in that way, until the next review."""
+    """Those to which that command moves devices from other clusters, until the next review."""
     is_late: bool = False
     """Whether its first night came after another cluster's release, and the operator has not released it since."""
     evaluation_set: str = ""
@@ -98,6 +98,12 @@ class Versions(Struct):
     stints: list[Stint] = field(default_factory=lambda: [Stint()])
     spares: dict[int, Version] = {}
     """By round: a second last version, where release 0.1.0 made one with a latecomer's work and one without."""
+    imposed: str | None = None
+    """The weights that devices take whatever they measure, by the operator's order. Any other release ends it."""
+    withdrawn: list[str] = []
+    """The weights that rollbacks have gone back past. None is forgotten, since a device may be off for any time."""
+    commanded_in: int = 0
+    """The number of the operator's latest release or rollback."""
 
     @property
     def is_unconfirmed(self) -> bool:
@@ -130,6 +136,17 @@ class Versions(Struct):
         """Of the rounds' last versions."""
         self.kept = {night: each for night, each in self.kept.items() if is_kept(night, each)}
         self.spares = {night: each for night, each in self.spares.items() if is_kept(night, each)}
+
+    def has_offered(self, sha256: str) -> bool:
+        """Whether this ledger remembers offering these weights, even if their blob is lost."""
+        reviewed = (each.weights for each in self.reviews if each.outcome in ("released", "overruled"))
+        kept = (each.weights for each in self.sound_releases)
+        return any(weights[-64:] == sha256 for weights in (*kept, *reviewed, *self.former_numbers.values()))
+
+    def made_in(self, version: Version) -> int:
+        """The number under which these weights were reviewed, or else the lowest under which they are kept."""
+        numbers = (each.number for each in (version, *self.kept.values()) if each.weights == version.weights)
+        return review.version if (review := self.review_of(version)) else min(numbers)
 
     def offered_to(self, device: str) -> Version:
         return self.trial.version if self.trial and self.trial.includes(device) else self.released

@@ -36,7 +36,7 @@ def apply(state: State, record: r.AboutReleases) -> str | None:
             return _review(state, cluster, record.review)
         case r.Release():
             if not (why_not := _release_by_hand(state, cluster, record)):
-                cluster.is_late = False
+                cluster.is_late, cluster.commanded_in = False, state.number
             return why_not
         case r.Rollback():
             return _roll_back(state, cluster, record)
@@ -45,6 +45,16 @@ def apply(state: State, record: r.AboutReleases) -> str | None:
         case r.EvaluationSet():
             cluster.evaluation_set = record.examples
             return None
+
+
+def latest_command(state: State) -> int:
+    """Rises with each release by hand, rollback, restore and rebase, so it tells a device to look at its adapters."""
+    return max([state.era, *(cluster.commanded_in for cluster in state.clusters.values())])
+
+
+def is_withdrawn(state: State, sha256: str) -> bool:
+    """In any cluster, since a retired one's devices have its heir's weights."""
+    return any(weights[-64:] == sha256 for cluster in state.clusters.values() for weights in cluster.withdrawn)
 
 
 def begin_round(state: State, secret: int) -> None:
@@ -147,7 +157,7 @@ def _review(state: State, cluster: Cluster, review: Review) -> str | None:
 
 
 def _release_by_hand(state: State, cluster: Cluster, record: r.Release) -> str | None:
-    """Approves a version that has passed, overrules the verdict on another, or orders devices to take the release."""
+    """Approves a version that has passed or is unmeasured, overrules a hold, or orders devices to take the release."""
     if (version := _kept(cluster, record.version)) is None:
         return f"version {record.version} is not kept"
     if cluster.measuring:
@@ -176,9 +186,13 @@ def _release_by_hand(state: State, cluster: Cluster, record: r.Release) -> str |
     _add_voters(state, cluster, members, review.round)
     if version.weights == cluster.head.weights and not (state.round.open or cluster.pending):
         cluster.unreviewed = {}
-    cluster.reviews[place] = replace(review, outcome="overruled", set_aside=0, is_change=True, drift=0.0)
+    is_change = review.is_change or review.outcome == "held"
+    cluster.reviews[place] = replace(review, outcome="overruled", set_aside=0, is_change=is_change, drift=0.0)
     cluster.is_chosen_by_hand = True
-    _order(state, cluster, version)
+    if review.outcome == "held":
+        _order(state, cluster, version)
+    else:
+        _hand_out(state, cluster, version)
     return None
 
 
@@ -194,6 +208,7 @@ def _begin_trial(state: State, record: r.Release, version: Version) -> str | Non
     trial = Trial(_above_the_offers(state, cluster, version), record.share, secret, highest)
     cluster.end_trial()
     cluster.trial, state.released_at = trial, state.time
+    cluster.withdrawn = [each for each in cluster.withdrawn if each != version.weights]
     return None
 
 
@@ -204,16 +219,18 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
     if (verdict := cluster.review_of(target)) and verdict.outcome == "held":
         return f"version {record.version} was held, and a rollback does not release it"
     why = f"{record.cluster} was rolled back to version {target.number}"
-    made_in = min(each.number for each in (target, *cluster.kept.values()) if each.weights == target.weights)
+    made_in, offered = cluster.made_in(target), [*cluster.offers, *cluster.former_releases]
+    later = {each.weights for each in offered if cluster.made_in(each) > made_in}
     lineage.begin(state, record.cluster, target, why, is_muted=lambda _: True)
     for place, each in enumerate(cluster.reviews):
         if each is verdict:
             cluster.reviews[place] = each if each.outcome == "released" else replace(each, outcome="overruled")
-        elif each.version > (verdict.version if verdict else made_in) and each.outcome != "held":
+        elif each.version > made_in and each.outcome != "held":
             cluster.reviews[place] = replace(each, outcome="withdrawn")
     cluster.unreviewed, cluster.measuring, cluster.is_chosen_by_hand = {}, None, True
     _order(state, cluster, cluster.head)
-    unsound = {each.weights for each in cluster.reviews if not each.has_passed}
+    unsound = (later | {each.weights for each in cluster.reviews if not each.has_passed}) - {"", target.weights}
+    cluster.withdrawn = sorted({*cluster.withdrawn, *unsound})
     cluster.former_releases = [each for each in cluster.former_releases if each.weights not in unsound]
     cluster.ordered_weights = None  # a rollback brings no device from another cluster
     return None
@@ -243,14 +260,15 @@ def _hand_out(state: State, cluster: Cluster, version: Version, candidate: Versi
         version = _above_the_offers(state, cluster, version)
     cluster.release(version)
     cluster.end_trial()
-    cluster.candidate, state.released_at = candidate, state.time
+    cluster.candidate, cluster.imposed, state.released_at = candidate, None, state.time
+    cluster.withdrawn = [each for each in cluster.withdrawn if each != version.weights]
 
 
 def _order(state: State, cluster: Cluster, version: Version, candidate: Version | None = None) -> None:
     """Offers it to every device, and has even those take it that measure it to be worse."""
     _hand_out(state, cluster, cluster.head if cluster.head.weights == version.weights else version, candidate)
     _renumber_release(state, cluster)
-    cluster.ordered_in, cluster.ordered_weights = state.number, version.weights
+    cluster.ordered_in, cluster.ordered_weights, cluster.imposed = state.number, version.weights, version.weights
 
 
 def _above_the_offers(state: State, cluster: Cluster, version: Version) -> Version:
