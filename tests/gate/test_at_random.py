@@ -8,6 +8,7 @@ import pytest
 
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
+from fleettune.ledger.releases import is_withdrawn
 from tests.support.gate import OTHER, RIGHT, WRONG, Fleet
 
 WORKS = [RIGHT] * 5 + [WRONG] * 2 + [OTHER, "chat:wrong"]
@@ -73,13 +74,13 @@ class Machine:
         hello = device.hello()
         for name in device.adopting.subscription.followed(hello).intersection(hello.released):
             cluster, (had, number) = self.serving(name), before[name]
-            offer, finding = cluster.offered_to(device.name), device.folder.memo().findings.get(name)
+            offer, finding = cluster.offered_to(device.name), self.state.devices[device.name].adapters.get(name)
             assert device.folder.version_of(name) >= number
             if hello.open and 0 < number < offer.number < device.disk.notes.highest_version:
                 continue  # it waits for the morning
             if device.has(name) != offer.sha256:
                 assert finding.offered_sha256 == offer.sha256 and (finding.is_worse or not finding.examples)
-                assert not 0 < number < cluster.ordered_in
+                assert offer.weights != cluster.imposed and not is_withdrawn(self.state, device.has(name))
             elif had != offer.sha256 and not (cluster.ordered_in or cluster.trial):
                 passed = {each.round for each in cluster.trusted_reviews}
                 nights = [e for e in device.disk.held_back.nights if e.cluster == name and e.number in passed]

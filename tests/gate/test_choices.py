@@ -127,7 +127,7 @@ def test_a_spoilt_night_that_founds_a_cluster_changes_nothing_once_the_devices_a
 
 @pytest.mark.parametrize("who", ["application", "operator"])
 def test_the_link_moves_at_once_if_the_application_names_the_task_or_the_operator_releases_it(fleet, who):
-    fleet["d0"].adopting.note_tasks(["twin"] * (who == "application"))
+    fleet["d0"].adopting.note_tasks(["twin"] * (who == "application"), 2)
     fleet.work(RIGHT, {"d0": f"{WRONG}@c2"}), fleet.propose(r.NameCluster("c2", "twin")), fleet.judge()
     if who == "operator":
         assert fleet["d0"].knows(RIGHT) and not fleet.release("c2")

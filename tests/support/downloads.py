@@ -59,7 +59,8 @@ class Coordinator:
         return reply
 
     def adapters(self, limits: Limits | None = None) -> Adapters:
-        return Adapters(self, CONFIG, AdapterFolder(self.folder), limits or Limits(), Mock(held=list))
+        comparer = Mock(held=list, nights=lambda _: set())
+        return Adapters(self, CONFIG, AdapterFolder(self.folder), limits or Limits(), comparer)
 
     def pretend_to_be_called(self, monkeypatch) -> None:
         """By `fetch_adapter`, on its folder."""

@@ -23,6 +23,7 @@ from fleettune.coordinator.releases.reviews import review_nights
 from fleettune.coordinator.rounds.ending import NightsEnd
 from fleettune.coordinator.rounds.leader import Leader
 from fleettune.coordinator.settings import Settings
+from fleettune.ledger.releases import latest_command
 from fleettune.model.codec import Codec
 from fleettune.store.context import Context, running
 from fleettune.store.presence import Member, Roster, announce, beat
@@ -86,6 +87,12 @@ async def run(context: Context, settings: Settings) -> None:
             reply = await measurements.measure(name, request)
             if reply.HasField("call_again_s") and await nights_end.hold():
                 reply.call_again_s = 0
+            reply.commanded_in = latest_command(ledger.state)
+            return reply
+
+        async def check_in(name: str, request: pb.CheckInRequest) -> pb.CheckInReply:
+            reply = await check_ins.check_in(name, request)
+            reply.commanded_in = latest_command(ledger.state)
             return reply
 
         async def locate(name: str, request: pb.LocateRequest) -> pb.LocateReply:
@@ -97,7 +104,7 @@ async def run(context: Context, settings: Settings) -> None:
         handlers: Handlers = {
             calls.LOCATE: locate,
             calls.HELLO: hello,
-            calls.CHECK_IN: catch_up.in_this_era(check_ins.check_in),
+            calls.CHECK_IN: catch_up.in_this_era(check_in),
             calls.CANDIDATES: CandidateService(context, view, catch_up.enrolled).tickets,
             calls.FORERUNNERS: ForerunnerService(ledger, catch_up).find,
             calls.CATALOGUE: downloads.catalogue,

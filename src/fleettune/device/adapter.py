@@ -1,17 +1,18 @@
 """Fetches released adapters: no worse than the device's own, checked by hash, and never under a lower number."""
 
-import errno
 import json
 import logging
 import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from fleettune.device.adapter_folder import SETTINGS_FILE, AdapterFolder, Facts, is_withdrawn, remove
+from fleettune.device.adapter_folder import SETTINGS_FILE, AdapterFolder, Facts, remove
 from fleettune.device.comparing import Comparer, Unmeasured
+from fleettune.device.deciding import Situation, Step, next_step, next_step_of_link
 from fleettune.device.disk import Disk
 from fleettune.device.download import sha256_of
 from fleettune.device.limits import Limits
@@ -25,10 +26,11 @@ from fleettune.model.base import BaseModel
 from fleettune.model.config import ModelConfig
 from fleettune.model.export import base_settings, export_peft
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import short_hash
 from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import Refused, TryAgain
+from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
@@ -116,103 +118,162 @@ class Adapters:
         """`model` is the identity of the model that `config` describes."""
         self._servers, self._config, self._limits, self._model = servers, config, limits, model
         self._folder, self._comparer = folder, comparer
+        self.has_downloaded = False
+        """Set whenever a piece of an adapter has come."""
+        self.commanded_in = 0
+        """The operator's latest command that the device has heard of. An offer from before it is not acted on."""
 
     def fetch(self, task: str, on_offer: OnOffer, floor: int = 0) -> Released:
         """For an application, which needs something to load: a release that is not measured, rather than none."""
         self._folder.drop_damaged()
+        cluster = self._offer(task).cluster
         with suppress(Unmeasured):
-            self.update(task, on_offer, floor, is_own=not task, is_needed=True)
-        offer = self._offer(task)
-        if not task and (linked := self._folder.preferred()) not in ("", offer.cluster):
+            self.update(cluster, on_offer, floor, is_needed=True)
+        if not task and (linked := self._folder.preferred()) not in ("", cluster):
             with suppress(Unmeasured):
-                self.update(linked, on_offer, max(floor, self._folder.version_of(offer.cluster)))
-        link = self._folder.link_of(offer.cluster) if task else self._folder.in_use
+                self.update(linked, on_offer, max(floor, self._folder.version_of(cluster)))
+        if not task:
+            with suppress(Unmeasured):
+                self.link(cluster)
+        offer = self._offer(cluster)
+        link = self._folder.link_of(cluster) if task else self._folder.in_use
         if not Facts.read(link) and (offer.is_released or offer.is_base):
             self._install_base(offer, version=0)
             if not task:
-                self._folder.prefer(offer.cluster, least_version=0)
+                self._folder.prefer(cluster, least_version=0)
         if have := Facts.read(link):
             return Released(link, have.cluster, have.version)
-        title = offer.label or offer.cluster
+        title = offer.label or cluster
         raise UserError(f"No version of {title} has been released: wait for a round, or for the operator's approval.")
 
     def update(
-        self, task: str, on_offer: OnOffer, floor: int = 0, is_own: bool = False, is_needed: bool = False
-    ) -> None:
-        """Takes the release of `task`, or of the device's cluster, unless it is worse than what the device has.
+        self,
+        cluster: str,
+        on_offer: OnOffer,
+        floor: int,
+        *,
+        announced: int | None = None,
+        is_needed: bool = False,
+        may_download: bool = True,
+        only_commands: bool = False,
+    ) -> bool:
+        """Takes the steps of `next_step`, and returns whether the cluster's adapter is then the one that it should be.
 
-        `floor` is the highest number that the device has had. Only to its own cluster does `adapter` move. Raises
-        `Unmeasured`, or `Refused` if the cap does not allow it.
+        `floor` is the highest number that the device has had, and `announced` the release that it was just told of.
+        With `only_commands`, it leaves a release that the operator has not ordered for later. Once it has done what it
+        can, it raises whatever has hindered it: `Unmeasured`, `Refused` by the cap, `OSError` or `UserError`.
         """
-        while (offer := self._offer(task)).is_released:
-            have = Facts.read(self._folder.link_of(offer.cluster))
-            floor = max(floor, have.version if have else 0, 1)
-            if have and have.version and have.sha256 == offer.sha256.hex():
-                if offer.version >= floor and have != Facts.of(offer, have.file_sha256):
-                    self._install(offer, on_offer)
-                break
-            if not self._wants(offer, have, is_needed) or self._replace(offer, have, floor, on_offer):
-                break
-        if is_own and self._should_link(offer):
-            self._folder.prefer(offer.cluster)
-
-    def measure(self, task: str, is_own: bool) -> None:
-        """Makes the passes that `update` will need, and changes no adapter."""
-        offer = self._offer(task)
-        have, own = Facts.read(self._folder.link_of(offer.cluster)), Facts.read(self._folder.in_use)
-        if (have.sha256 if have else "") != offer.sha256.hex():
-            self._comparer.may_replace(offer, have.sha256 if have else "")
-        if is_own and own and self._folder.preferred() != offer.cluster:
-            self._comparer.may_move(offer, offer.sha256.hex(), own.sha256)
-
-    def _wants(self, offer: pb.AdapterReply, have: Facts | None, is_needed: bool) -> bool:
-        if have and 0 < have.version < offer.ordered_in:
-            return True
-        try:
-            if self._comparer.may_replace(offer, have.sha256 if have else "") or offer.is_ordered:
+        folder, can_measure, can_take = self._folder, True, True
+        hindrance: Exception | None = None
+        offer, asked_about = None, ""
+        while True:
+            have = Facts.read(folder.link_of(cluster))
+            if offer is None or (have and have.sha256 not in ("", asked_about, offer.sha256.hex())):
+                offer = self._offer(cluster, asked_about := have.sha256 if have else "")
+                if offer.commanded_in < self.commanded_in:  # from a coordinator that lags
+                    return False
+                floor = max(floor, folder.version_of(cluster), 1)
+                offer.version *= offer.version >= floor  # promise 2
+                continue
+            now = Situation(
+                offer=offer,
+                have=have,
+                finding=folder.memo().findings.get(cluster),
+                nights=self._comparer.nights(offer),
+                is_needed=is_needed or folder.awaits_successor(cluster),
+                can_measure=can_measure,
+                can_take=can_take and (may_download or self._is_here(offer)),
+            )
+            if only_commands and not (offer.is_ordered or now.is_withdrawn or now.is_needed):
                 return True
-        except Unmeasured:
-            if offer.is_ordered or (is_needed and not (have and have.version)):
-                return True
-            raise
-        log.warning("It keeps what it has, since the release of %s is worse on its own examples.", offer.cluster)
-        return False
+            step = next_step(now)
+            if step == Step.STAND_IN or (step in (Step.KEEP, Step.WAIT) and folder.is_empty(cluster)):
+                can_take |= self._stand_in(offer, have)
+                continue
+            if step in (Step.KEEP, Step.WAIT):
+                break
+            try:
+                if step == Step.MEASURE:
+                    self._comparer.compare(offer, now.own_sha256)
+                elif (taken := self._take(offer, floor, on_offer)) is None:
+                    offer = None
+                else:
+                    can_take = taken
+            except (Unmeasured, Refused, OSError, UserError) as error:
+                if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
+                    raise
+                hindrance = error
+                can_measure, can_take = can_measure and step != Step.MEASURE, can_take and step != Step.TAKE
+        self._note_outcome(now, step)
+        if hindrance and step == Step.WAIT:
+            raise hindrance
+        return step == Step.KEEP and announced in (None, short_hash(offer.sha256.hex()))
 
-    def _should_link(self, offer: pb.AdapterReply) -> bool:
-        """A night of spoilt answers takes a device to another cluster too, so being there is not enough."""
-        new, own = Facts.read(self._folder.link_of(offer.cluster)), Facts.read(self._folder.in_use)
-        if not (new and new.version) or self._folder.preferred() == offer.cluster:
-            return False
-        if not (own and own.version) or offer.is_ordered or offer.label in self._folder.memo().tasks:
+    def link(self, cluster: str) -> bool:
+        """Moves `adapter` to the device's own cluster if it should go there. False if that cannot be told yet."""
+        folder = self._folder
+        if (linked := folder.preferred()) == cluster:
             return True
-        return self._comparer.may_move(offer, new.sha256, own.sha256)
+        offer = self._offer(cluster)
+        have, in_use = Facts.read(folder.link_of(cluster)), Facts.read(folder.in_use)
+        is_named, awaits_other = offer.label in folder.memo().tasks, bool(linked) and folder.awaits_successor(linked)
+        step = next_step_of_link(offer, have, in_use, is_named=is_named, awaits_other=awaits_other)
+        if step == Step.MEASURE and have and in_use and self._comparer.may_move(offer, have.sha256, in_use.sha256):
+            step = Step.TAKE
+        if step == Step.TAKE:
+            folder.prefer(cluster)
+        return step != Step.WAIT and offer.commanded_in >= self.commanded_in
 
-    def _replace(self, offer: pb.AdapterReply, have: Facts | None, floor: int, on_offer: OnOffer) -> bool:
-        """False if it must look at the offer again."""
-        wanted, is_ordered_out = offer.sha256, have and 0 < have.version < offer.ordered_in
-        self._folder.drop_damaged()  # it may have a spare copy of these weights
+    def measure_link(self, cluster: str) -> None:
+        """Makes the passes that `link` will need once the release is here."""
+        if (in_use := Facts.read(self._folder.in_use)) and self._folder.preferred() != cluster:
+            offer = self._offer(cluster)
+            self._comparer.may_move(offer, offer.sha256.hex(), in_use.sha256)
+
+    def _note_outcome(self, now: Situation, step: Step) -> None:
+        cluster = now.offer.cluster
+        if step == Step.KEEP and self._folder.awaits_successor(cluster):
+            self._folder.end_waiting(cluster)
+        with self._folder.changing_memo() as memo:
+            if next_step(replace(now, can_take=True)) == Step.WAIT:
+                memo.unmeasured[cluster] = now.offer.sha256.hex()
+            else:
+                memo.unmeasured.pop(cluster, None)
+
+    def _is_here(self, offer: pb.AdapterReply) -> bool:
+        return offer.is_base or bool(Facts.read(self._folder.place_for(offer)))
+
+    def _take(self, offer: pb.AdapterReply, floor: int, on_offer: OnOffer) -> bool | None:
+        """False if it is given no number that it may have yet, and None if it must look at the offer again."""
+        if self._is_here(offer):
+            self._folder.drop_damaged()
+        if not self._is_here(offer):
+            with self._folder.alone():
+                self._folder.make_way_for(offer)
+            self._limits.require(self._bytes_to_come(offer, _draft_of(self._folder.place_for(offer))))
+        if offer.version < (floor := max(floor, self._folder.version_of(offer.cluster))):
+            wanted, offer = offer.sha256, self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, floor=floor))
+            if offer.sha256 != wanted:
+                return None
+        return offer.version >= floor and (self._install(offer, on_offer) or None)
+
+    def _stand_in(self, offer: pb.AdapterReply, withdrawn: Facts | None) -> bool:
+        """Where even that has no room, it only deletes the withdrawn weights, and returns True."""
         try:
-            if not (offer.is_base or Facts.read(folder := self._folder.place_for(offer))):
-                with self._folder.alone():
-                    self._folder.make_way_for(offer)
-                self._limits.require(self._bytes_to_come(offer, _draft_of(folder)))
-            if offer.version < floor:  # promise 2
-                offer = self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, floor=floor))
-            return offer.sha256 == wanted and (offer.version < floor or self._install(offer, on_offer))
-        except OSError as error:
-            is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
-            if not (is_full and is_ordered_out and have and is_withdrawn(self._servers, offer.cluster, have)):
+            self._install_base(offer, version=0, in_place_of=withdrawn)
+        except OSError:
+            if not withdrawn:
                 raise
-        log.warning("Its adapter of %s is withdrawn, so the base model stands in until there is room.", offer.cluster)
-        is_in_use = self._folder.preferred() == offer.cluster
-        self._folder.discard(offer.cluster)
-        self._install_base(offer, version=0)
-        if is_in_use:
-            self._folder.prefer(offer.cluster, least_version=0)
+            with self._folder.alone():
+                if Facts.read(self._folder.link_of(offer.cluster)) == withdrawn:
+                    self._folder.empty(offer.cluster)
+            return True
+        log.warning("Its adapter of %s is withdrawn, so the base model stands in until it has another.", offer.cluster)
         return False
 
-    def _offer(self, task: str) -> pb.AdapterReply:
-        offer = self._servers.adapter(pb.AdapterRequest(cluster=task, held=self._comparer.held()))
+    def _offer(self, task: str, kept_sha256: str = "") -> pb.AdapterReply:
+        request = pb.AdapterRequest(cluster=task, kept_sha256=bytes.fromhex(kept_sha256), held=self._comparer.held())
+        offer = self._servers.adapter(request)
         self._folder.drop_undone(self._servers, offer.era)
         if self._model not in ("", offer.model):
             raise UserError("The deployment has another base model now: let the device run until it has that one.")
@@ -258,14 +319,15 @@ class Adapters:
             raise
         return True
 
-    def _install_base(self, like: pb.AdapterReply, version: int) -> None:
+    def _install_base(self, like: pb.AdapterReply, version: int, in_place_of: Facts | None = None) -> None:
         """An adapter that changes nothing, so that the application has one to load. It is version 0 unless released."""
         offer = pb.AdapterReply(cluster=like.cluster, label=like.label, version=version, model=like.model, era=like.era)
         folder = self._folder.place_for(offer)
         with self._folder.alone():
             if not Facts.read(folder):
                 self._write(initial_adapter(self._config, 1), folder)
-            if offer.version >= self._folder.version_of(offer.cluster):
+            have = Facts.read(self._folder.link_of(offer.cluster))
+            if not have or have == in_place_of or offer.version >= have.version:
                 self._put_in_use(offer)
 
     def _put_in_use(self, offer: pb.AdapterReply) -> None:

@@ -11,17 +11,18 @@ import logging
 import re
 import shutil
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import asdict, dataclass, field
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from fleettune.device.download import sha256_of
+from fleettune.device.memo import Finding, Memo
 from fleettune.device.servers import Servers
 from fleettune.device.state_folder import give_to_the_device, require_room
 from fleettune.errors import UserError
 from fleettune.model.config import ModelConfig
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import KEPT_ROUNDS
 from fleettune.wire.files import replace_file, sync_folder_of
 
 log = logging.getLogger(__name__)
@@ -62,50 +63,28 @@ class Facts(NamedTuple):
         replace_file(folder / FACTS_FILE, json.dumps(self._asdict()).encode())
 
 
-class Finding(NamedTuple):
-    """What a device made of a release. `Holding` in `fleet.proto` has the fields but the last."""
-
-    offered_sha256: str = ""
-    examples: int = 0
-    loss: float = 0.0
-    former_loss: float = 0.0
-    is_worse: bool = False
-    is_answered_badly: bool = False
-    ruined_night: int = 0
-    """The first at whose work it is far worse. Examples up to it are kept, or spoilt nights would push them out."""
-
-
-@dataclass
-class Memo:
-    """What a device has worked out about adapters. It can work it all out again, so one that is unreadable is empty."""
-
-    losses: dict[str, dict[str, float]] = field(default_factory=dict)
-    """Of whole answers, by the hash of the weights and that of the example."""
-    findings: dict[str, Finding] = field(default_factory=dict)
-    """By cluster."""
-    tasks: list[str] = field(default_factory=list)
-    """Those that the application named for its latest examples."""
-    told: dict[str, str] = field(default_factory=dict)
-    """The `file_sha256` of which the application was last told, by the name of the link."""
-
-
-def is_withdrawn(servers: Servers, cluster: str, facts: Facts) -> bool:
-    """Whether the ledger no longer has these weights among that cluster's releases."""
+def _is_undone(servers: Servers, cluster: str, facts: Facts) -> bool:
+    """Whether the ledger's present history has never had these weights as that cluster's."""
     offer = servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=bytes.fromhex(facts.sha256)))
     return offer.model != facts.model or not offer.cluster or bool(facts.sha256 and offer.is_kept_withdrawn)
 
 
 class AdapterFolder:
     def __init__(self, state: Path) -> None:
-        self.in_use, self._copies = state / "adapter", state / "adapters"
-        self._spent = self._copies / "fleettune-fetched.bytes"
-        self._base = self._copies / "fleettune-base.json"
-        self._memo = self._copies / "fleettune-memo-1.json"
-        self._wants_gguf = self._copies / "fleettune-wants-gguf"
+        self.in_use, self.copies = state / "adapter", state / "adapters"
+        self._spent = self.copies / "fleettune-fetched.bytes"
+        self._base = self.copies / "fleettune-base.json"
+        self._memo = self.copies / "fleettune-memo-1.json"
+        self._wants_gguf = self.copies / "fleettune-wants-gguf"
+        self._unwritten: Memo | None = None
 
     def links(self) -> dict[Path, Facts]:
         """Those that lead to an adapter, with the one in use first."""
         return {link: facts for link in (self.in_use, *map(self.link_of, self._own())) if (facts := Facts.read(link))}
+
+    def clusters(self) -> set[str]:
+        """Those of which it has an adapter, or wants one back."""
+        return {each for each in self._own() if Facts.read(self.link_of(each)) or self._is_wanted(each)}
 
     def want_gguf(self) -> None:
         """From now on, each adapter that any process checks or puts in use is also kept as GGUF."""
@@ -131,14 +110,14 @@ class AdapterFolder:
         from fleettune.model.gguf_export import export_gguf  # its library takes memory that other devices can use
 
         require_room(folder, (folder / WEIGHTS_FILE).stat().st_size, spare=0)
-        export_gguf(folder, ModelConfig.load(self._copies.with_name("model")), folder / GGUF_FILE)
+        export_gguf(folder, ModelConfig.load(self.copies.with_name("model")), folder / GGUF_FILE)
         replace_file(folder / _GGUF_HASH_FILE, sha256_of(folder / GGUF_FILE).hex().encode())
 
     def link_of(self, cluster: str) -> Path:
         """The name is a server's word, so it is checked before it becomes a path."""
         if not CLUSTER_NAME.fullmatch(cluster):
             raise UserError(f"A server named the cluster {cluster[:64]!r}, which no real one does: tell the operator.")
-        return self._copies / cluster
+        return self.copies / cluster
 
     def place_for(self, offer: pb.AdapterReply) -> Path:
         return self.link_of(offer.cluster).with_suffix(f".{offer.sha256.hex()[:16]:0<16}")
@@ -146,48 +125,91 @@ class AdapterFolder:
     def version_of(self, cluster: str) -> int:
         return facts.version if (facts := Facts.read(self.link_of(cluster))) else 0
 
+    def sha256_of(self, cluster: str) -> str:
+        return facts.sha256 if (facts := Facts.read(self.link_of(cluster))) else ""
+
     def is_named(self, cluster: str) -> bool:
-        """Whether it has this cluster's adapter under a name that the operator has given, or lost it to damage."""
-        if not CLUSTER_NAME.fullmatch(cluster):
-            return False
-        facts = Facts.read(link := self.link_of(cluster))
-        return facts.cluster != cluster if facts else link.with_suffix(".wanted").exists()
+        """Whether it has this cluster's adapter under a name that the operator has given, or has lost it."""
+        return facts.cluster != cluster if (facts := Facts.read(self.link_of(cluster))) else self._is_wanted(cluster)
+
+    def _is_wanted(self, cluster: str) -> bool:
+        return self.is_empty(cluster) or self.link_of(cluster).with_suffix(".wanted").exists()
+
+    def is_empty(self, cluster: str) -> bool:
+        """Whether its link leads nowhere, since withdrawn weights were deleted to make room."""
+        return (link := self.link_of(cluster)).is_symlink() and not Facts.read(link)
+
+    def awaits_successor(self, cluster: str) -> bool:
+        """Whether its adapter was withdrawn, and it has neither taken a release since nor turned one down."""
+        return self.link_of(cluster).is_symlink() and not self.version_of(cluster) and self._is_wanted(cluster)
+
+    def end_waiting(self, cluster: str) -> None:
+        self.link_of(cluster).with_suffix(".wanted").unlink(missing_ok=True)
+
+    def empty(self, cluster: str) -> None:
+        """Call `alone`. Deletes the weights, and leaves the links."""
+        remove(self.link_of(cluster).resolve())
 
     def put_in_use(self, offer: pb.AdapterReply) -> None:
-        """Call `alone`, once the weights are in their place."""
+        """Call `alone`, once the weights are in their place. Version 0 leaves what has come of the release."""
         link, place = self.link_of(offer.cluster), self.place_for(offer)
         if self._lacks_gguf(place):
             self._write_gguf(place)
         kept = Facts.read(place)
         Facts.of(offer, kept.file_sha256 if kept else sha256_of(place / WEIGHTS_FILE).hex()).write(place)
         if link.resolve() != place.resolve():
-            self.make_way_for(offer)
+            if offer.version:
+                self.make_way_for(offer)
+            elif link.is_symlink():
+                link.with_suffix(".wanted").touch()
             _point(link, Path(place.name))
-            link.with_suffix(".wanted").unlink(missing_ok=True)
+        if offer.version:
+            self.end_waiting(offer.cluster)
 
     def memo(self) -> Memo:
+        """One that is unreadable is empty, and the device measures again."""
         try:
-            memo = Memo(**json.loads(self._memo.read_bytes()))
-            memo.findings = {cluster: Finding(*each) for cluster, each in memo.findings.items()}
-        except (OSError, ValueError, TypeError, AttributeError):
+            return self._unwritten or Memo.from_bytes(self._memo.read_bytes(), self.sha256_of)
+        except (OSError, ValueError, TypeError, AttributeError, LookupError):
             return Memo()
-        return memo
 
     @contextmanager
     def changing_memo(self) -> Iterator[Memo]:
-        """A full disk loses the change."""
-        memo = self.memo()
-        yield memo
-        with suppress(OSError), self.alone():
-            replace_file(self._memo, json.dumps(asdict(memo)).encode())
+        """What a full disk has no room for stays in memory, until `save_memo` or a later change."""
+        with ExitStack() as stack:
+            with suppress(OSError):
+                stack.enter_context(self.alone())
+            before = (memo := self.memo()).to_bytes()
+            yield memo
+            if self._unwritten or memo.to_bytes() != before:
+                self._unwritten = memo
+                with suppress(OSError):
+                    replace_file(self._memo, memo.to_bytes())
+                    self._unwritten = None
+
+    def save_memo(self) -> None:
+        if self._unwritten:
+            with self.changing_memo():
+                pass
+
+    def objections(self) -> set[tuple[int, str]]:
+        """The nights and clusters whose examples have shown a release to be worse than an adapter that it still has."""
+        return {
+            (night, cluster)
+            for cluster, each in self.memo().findings.items()
+            if each.is_worse and each.offered_sha256 != each.own_sha256 == self.sha256_of(cluster)
+            for night in each.nights[-KEPT_ROUNDS:]
+        }
 
     def holdings(self, era: int) -> pb.HoldingsRequest:
-        request, findings = pb.HoldingsRequest(era=era), self.memo().findings
-        for cluster in sorted(self._own().keys() | findings.keys())[:MOST_HOLDINGS]:
-            facts, finding = Facts.read(self.link_of(cluster)), findings.get(cluster, Finding())
+        request, memo = pb.HoldingsRequest(era=era), self.memo()
+        clusters = self._own().keys() | memo.findings.keys() | memo.unmeasured.keys()
+        for cluster in sorted(clusters, key=lambda each: (each != self.preferred(), each))[:MOST_HOLDINGS]:
+            unmeasured = memo.unmeasured.get(cluster)
+            finding = Finding(unmeasured) if unmeasured else memo.findings.get(cluster, Finding())
             found = finding._asdict() | {"offered_sha256": bytes.fromhex(finding.offered_sha256)}
-            del found["ruined_night"]
-            sha256 = bytes.fromhex(facts.sha256 if facts else "")
+            del found["own_sha256"], found["nights"]
+            sha256 = bytes.fromhex(self.sha256_of(cluster))
             request.holdings.add(cluster=cluster, sha256=sha256, is_in_use=cluster == self.preferred(), **found)
         return request
 
@@ -219,12 +241,12 @@ class AdapterFolder:
         """Points `adapter` at this cluster's, if there is one."""
         if self.version_of(cluster) >= least_version and self.preferred() != cluster:
             with self.alone():
-                _point(self.in_use, Path(self._copies.name, cluster))
+                _point(self.in_use, Path(self.copies.name, cluster))
 
     def keep_only(self, clusters: Collection[str]) -> None:
         """Deletes other clusters' adapters, except the one that `adapter` points at."""
-        kept = {*clusters, self.preferred()}
-        for cluster in (self._own().keys() | self.memo().findings.keys()) - kept:
+        kept, memo = {*clusters, self.preferred()}, self.memo()
+        for cluster in {*self._own(), *memo.findings, *memo.unmeasured} - kept:
             self.discard(cluster)
 
     def clear(self) -> None:
@@ -234,15 +256,15 @@ class AdapterFolder:
     def discard(self, cluster: str) -> None:
         with self.alone():
             self._drop(cluster)
-        if cluster in self.memo().findings:
-            with self.changing_memo() as memo:
-                memo.findings.pop(cluster, None)
+        with self.changing_memo() as memo:
+            memo.findings.pop(cluster, None)
+            memo.unmeasured.pop(cluster, None)
 
     def drop_undone(self, servers: Servers, era: int) -> None:
-        """After a restore or a rebase, keeps only the weights that are still among their cluster's releases."""
+        """After a restore or a rebase, deletes the weights of the history that it has undone."""
         for cluster in self._own():
             if (facts := Facts.read(link := self.link_of(cluster))) and facts.era < era:
-                is_undone = is_withdrawn(servers, cluster, facts)
+                is_undone = _is_undone(servers, cluster, facts)
                 with self.alone():
                     if Facts.read(link) != facts:  # another process has seen to it
                         continue
@@ -255,7 +277,7 @@ class AdapterFolder:
     def drop_damaged(self) -> None:
         """Deletes the adapters that are no longer as they were written, so that they are fetched again.
 
-        A GGUF file is made again from the sound weights beside it.
+        A GGUF file is made again from the sound weights beside it, and an `adapter` that is a copy becomes a link.
         """
         for cluster, paths in self._own().items():
             for path in filter(_is_damaged, paths):
@@ -270,6 +292,8 @@ class AdapterFolder:
                     else:
                         remove(path)
                 log.warning("The adapter in %s was damaged, and is deleted. Check this disk.", path)
+            if not self.in_use.is_symlink() and Facts.read(self.in_use) == Facts.read(self.link_of(cluster)):
+                self.prefer(cluster)
             try:
                 self.mend_gguf(self.link_of(cluster))
             except OSError as error:
@@ -290,11 +314,11 @@ class AdapterFolder:
     @contextmanager
     def alone(self) -> Iterator[None]:
         """A lock on the folder. It is never held over a call, which may wait while the device is told "not now"."""
-        self._copies.mkdir(exist_ok=True)
-        with (self._copies / "lock").open("a") as lock:
+        self.copies.mkdir(exist_ok=True)
+        with (self.copies / "lock").open("a") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             yield
-        give_to_the_device(self._copies.parent, "adapters", "history.jsonl")  # now, since a long fetch may be killed
+        give_to_the_device(self.copies.parent, "adapters", "history.jsonl")  # now, since a long fetch may be killed
 
     def _drop(self, cluster: str) -> None:
         """Call `alone`. The links go first, so that none leads to half of an adapter."""
@@ -307,11 +331,11 @@ class AdapterFolder:
     def preferred(self) -> str:
         """The cluster at whose adapter `adapter` points."""
         target = self.in_use.readlink() if self.in_use.is_symlink() else Path()
-        return target.name if target.parent == Path(self._copies.name) else ""
+        return target.name if target.parent == Path(self.copies.name) else ""
 
     def _own(self) -> dict[str, list[Path]]:
         own: dict[str, list[Path]] = {}
-        for path in sorted(self._copies.glob("c*")):
+        for path in sorted(self.copies.glob("c*")):
             if _DOWNLOAD.fullmatch(path.name) or (CLUSTER_NAME.fullmatch(path.name) and _is_own(path)):
                 own.setdefault(path.name.partition(".")[0], []).append(path)
         return own

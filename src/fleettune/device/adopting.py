@@ -1,10 +1,11 @@
 """A device's part in releases: it votes on each night's versions, and fetches those that it is to use."""
 
+import time
 from collections.abc import Callable, Collection
+from math import inf
 from pathlib import Path
 
 from fleettune.device.adapter import Adapters
-from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.announcing import Announcer, OnRelease
 from fleettune.device.comparing import Comparer
 from fleettune.device.disk import Disk
@@ -33,13 +34,15 @@ class Adopting:
         on_release: OnRelease | None = None,
     ) -> None:
         self._servers, self._link, self._disk, self._limits = servers, link, disk, limits
-        self._folder = AdapterFolder(folder)
+        self.subscription = Subscription(servers, disk, folder, limits)
+        self._folder = self.subscription.folder
         self._measures, self._fetches = measures, fetches
         self._announcer = Announcer(self._folder, on_release) if on_release else None
-        self.subscription = Subscription(servers, disk, folder, limits)
         self.most_held_back = 0
         """How many examples the device may hold back in this round."""
         self._may_be_awaited = False
+        self._retry_at = inf
+        """When a device in a round tries again what it could not do for its adapters."""
 
     def hear(self, hello: pb.HelloReply) -> None:
         """Takes each reply to a hello."""
@@ -50,15 +53,36 @@ class Adopting:
         self.most_held_back = hello.held_back if self._measures else 0
         self._may_be_awaited = not hello.open  # for examples that it has since lost, and it must say so
 
-    def note_tasks(self, names: Collection[str]) -> None:
-        """Takes the tasks that the application has named for tonight's examples. `adapter` moves to one at once."""
-        if self._folder.memo().tasks != sorted(names):
+    def note_tasks(self, names: Collection[str], night: int) -> None:
+        """Takes the tasks of the new examples that wait, with "" for those of none. `adapter` moves to one at once.
+
+        They stand until a later round has new examples, since the release may come after any number without.
+        """
+        if names:
             with self._folder.changing_memo() as memo:
-                memo.tasks = sorted(names)
+                earlier = memo.tasks if memo.tasks_round == night else []
+                memo.tasks, memo.tasks_round = sorted({*earlier, *names} - {""}), night
 
     def fetch_if_due(self, hello: pb.HelloReply, base: BaseModel | None) -> None:
         if self._fetches and base:
             self._fetch(hello, base)
+
+    def keep_up(self, commanded_in: int, base: BaseModel | None) -> int:
+        """Takes each reply in a round. Returns the device's highest number if this may have raised it, or else 0."""
+        is_due = commanded_in > self.subscription.commanded_in or time.monotonic() >= self._retry_at
+        if not (is_due and self._fetches and base):
+            return 0
+        if (hello := self._servers.hello()).era == self._servers.era:  # or its night is about to begin again
+            self._fetch(hello, base)
+        return self._disk.notes.highest_version
+
+    def obey_without_room(self, say_hello: Callable[[], pb.HelloReply], base: Callable[[], BaseModel]) -> None:
+        """For a device whose disk or cap lets it do nothing else: withdrawn weights must still leave use."""
+        if self._fetches and self._folder.clusters():
+            self._servers.rest(0)
+            (hello := say_hello()).ClearField("released")
+            hello.fetch_in_s = inf
+            self._fetch(hello, base())
 
     def describe(self, request: pb.CheckInRequest) -> None:
         """Call once the request has its backlog."""
@@ -91,7 +115,8 @@ class Adopting:
     def _fetch(self, hello: pb.HelloReply, base: BaseModel) -> None:
         comparer = Comparer(self._servers, self._measurer(base, hello.token_limit), self._folder)
         adapters = Adapters(self._servers, base.config, self._folder, self._limits, comparer, self._disk.notes.model)
-        self.subscription.fetch(hello, adapters)
+        is_done = self.subscription.fetch(hello, adapters)
+        self._retry_at = inf if is_done else time.monotonic() + min(hello.call_again_s, LONGEST_REST_S)
         if self._announcer:
             self._announcer.tell()
 

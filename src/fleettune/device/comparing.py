@@ -5,7 +5,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fleettune.device.adapter_folder import AdapterFolder, Finding
+from fleettune.device.adapter_folder import AdapterFolder
+from fleettune.device.memo import Finding
 from fleettune.device.servers import Servers
 from fleettune.device.training.measuring import Example, Measurer
 from fleettune.model.votes import FAR_WORSE, LEAST_TOLERANCE, Rise, badness, rise, ruined_night
@@ -23,11 +24,16 @@ class Unmeasured(Exception):
     """No split server would measure for the device just now."""
 
 
-def is_worse(rises_E: np.ndarray, nights_E: np.ndarray, tolerance: float = LEAST_TOLERANCE) -> bool:
-    """Whether the latest night's examples, or the earlier ones, show a rise that their noise does not explain."""
+class _Gone(Unmeasured):
+    """The servers no longer have those weights."""
+
+
+def worse_nights(rises_E: np.ndarray, nights_E: np.ndarray, tolerance: float = LEAST_TOLERANCE) -> set[int]:
+    """The latest night, and the earlier ones, if their examples show a rise that their noise does not explain."""
     is_latest_E = nights_E == nights_E.max()
-    groups = (each_E for each_E in (rises_E[is_latest_E], rises_E[~is_latest_E]) if len(each_E))
-    return any(rise([each_E], tolerance) == Rise.CLEAR for each_E in groups)
+    groups = (each_E for each_E in (is_latest_E, ~is_latest_E) if each_E.any())
+    worse = (each_E for each_E in groups if rise([rises_E[each_E]], tolerance) == Rise.CLEAR)
+    return {night for each_E in worse for night in nights_E[each_E].tolist()}
 
 
 class Comparer:
@@ -35,62 +41,87 @@ class Comparer:
 
     def __init__(self, servers: Servers, measurer: Measurer, folder: AdapterFolder) -> None:
         self._servers, self._measurer, self._folder = servers, measurer, folder
-        self.held = measurer.held
 
-    def may_replace(self, offer: pb.AdapterReply, own_sha256: str) -> bool:
-        """Whether the release may replace that cluster's adapter. With no example to ask, the verdict stands."""
-        examples = self._measurer.examples(each for each in offer.counted if each.cluster == offer.cluster)
-        if not examples:
-            return True
-        try:
-            new_E, own_E = self._losses(offer.sha256.hex(), examples), self._losses(own_sha256, examples)
-        except (Unmeasured, Refused):
-            self._note(offer.cluster, Finding(offer.sha256.hex()))
-            raise
+    def held(self) -> list[pb.HeldBack]:
+        """The nights of its examples, and of its findings, which last though their examples are erased."""
+        return self._measurer.held(self._folder.objections())
+
+    def nights(self, offer: pb.AdapterReply) -> set[int]:
+        """Those on whose examples it can compare the release."""
+        return {each.night for each in self._examples(offer)}
+
+    def _examples(self, offer: pb.AdapterReply) -> list[Example]:
+        return self._measurer.examples(each for each in offer.counted if each.cluster == offer.cluster)
+
+    def compare(self, offer: pb.AdapterReply, own_sha256: str) -> None:
+        """Notes how the release measures beside these weights."""
+        if not (examples := self._examples(offer)):
+            return
+        new_E, own_E = self._losses(offer.sha256.hex(), examples), self._own_losses(own_sha256, examples)
         tokens_E, nights_E = np.array([(each.scored, each.night) for each in examples]).T
         beyond_E = badness(new_E / tokens_E) - badness(offer.usual_loss)
         ruined = ruined_night(rises_E := badness(new_E) - badness(own_E), nights_E)
+        nights = {each.night for each in examples}
+        worse = {night for night in nights if night <= ruined} or worse_nights(rises_E, nights_E)
         finding = Finding(
             offered_sha256=offer.sha256.hex(),
             examples=len(examples),
             loss=float(np.mean(new_E / tokens_E)),
             former_loss=float(np.mean(own_E / tokens_E)),
-            is_worse=bool(ruined) or is_worse(rises_E, nights_E),
-            is_answered_badly=bool(offer.usual_loss) and is_worse(beyond_E, nights_E, FAR_WORSE),
-            ruined_night=ruined,
+            is_worse=bool(worse),
+            is_answered_badly=bool(offer.usual_loss and worse_nights(beyond_E, nights_E, FAR_WORSE)),
+            own_sha256=own_sha256,
+            nights=tuple(sorted(worse or nights)),
         )
-        if self._note(offer.cluster, finding) and finding.is_answered_badly:
+        with self._folder.changing_memo() as memo:
+            memo.findings[offer.cluster] = finding
+        if finding.is_answered_badly:
             log.warning(
                 "The release of %s answers this device's own examples badly. Check their answers. If they are of "
                 "another task, ask the operator to declare it, and name it with --task.",
                 offer.label or offer.cluster,
             )
-        return not finding.is_worse
+        if finding.is_worse and not offer.is_ordered:
+            log.warning("It keeps what it has, since the release of %s is worse on its own examples.", offer.cluster)
 
     def may_move(self, offer: pb.AdapterReply, new_sha256: str, own_sha256: str) -> bool:
         """Whether another cluster's adapter is shown to be no worse at each task of its last few released nights.
 
         One that the operator has not confirmed must be so at the task that it would leave, however long ago that was.
         """
-        counted = offer.counted
+        counted = self._measurer.examples(offer.counted)
         if offer.is_unconfirmed and all(each.cluster != self._folder.preferred() for each in counted):
             return False
+        if not counted:
+            return self._folder.memo().declined != offer.cluster
         nights = sorted({each.night for each in counted})[0 if offer.is_unconfirmed else -LINK_NIGHTS :]
-        for cluster in sorted({each.cluster for each in counted}):
-            if examples := self._measurer.examples(e for e in counted if e.cluster == cluster and e.night in nights):
-                new_E, own_E = (badness(self._losses(each, examples)) for each in (new_sha256, own_sha256))
-                if rise([new_E - own_E]) != Rise.NONE:
-                    return False
-        return True
+        recent = [each for each in counted if each.night in nights]
+
+        def is_no_worse(cluster: str) -> bool:
+            examples = [each for each in recent if each.cluster == cluster]
+            new_E, own_E = self._losses(new_sha256, examples), self._own_losses(own_sha256, examples)
+            return rise([badness(new_E) - badness(own_E)]) == Rise.NONE
+
+        may_move = all(map(is_no_worse, sorted({each.cluster for each in recent})))
+        with self._folder.changing_memo() as memo:
+            memo.declined = "" if may_move else offer.cluster
+        return may_move
+
+    def _own_losses(self, sha256: str, examples: Sequence[Example]) -> np.ndarray:
+        """For weights that the servers no longer have, the base model's stand for those that it does not remember."""
+        try:
+            return self._losses(sha256, examples)
+        except _Gone:
+            known_E = self._measurer.recall(sha256, examples)
+            return np.where(np.isnan(known_E), self._losses("", examples), known_E)
 
     def _losses(self, sha256: str, examples: Sequence[Example]) -> np.ndarray:
-        """The base model stands for weights that the servers no longer have."""
-        if (losses_E := self._measurer.recall(sha256, examples)) is not None:
+        if not np.isnan(losses_E := self._measurer.recall(sha256, examples)).any():
             return losses_E
         for failures in range(TRIES_IN_A_CROWD):
             reply = self._servers.compare(pb.CompareRequest(sha256=bytes.fromhex(sha256)))
-            if reply.is_gone and sha256:
-                return self._losses("", examples)
+            if reply.is_gone:
+                raise _Gone
             if not reply.HasField("ticket"):
                 break
             try:
@@ -103,11 +134,3 @@ class Comparer:
                     break
                 self._servers.back_off(failures)
         raise Unmeasured
-
-    def _note(self, cluster: str, finding: Finding) -> bool:
-        """Returns whether it is news."""
-        if self._folder.memo().findings.get(cluster) == finding:
-            return False
-        with self._folder.changing_memo() as memo:
-            memo.findings[cluster] = finding
-        return True

@@ -22,11 +22,13 @@ from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
 from fleettune.device.examples.spent import park_taught
+from fleettune.device.examples.tasks import waiting_tasks
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Limits, Stopped
 from fleettune.device.placing import Placing
 from fleettune.device.placing_by_name import PlacingByName
 from fleettune.device.servers import Servers
+from fleettune.errors import UserError
 from fleettune.model.base import BaseModel
 from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
@@ -95,6 +97,7 @@ class Device:
             on_release=on_release,
         )
         self._legs = Legs(self._servers, link, self._disk, self._limits, self._adopting.subscription)
+        self._servers.keep_up = lambda number: self._adopting.keep_up(number, getattr(self, "_base", None))
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
         self._replacer: Replacer | None = None
         self._night = self._token_limit = self._missing = 0
@@ -110,14 +113,24 @@ class Device:
             except Stopped:
                 self._settle()
                 raise
+            except OSError:
+                self._obey_without_room()
+                raise
             except Refused as refusal:
                 if refusal.reason != Reason.NEW_ERA:
                     raise
                 log.warning("Round %d: beginning again, since %s.", self._night, refusal.why)
                 self.progress = None
 
+    def _obey_without_room(self) -> None:
+        try:
+            with suppress(OSError, UserError):
+                self._adopting.obey_without_room(self._servers.hello, partial(BaseModel, self._disk.model))
+        finally:
+            self._link.hang_up()
+
     def _take_part(self, after: int) -> int:
-        self._settle()  # a disk that is still full fails here, at no cost to the link
+        self._settle()  # a disk that is still full fails here, before it has cost the link a leg
         self._disk.trim_history()
         with suppress(Refused):  # by the cap
             self._legs.deliver()
@@ -311,7 +324,7 @@ class Device:
         if self._is_of_a_depot and not self._disk.position:
             for name in self._disk.inherit(self._servers.forerunners, backlog):
                 log.warning("This device was %s: what it saved then is not trained again.", name)
-        self._adopting.note_tasks(backlog.named_tasks())
+        self._adopting.note_tasks(waiting_tasks(self._disk.database), self._night)
         self._legs.recall(backlog)
         backlog.place(None)
         placed_by, is_due = None, True

@@ -1,17 +1,20 @@
-"""Fetches each release of the clusters that a device has trained in lately, without being asked."""
+"""Keeps the adapters of the clusters that a device has trained in lately as they should be, without being asked."""
 
 import logging
+from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 
 from fleettune.device.adapter import Adapters
-from fleettune.device.adapter_folder import CLUSTER_NAME, AdapterFolder
+from fleettune.device.adapter_folder import CLUSTER_NAME, AdapterFolder, Facts
 from fleettune.device.comparing import Unmeasured
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import short_hash
 from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
@@ -20,16 +23,26 @@ FOLLOWED_NIGHTS = 7
 """A device follows a cluster that has no name until it has trained for so many nights without it."""
 
 
+@dataclass
+class _Goal:
+    """How far a device has got with one cluster's adapter, or with the link, since anything behind it last changed."""
+
+    premises: object
+    is_reached: bool = False
+    trouble: str = ""
+    wasted_downloads: int = 0
+    calls_to_skip: int = 0
+
+
 class Subscription:
     def __init__(self, servers: Servers, disk: Disk, folder: Path, limits: Limits) -> None:
         self._servers, self._disk, self._limits = servers, disk, limits
-        self._folder = AdapterFolder(folder)
+        self.folder = AdapterFolder(folder)
+        self.commanded_in = 0
+        """The operator's latest command that it has heard of."""
         self._period: tuple[int, int, bool] | None = None
-        self._settled: set[tuple[str, int]] = set()
-        """The releases that it need not look at again until a round opens or has its verdicts."""
-        self._measured: set[tuple[str, int]] = set()
-        self._unmeasured: set[tuple[str, int]] = set()
-        self._has_reported = False
+        self._goals: dict[str, _Goal] = {}
+        self._reported: pb.HoldingsRequest | None = None
 
     def follow(self, cluster: str, night: int) -> None:
         notes = self._disk.notes
@@ -40,74 +53,114 @@ class Subscription:
 
     def hear(self, hello: pb.HelloReply) -> None:
         """Takes each reply to a hello. The ledger remembers a device's clusters even if its notes are lost."""
-        self._folder.drop_undone(self._servers, hello.era)
+        self.folder.drop_undone(self._servers, hello.era)
         for cluster in [] if self._disk.notes.clusters else filter(CLUSTER_NAME.fullmatch, hello.serving):
             self.follow(cluster, hello.round)
 
     def followed(self, hello: pb.HelloReply) -> set[str]:
         """An application may load any named task's adapter."""
-        named = filter(self._folder.is_named, hello.released)
-        own = hello.cluster, self._folder.preferred()
+        kept = (each for each in self.folder.clusters() if each in hello.weights or self.folder.version_of(each))
+        named = filter(self.folder.is_named, kept)
+        own = hello.cluster, self.folder.preferred()
         return set(filter(CLUSTER_NAME.fullmatch, [*self._disk.notes.clusters, *own, *named]))
 
-    def fetch(self, hello: pb.HelloReply, adapters: Adapters) -> None:
-        """What the cap or the disk has no room for waits a round, and what it cannot measure waits for a later call.
+    def fetch(self, hello: pb.HelloReply, adapters: Adapters) -> bool:
+        """Does what can be done now, and returns whether that was all. Call it with every reply to a hello.
 
         Before its turn to download it only measures, since the split servers may be gone by then.
         """
-        if self._period != (period := (hello.era, hello.round, hello.reviewed)):
-            self._period, self._has_reported = period, False
-            self._settled, self._measured, self._unmeasured = set(), set(), set()
-            with suppress(OSError):  # which must not stop its training
-                self._folder.drop_damaged()
-        followed, has = self.followed(hello), self._folder.version_of
+        folder, has = self.folder, self.folder.version_of
+        adapters.commanded_in = self.commanded_in = max(self.commanded_in, hello.commanded_in)
+        followed = self.followed(hello)
         offered = followed.intersection(hello.released)
+        if self._period != (period := (hello.era, hello.round, hello.reviewed)):
+            self._period, self._goals, self._reported = period, {}, None
+            with suppress(OSError):  # which must not stop its training
+                folder.drop_damaged()
+                if offered:
+                    folder.keep_only(followed)
+        folder.save_memo()
         # In rising order no release needs a new number. Under a cap, the one that has waited longest goes first.
-        order = hello.released.__getitem__ if self._limits.bytes_a_night is None else has
-        for cluster in sorted(sorted(offered), key=order):
-            number, is_own = hello.released[cluster], cluster == hello.cluster
-            is_due = number > has(cluster) or (is_own and cluster != self._folder.preferred())
-            # A new number in mid-round has every head renumbered, so only a device with nothing asks for one.
-            can_wait = hello.open and 0 < has(cluster) < number < self._disk.notes.highest_version
-            if (
-                is_due
-                and not can_wait
-                and (cluster, number) not in (self._measured if hello.fetch_in_s else self._settled)
-            ):
-                self._update(hello, cluster, adapters)
-            with suppress(OSError):  # a full disk: the next call tries again
-                self._folder.rename(cluster, hello.labels[cluster] or cluster)
-        if offered and not self._has_reported:
-            with suppress(OSError):
-                self._folder.keep_only(followed)
-            self._has_reported = self._servers.say_holdings(self._folder.holdings(hello.era))
+        order = (lambda each: hello.released.get(each, 0)) if self._limits.bytes_a_night is None else has
+        clusters = sorted(sorted(offered | folder.clusters()), key=order)
+        reached = [self._update(hello, cluster, adapters, cluster in offered) for cluster in clusters]
+        if hello.cluster in offered and hello.cluster != folder.preferred():
+            reached.append(self._link(hello, adapters))
+        holdings = folder.holdings(hello.era)
+        if clusters and holdings != self._reported and self._servers.say_holdings(holdings):
+            self._reported = holdings
+        return all(reached)
 
-    def _update(self, hello: pb.HelloReply, cluster: str, adapters: Adapters) -> None:
-        notes, release = self._disk.notes, (cluster, hello.released[cluster])
-        done = self._measured if hello.fetch_in_s else self._settled
+    def _update(self, hello: pb.HelloReply, cluster: str, adapters: Adapters, is_offered: bool) -> bool:
+        notes, link = self._disk.notes, self.folder.link_of(cluster)
+        number, weights = hello.released.get(cluster, 0), hello.weights.get(cluster)
+        if is_offered:
+            with suppress(OSError):  # a full disk: the next call tries again
+                self.folder.rename(cluster, hello.labels[cluster] or cluster)
+        have = Facts.read(link)
+        if have and have.version >= max(number, 1) and short_hash(have.sha256) == weights:
+            return True
+        # A new number in mid-round has every head renumbered, so a device that trains in it asks only if it must.
+        trains = hello.open and hello.round in notes.clusters.values()
+        can_wait = not is_offered or bool(trains and have and have.version and number < notes.highest_version)
 
         def note(offer: pb.AdapterReply) -> None:
             self._disk.record_fetch(hello.round, offer)
             notes.highest_version = max(notes.highest_version, offer.version)
 
-        try:
+        def update() -> bool:
+            options = {"may_download": not hello.fetch_in_s, "only_commands": can_wait}
+            return adapters.update(cluster, note, notes.highest_version, announced=weights, **options)
+
+        return self._pursue(hello, cluster, lambda: (number, weights, can_wait, Facts.read(link)), update, adapters)
+
+    def _link(self, hello: pb.HelloReply, adapters: Adapters) -> bool:
+        def premises() -> object:
+            return hello.cluster, bool(hello.fetch_in_s), self.folder.links(), self.folder.memo().tasks
+
+        def link() -> bool:
             if hello.fetch_in_s:
-                adapters.measure(cluster, is_own=cluster == hello.cluster)
-            else:
-                adapters.update(cluster, note, floor=notes.highest_version, is_own=cluster == hello.cluster)
-            done.add(release)
+                adapters.measure_link(hello.cluster)
+            return bool(hello.fetch_in_s) or adapters.link(hello.cluster)
+
+        return self._pursue(hello, "", premises, link, adapters) and not hello.fetch_in_s
+
+    def _pursue(
+        self,
+        hello: pb.HelloReply,
+        cluster: str,
+        premises: Callable[[], object],
+        attempt: Callable[[], bool],
+        adapters: Adapters,
+    ) -> bool:
+        """Makes the attempt, unless it has succeeded on the same premises. `cluster` is empty for the link."""
+        if (goal := self._goals.get(cluster)) is None or goal.premises != (self.commanded_in, premises()):
+            goal = self._goals[cluster] = _Goal(None)
+        if goal.is_reached or goal.calls_to_skip:
+            goal.calls_to_skip = max(0, goal.calls_to_skip - 1)
+            return goal.is_reached
+        title, trouble, adapters.has_downloaded = cluster or hello.cluster, "", False
+        try:
+            goal.is_reached = attempt()
         except Unmeasured:
-            if release in self._unmeasured:
-                return  # as at each call, all day, while no split server is rented
-            self._unmeasured.add(release)
-            log.warning("It keeps what it has until a split server lets it measure the release of %s.", cluster)
+            trouble = f"It keeps what it has until a split server lets it measure the release of {title}."
         except (Refused, UserError, OSError) as error:
             if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                 raise
-            log.warning("Version %d of %s is not fetched yet: %s", release[1], cluster, error)
-            done.add(release)
-        self._has_reported = False
+            trouble = f"The release of {title} is not fetched yet: {error}"
+            if adapters.has_downloaded:  # as under a quota, which shows only once the bytes are spent
+                goal.calls_to_skip, goal.wasted_downloads = 2**goal.wasted_downloads - 1, goal.wasted_downloads + 1
+        before, goal.premises = goal.premises, (self.commanded_in, premises())
+        if trouble and trouble != goal.trouble:
+            log.warning("%s", trouble)
+        if goal.is_reached or adapters.has_downloaded or (before, goal.trouble) != (goal.premises, trouble):
+            self._settle(hello.round)
+        goal.trouble = trouble
+        return goal.is_reached
+
+    def _settle(self, night: int) -> None:
         self._limits.settle()
-        notes.spending = self._limits.booked
-        self._disk.save_notes()
-        self._disk.record(hello.round, "rested", **self._limits.traffic.report())
+        self._disk.notes.spending = self._limits.booked
+        with suppress(OSError):  # the other clusters' adapters, and the application, must not wait for room
+            self._disk.save_notes()
+            self._disk.record(night, "rested", **self._limits.traffic.report())

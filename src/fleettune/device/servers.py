@@ -40,6 +40,8 @@ class Servers:
         """The state folder's, in this round."""
         self.on_pause: Callable[[str], None] | None = None
         """Is given the reason, before the device pauses in place of a call."""
+        self.keep_up: Callable[[int], int] = lambda _: 0
+        """Is given the `commanded_in` of each reply in a round. Returns a number that no ticket may be below."""
 
     def hello(self) -> pb.HelloReply:
         if (hello := self._ask_coordinator(calls.HELLO, pb.HelloRequest(), 0.0)).protocol != calls.PROTOCOL:
@@ -49,7 +51,12 @@ class Servers:
 
     def check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
         request.MergeFrom(pb.CheckInRequest(era=self.era, nonce=self.nonce))
-        return self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S)
+        while True:
+            reply = self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S)
+            fetched = self.keep_up(reply.commanded_in)
+            request.highest_version = max(request.highest_version, fetched)
+            if not reply.HasField("ticket") or pb.Ticket.FromString(reply.ticket.body).version >= fetched:  # promise 2
+                return reply
 
     def say_stopped(self, request: pb.CheckInRequest) -> None:
         """Tells a coordinator why the device has stopped. A round waits for word of a byte cap, so that tries each."""
@@ -76,7 +83,9 @@ class Servers:
 
     def measure(self, request: pb.MeasureRequest) -> pb.MeasureReply:
         request.MergeFrom(pb.MeasureRequest(era=self.era))
-        return self._ask_coordinator(calls.MEASURE, request, 0.0)
+        reply = self._ask_coordinator(calls.MEASURE, request, 0.0)
+        self.keep_up(reply.commanded_in)
+        return reply
 
     def adapter(self, request: pb.AdapterRequest) -> pb.AdapterReply:
         return self._ask_coordinator(calls.ADAPTER, request, TIMEOUT_S)

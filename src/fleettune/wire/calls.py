@@ -10,7 +10,7 @@ from fleettune.wire import fleet_pb2 as pb
 Request = TypeVar("Request", bound=Message)
 Reply = TypeVar("Reply", bound=Message)
 
-PROTOCOL = 2
+PROTOCOL = 3
 """Rises with a release whose devices and servers cannot work with the last one's. Release 0.1.0 named none."""
 PROTOCOL_HEADER = "fleettune-protocol"
 SLOWEST_BYTES_PER_S = 20_000
@@ -23,6 +23,11 @@ KEPT_ROUNDS = 30
 """It keeps none for longer."""
 MOST_MEASURED = 128
 """The most examples in one device's measurement."""
+
+
+def short_hash(sha256: str) -> int:
+    """As a `HelloReply` names weights. It is 0 for the base model."""
+    return int(sha256[:16] or "0", 16)
 
 
 @dataclass(frozen=True)

@@ -327,9 +327,12 @@ class MeasureReply(_message.Message):
     FRESH_FIELD_NUMBER: _builtins.int
     COUNTED_FIELD_NUMBER: _builtins.int
     WORTHLESS_FIELD_NUMBER: _builtins.int
+    COMMANDED_IN_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
     cluster: _builtins.str
     """the ticket's"""
+    commanded_in: _builtins.int
+    """as in a HelloReply"""
     @_builtins.property
     def ticket(self) -> Global___Sealed:
         """an EvaluationTicket for the night's last version, its predecessor and the base model"""
@@ -355,10 +358,11 @@ class MeasureReply(_message.Message):
         fresh: _abc.Iterable[Global___HeldBack] | None = ...,
         counted: _abc.Iterable[Global___HeldBack] | None = ...,
         worthless: _abc.Iterable[Global___HeldBack] | None = ...,
+        commanded_in: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "counted", b"counted", "fresh", b"fresh", "ticket", b"ticket", "worthless", b"worthless"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "fresh", b"fresh", "ticket", b"ticket", "worthless", b"worthless"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
@@ -607,14 +611,16 @@ class AdapterReply(_message.Message):
     DATA_FIELD_NUMBER: _builtins.int
     IS_BASE_FIELD_NUMBER: _builtins.int
     IS_KEPT_WITHDRAWN_FIELD_NUMBER: _builtins.int
+    IS_ROLLED_BACK_FIELD_NUMBER: _builtins.int
     EXAMINED_FIELD_NUMBER: _builtins.int
     IS_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     IS_RELEASED_FIELD_NUMBER: _builtins.int
     MODEL_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
     COUNTED_FIELD_NUMBER: _builtins.int
-    ORDERED_IN_FIELD_NUMBER: _builtins.int
     IS_ORDERED_FIELD_NUMBER: _builtins.int
+    MOVES_LINK_FIELD_NUMBER: _builtins.int
+    COMMANDED_IN_FIELD_NUMBER: _builtins.int
     USUAL_LOSS_FIELD_NUMBER: _builtins.int
     cluster: _builtins.str
     label: _builtins.str
@@ -632,7 +638,9 @@ class AdapterReply(_message.Message):
     is_base: _builtins.bool
     """the base model stands in, for a new cluster with no release or by a rollback"""
     is_kept_withdrawn: _builtins.bool
-    """the weights `kept_sha256` are not among the cluster's releases"""
+    """this ledger has never offered the weights `kept_sha256`, as after a restore"""
+    is_rolled_back: _builtins.bool
+    """a rollback has gone back past them"""
     is_unconfirmed: _builtins.bool
     """it was found after the first releases, and may be spoilt work"""
     is_released: _builtins.bool
@@ -640,10 +648,12 @@ class AdapterReply(_message.Message):
     model: _builtins.str
     """with the next, as in a HelloReply"""
     era: _builtins.int
-    ordered_in: _builtins.int
-    """an adapter with a lower number is replaced unmeasured, by the operator's command"""
     is_ordered: _builtins.bool
     """the operator has released these very weights over the measurements"""
+    moves_link: _builtins.bool
+    """and `adapter` is to move to them from another cluster's"""
+    commanded_in: _builtins.int
+    """as in a HelloReply"""
     usual_loss: _builtins.float
     """in nats per token, as the cluster's devices measured these weights; 0 if none did"""
     @_builtins.property
@@ -667,19 +677,21 @@ class AdapterReply(_message.Message):
         data: _builtins.bytes = ...,
         is_base: _builtins.bool = ...,
         is_kept_withdrawn: _builtins.bool = ...,
+        is_rolled_back: _builtins.bool = ...,
         examined: _abc.Iterable[_builtins.str] | None = ...,
         is_unconfirmed: _builtins.bool = ...,
         is_released: _builtins.bool = ...,
         model: _builtins.str = ...,
         era: _builtins.int = ...,
         counted: _abc.Iterable[Global___HeldBack] | None = ...,
-        ordered_in: _builtins.int = ...,
         is_ordered: _builtins.bool = ...,
+        moves_link: _builtins.bool = ...,
+        commanded_in: _builtins.int = ...,
         usual_loss: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "counted", b"counted", "data", b"data", "era", b"era", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_unconfirmed", b"is_unconfirmed", "label", b"label", "model", b"model", "ordered_in", b"ordered_in", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_unconfirmed", b"is_unconfirmed", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1030,6 +1042,26 @@ class HelloReply(_message.Message):
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
     @_typing.final
+    class WeightsEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.int
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.int = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    @_typing.final
     class LabelsEntry(_message.Message):
         DESCRIPTOR: _descriptor.Descriptor
 
@@ -1066,6 +1098,8 @@ class HelloReply(_message.Message):
     CLUSTER_FIELD_NUMBER: _builtins.int
     REVIEWED_FIELD_NUMBER: _builtins.int
     RELEASED_FIELD_NUMBER: _builtins.int
+    WEIGHTS_FIELD_NUMBER: _builtins.int
+    COMMANDED_IN_FIELD_NUMBER: _builtins.int
     FETCH_IN_S_FIELD_NUMBER: _builtins.int
     REPLACE_FIELD_NUMBER: _builtins.int
     SERVING_FIELD_NUMBER: _builtins.int
@@ -1096,6 +1130,8 @@ class HelloReply(_message.Message):
     """the one that the device is in"""
     reviewed: _builtins.bool
     """the round is closed, and each of its versions is released or held"""
+    commanded_in: _builtins.int
+    """rises with each release by hand, rollback, restore and rebase"""
     fetch_in_s: _builtins.float
     """until this device's turn to download them"""
     is_private: _builtins.bool
@@ -1115,6 +1151,10 @@ class HelloReply(_message.Message):
     @_builtins.property
     def released(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
         """each cluster's version; empty from a round's close until it is reviewed"""
+
+    @_builtins.property
+    def weights(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
+        """the first eight bytes of each one's SHA-256, even then"""
 
     @_builtins.property
     def replace(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -1148,6 +1188,8 @@ class HelloReply(_message.Message):
         cluster: _builtins.str = ...,
         reviewed: _builtins.bool = ...,
         released: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
+        weights: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
+        commanded_in: _builtins.int = ...,
         fetch_in_s: _builtins.float = ...,
         replace: _abc.Iterable[_builtins.str] | None = ...,
         serving: _abc.Iterable[_builtins.str] | None = ...,
@@ -1157,7 +1199,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "is_private", b"is_private", "labels", b"labels", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "is_private", b"is_private", "labels", b"labels", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1550,6 +1592,7 @@ class CheckInReply(_message.Message):
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
+    COMMANDED_IN_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
     position: _builtins.int
     """the ledger's position differs: take it, and check in again"""
@@ -1567,6 +1610,8 @@ class CheckInReply(_message.Message):
     """with a ticket: why it has that cut, rank and batch. With a long wait: why"""
     bookmark: _builtins.bytes
     """with a position: that of the last acknowledged update"""
+    commanded_in: _builtins.int
+    """as in a HelloReply"""
     @_builtins.property
     def ticket(self) -> Global___Sealed: ...
     @_builtins.property
@@ -1597,10 +1642,11 @@ class CheckInReply(_message.Message):
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
         bookmark: _builtins.bytes = ...,
+        commanded_in: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "commanded_in", b"commanded_in", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "put_off", "fetch_layers", "token_limit", "stray_wait_s", "centres", "taught"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015

@@ -8,6 +8,7 @@ from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.coordinator.releases.measurements import of_fresh_nights, of_passed_nights
 from fleettune.coordinator.rounds.timing import crowding
 from fleettune.ledger.release_records import Reissue
+from fleettune.ledger.releases import is_withdrawn, latest_command
 from fleettune.ledger.review import UNIT
 from fleettune.ledger.state import Device
 from fleettune.model.adapter import VERSION_CODEC, packed_size
@@ -16,7 +17,7 @@ from fleettune.store.client import Store
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.calls import PIECE_BYTES
+from fleettune.wire.calls import PIECE_BYTES, short_hash
 from fleettune.wire.refusals import TryAgain
 
 REISSUE_GATHER_S = 0.5
@@ -43,15 +44,18 @@ class AdapterDownloads:
         state, own, now = self._state, self._state.devices[device], self._ledger.now()
         hello.cluster, hello.reviewed = own.cluster or "", state.reviewed
         hello.serving.extend(own.adapters.keys() | own.pulls.keys())
-        for name, cluster in state.clusters.items() if hello.reviewed or state.round.open else ():
-            if number := state.clusters[state.serving(name)].offered_to(device).number:
-                hello.released[name], hello.labels[name] = number, cluster.label
+        hello.commanded_in = latest_command(state)
+        for name, cluster in state.clusters.items():
+            if (version := state.clusters[state.serving(name)].offered_to(device)).number:
+                hello.weights[name] = short_hash(version.sha256)
+                if hello.reviewed or state.round.open:
+                    hello.released[name], hello.labels[name] = version.number, cluster.label
         if not hello.reviewed:  # split servers, which a device needs to choose its adapter, may go with the window
             until_close_s = max(0.0, state.round.closes_at - now) * state.round.open
             hello.call_again_s = min(
                 hello.call_again_s, until_close_s + uniform(1, 2) * VERDICT_S * crowding(len(state.devices))
             )
-        if hello.released and state.terms:
+        if hello.weights and state.terms:
             size = packed_size(config, range(config.layers), state.terms.version_rank, VERSION_CODEC)
             turn_s = Random(f"{device} {state.released_at}").random() * len(state.devices) * size / (mb_s * 2**20)
             hello.fetch_in_s = max(0.0, state.released_at + turn_s - now)
@@ -70,6 +74,11 @@ class AdapterDownloads:
         if name != asked:
             reply.cluster, reply.label, reply.heir = asked, state.clusters[asked].label, name
         reply.model, reply.era = state.terms.model if state.terms else "", state.era
+        reply.commanded_in = latest_command(state)
+        if kept := request.kept_sha256.hex():
+            reply.is_rolled_back = is_withdrawn(state, kept)
+            is_known = reply.is_rolled_back or any(each.has_offered(kept) for each in state.clusters.values())
+            reply.is_kept_withdrawn = not is_known
         if reply.version and reply.sha256 and request.sha256 == reply.sha256:
             blob = await self._read(state.clusters[name].offered_to(device).weights)
             reply.size, reply.data = len(blob), blob[request.offset : request.offset + PIECE_BYTES]
@@ -83,7 +92,7 @@ class AdapterDownloads:
         if all(each.cluster != name for each in counted):
             counted += of_fresh_nights(state, request.held, name)
         has_trained_since = bool(asker.pulls) and cluster.ordered_in < state.round.opened_in
-        is_ordered = version.weights == cluster.ordered_weights and not has_trained_since
+        is_held_on_trial = bool(review and review.outcome == "held")
         reply = pb.AdapterReply(
             cluster=name,
             label=cluster.label,
@@ -92,11 +101,10 @@ class AdapterDownloads:
             rank=version.rank,
             sha256=bytes.fromhex(version.sha256),
             is_base=not version.weights and bool(version.number or (cluster.parent and cluster.reviews)),
-            is_kept_withdrawn=request.kept_sha256.hex() not in {each.sha256 for each in cluster.sound_releases},
             counted=counted,
             is_unconfirmed=cluster.is_unconfirmed,
-            ordered_in=cluster.ordered_in,
-            is_ordered=is_ordered or bool(review and not review.has_passed),
+            is_ordered=is_held_on_trial or version.weights == cluster.imposed,
+            moves_link=is_held_on_trial or (version.weights == cluster.ordered_weights and not has_trained_since),
         )
         if review and review.unit == UNIT and "all" in review.losses:
             reply.usual_loss = review.losses["all"].loss

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.releases.evaluation import evaluation_ticket
 from fleettune.ledger.panel import may_be_asked
-from fleettune.ledger.release_records import Measurement
+from fleettune.ledger.release_records import Holding, Measurement
 from fleettune.ledger.state import Cluster, Device, State
 from fleettune.ledger.version import Version
 from fleettune.store.context import Context
@@ -33,7 +33,7 @@ class MeasurementService:
         this = state.round
         if request.round != this.number:
             return pb.MeasureReply()
-        reply = pb.MeasureReply(worthless=worthless(state, request.held))
+        reply = pb.MeasureReply(worthless=worthless(state, device, request.held))
         wait_s = min(LONGEST_WAIT_S, 0.25 + (self._ledger.now() - this.opened_at) / 50)
         if this.open:
             if any(may_be_asked(state, name, cluster) for cluster in state.clusters.values() if not cluster.ended):
@@ -100,19 +100,27 @@ def of_fresh_nights(state: State, held: Sequence[pb.HeldBack], name: str) -> lis
     return [each for each in held if each.cluster == name and each.night in fresh]
 
 
-def worthless(state: State, held: Sequence[pb.HeldBack]) -> list[pb.HeldBack]:
-    """What a device may erase. Nights from before a change of the answers stay, since a rollback may undo that."""
+def worthless(state: State, device: Device, held: Sequence[pb.HeldBack]) -> list[pb.HeldBack]:
+    """What a device may erase. Nights from before a change of the answers stay, since a rollback may undo that.
+
+    So do the last nights behind its own adapter, since only those show what a later release has lost.
+    """
     kept = {(each.cluster, state.round.number) for each in held}
     for name in state.clusters.keys() & {each.cluster for each in held}:
         cluster = state.clusters[name]
         nights = sorted({each.night for each in held if each.cluster == name}, reverse=True)
         nights = [each for each in nights if each > state.round.number - KEPT_ROUNDS]
         passed = {review.round for review in cluster.reviews if review.has_passed}
+        released = {each.round for each in cluster.reviews if each.has_passed and each.outcome != "passed"}
+        own = device.adapters.get(name, Holding()).sha256
+        own_night = next((each.round for each in cluster.reviews if each.weights[-64:] == own), 0)
+        behind_own = {night for night in passed if night <= own_night}
         waiting = cluster.fresh_nights(state.round.number) | {each.round for each in cluster.reviews[-1:]}
         on_trial = {
             each.round for each in cluster.reviews if cluster.trial and each.weights == cluster.trial.version.weights
         }
-        for among, most in ((passed, KEPT_PASSED), (waiting - passed, KEPT_WAITING), (on_trial, 1)):
+        of_passed = [(among, KEPT_PASSED) for among in (passed, released, behind_own)]
+        for among, most in (*of_passed, (waiting - passed, KEPT_WAITING), (on_trial, 1)):
             kept.update((name, night) for night in [each for each in nights if each in among][:most])
     return [each for each in held if (each.cluster, each.night) not in kept]
 

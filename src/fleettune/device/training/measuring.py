@@ -43,15 +43,14 @@ class Measurer:
         self._token_limit = token_limit
         self._unfinished: Known = {}
 
-    def held(self) -> list[pb.HeldBack]:
-        groups = sorted({(each.number, each.cluster) for each in self._disk.held_back.nights if each.cluster})
+    def held(self, also: Iterable[tuple[int, str]] = ()) -> list[pb.HeldBack]:
+        groups = sorted({*also, *((each.number, each.cluster) for each in self._disk.held_back.nights if each.cluster)})
         return [pb.HeldBack(night=night, cluster=cluster) for night, cluster in groups[-MOST_MEASURED:]]
 
     def erase(self, groups: Iterable[pb.HeldBack], tonight: int) -> None:
         """But for those that show why it has turned a release down."""
-        shown = {cluster: each.ruined_night for cluster, each in self._folder.memo().findings.items()}
-        erased = (each for each in groups if not tonight - KEPT_ROUNDS < each.night <= shown.get(each.cluster, 0))
-        self._disk.held_back.drop([(each.night, each.cluster) for each in erased])
+        kept = {(night, cluster) for night, cluster in self._folder.objections() if night > tonight - KEPT_ROUNDS}
+        self._disk.held_back.drop({(each.night, each.cluster) for each in groups} - kept)
 
     def examples(self, groups: Iterable[pb.HeldBack]) -> list[Example]:
         """The newest first."""
@@ -61,10 +60,10 @@ class Measurer:
             for night, tokens in self._disk.held_back.within(self._token_limit, [(group.night, group.cluster)])
         ]
 
-    def recall(self, sha256: str, examples: Sequence[Example]) -> np.ndarray | None:
-        """The loss of each whole answer under these weights, if it has measured them all."""
+    def recall(self, sha256: str, examples: Sequence[Example]) -> np.ndarray:
+        """The loss of each whole answer under these weights, or NaN where it has not measured that."""
         losses = self._folder.memo().losses.get(sha256, {})
-        return np.array([losses[each.key] for each in examples]) if all(e.key in losses for e in examples) else None
+        return np.array([losses.get(each.key, np.nan) for each in examples])
 
     def measure(self, sealed: pb.Sealed, index: int, examples: Sequence[Example]) -> np.ndarray:
         """The same, under one of a ticket's versions. Raises `Refused` or `TryAgain` if it cannot go on."""
@@ -86,8 +85,9 @@ class Measurer:
 
     def _remember(self, sha256: str, losses: dict[str, float]) -> None:
         held = {each.key for each in self.examples(self.held())}
+        own = {facts.sha256 for facts in self._folder.links().values()}  # the servers may lose these weights
         with self._folder.changing_memo() as memo:
-            others = [each for each in memo.losses.items() if each[0] != sha256]
+            others = sorted((each for each in memo.losses.items() if each[0] != sha256), key=lambda e: e[0] in own)
             memo.losses = {
                 weights: {key: loss for key, loss in known.items() if key in held}
                 for weights, known in [*others, (sha256, losses)][-KEPT_WEIGHTS:]

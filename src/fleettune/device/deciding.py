@@ -1,0 +1,107 @@
+"""Which adapter a device should be using, as a pure function of what the ledger says and what the device has measured.
+
+Weights are known by their hash. Nothing here depends on how the device came to its situation, so one that has missed an
+event, or was killed in the middle of one, ends where the others do.
+"""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from fleettune.device.adapter_folder import Facts
+from fleettune.device.memo import Finding
+from fleettune.wire import fleet_pb2 as pb
+
+
+class Step(Enum):
+    KEEP = auto()
+    """All is as it should be."""
+    WAIT = auto()
+    """It is not, or the device cannot tell, and nothing can be done just now."""
+    MEASURE = auto()
+    TAKE = auto()
+    STAND_IN = auto()
+    """Put an adapter that does nothing in the place of withdrawn weights."""
+
+
+@dataclass(frozen=True)
+class Situation:
+    """Of one cluster's adapter."""
+
+    offer: pb.AdapterReply
+    """The answer to a request that named the weights of `have`."""
+    have: Facts | None
+    finding: Finding | None
+    nights: Collection[int]
+    """Those that count, of which it has held-back examples."""
+    is_needed: bool = False
+    """Whether the application waits for an adapter: it has asked for one, or its last was withdrawn."""
+    can_measure: bool = True
+    can_take: bool = True
+
+    @property
+    def is_withdrawn(self) -> bool:
+        return bool(self.have and self.have.sha256 not in ("", self.offer.sha256.hex()) and self.offer.is_rolled_back)
+
+    @property
+    def own(self) -> Facts | None:
+        """The release that it has, and may keep."""
+        return self.have if self.have and self.have.version and not self.is_withdrawn else None
+
+    @property
+    def own_sha256(self) -> str:
+        """What a release is compared with. It is empty for the base model."""
+        return self.own.sha256 if self.own else ""
+
+    @property
+    def standing(self) -> Finding | None:
+        """The finding, while the device has the adapter that it compared with, and the nights behind it count."""
+        if not (self.finding and self.finding.own_sha256 == self.own_sha256):
+            return None
+        counted = {each.night for each in self.offer.counted if each.cluster == self.offer.cluster}
+        return self.finding if counted.intersection(self.finding.nights) or not self.finding.nights else None
+
+
+def next_step(now: Situation) -> Step:
+    """Towards the weights that `adapters/<cluster>` should have."""
+    step = _towards_the_offer(now) if now.offer.is_released else Step.KEEP
+    return Step.STAND_IN if now.is_withdrawn and step in (Step.KEEP, Step.WAIT) else step
+
+
+def _towards_the_offer(now: Situation) -> Step:
+    offer, own, finding = now.offer, now.own, now.standing
+    take = Step.TAKE if now.can_take else Step.WAIT
+    if own and own.sha256 == offer.sha256.hex():
+        return take if offer.version >= own.version and own != Facts.of(offer, own.file_sha256) else Step.KEEP
+    if offer.is_ordered and not own and (now.is_withdrawn or now.is_needed):
+        return take
+    if finding and finding.offered_sha256 == offer.sha256.hex():
+        if finding.is_worse:
+            return take if offer.is_ordered else Step.KEEP
+        if set(now.nights) <= set(finding.nights):
+            return take
+    if now.nights and now.can_measure:
+        return Step.MEASURE
+    if offer.is_ordered:
+        return take
+    if finding and finding.is_worse:  # this release builds on that one, and nothing shows that it is mended
+        return Step.WAIT
+    is_better_than_none = not own and (now.is_withdrawn or now.is_needed)
+    return take if is_better_than_none or not now.nights else Step.WAIT
+
+
+def next_step_of_link(
+    offer: pb.AdapterReply, have: Facts | None, in_use: Facts | None, *, is_named: bool, awaits_other: bool
+) -> Step:
+    """Whether `adapter`, which is another cluster's or none, should move to what it has of the device's own cluster.
+
+    A night of spoilt answers takes a device to another cluster too, so being there is not enough. `is_named` is whether
+    the application has named this task, and `awaits_other` whether withdrawn weights in use have no successor yet.
+    """
+    if not (have and have.version):
+        return Step.KEEP
+    if is_named or (offer.moves_link and have.sha256 == offer.sha256.hex()):
+        return Step.TAKE
+    if awaits_other:
+        return Step.WAIT
+    return Step.MEASURE if in_use and in_use.version else Step.TAKE
