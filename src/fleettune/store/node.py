@@ -15,8 +15,8 @@ from typing import IO
 
 from fleettune.errors import UserError, first_of
 from fleettune.store.blobs.calls import PIECE_BYTES, PROTOCOL
-from fleettune.store.blobs.node import BlobNode, check_blobs_place, running_blob_node
-from fleettune.store.disk_probe import LEAST_ROOM, DiskProbe
+from fleettune.store.blobs.node import BlobNode, FolderGone, check_blobs_place, running_blob_node
+from fleettune.store.disk_probe import LEAST_ROOM, TAKES_NO_WRITES, DiskProbe
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.folder_format import check_format, note_format
 from fleettune.store.generation import create_stream
@@ -47,16 +47,14 @@ _PLACE = re.compile(r"node [1-3] of group \d+ of \d+")
 
 async def run_store_node(node: StoreNode, probe: DiskProbe | None = None) -> None:
     """Runs until cancelled. Call it on a thread that lives as long as the process: the server dies with the thread."""
-    check_format(node.folder)
-    node.folder.mkdir(parents=True, exist_ok=True)
-    with (node.folder / "lock").open("ab") as lock:
+    probe = probe or DiskProbe(node.folder)
+    with await _wait_for_disks(node, probe) as lock:
         await _take(lock, node)
         _check_ports(node)
-        check_place(node)
         gate = Gate(node, disk := Disk(node))
         async with running_blob_node(node) as blobs, listening(node, blobs):
             blobs.report, blobs.upgrading_from = gate.report, os.environ.get(UPGRADING_FROM, "")
-            with (probe or DiskProbe(node.folder)).running():
+            with probe.running():
                 await _wait_for_room(node)
                 if node.group:  # the log is the first group's
                     await asyncio.Event().wait()
@@ -142,6 +140,25 @@ async def _follow_peers(
         except OSError:
             routes.changed.set()
         await asyncio.sleep(_RELOAD_S)
+
+
+async def _wait_for_disks(node: StoreNode, probe: DiskProbe) -> IO[bytes]:
+    """Opens the folder's lock, once that can be written and the blobs are there. Until then, `probe` says why not."""
+    while True:
+        try:
+            check_format(node.folder)
+            check_place(node)
+            node.folder.mkdir(parents=True, exist_ok=True)
+            lock, probe.trouble = (node.folder / "lock").open("ab"), ""
+            return lock
+        except FolderGone:
+            trouble = f"its blobs were in {node.shared_blobs_folder}, which is gone: mount it, or restore a backup"
+        except OSError as error:
+            trouble = f"{TAKES_NO_WRITES} ({error.strerror}): mend {node.folder}"
+        if trouble != probe.trouble:
+            logger.error("%s: %s", node.name, trouble)
+        probe.trouble = trouble
+        await asyncio.sleep(1)
 
 
 async def _wait_for_room(node: StoreNode) -> None:

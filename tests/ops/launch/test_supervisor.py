@@ -1,4 +1,5 @@
 import asyncio
+import os
 import signal
 import socket
 
@@ -43,6 +44,14 @@ async def test_a_mistake_of_the_operators_ends_the_supervisor_with_the_servers_o
     with pytest.RaisesGroup(pytest.RaisesExc(UserError, match="store-1: Cannot .*keys")):
         async with supervising([store_node], drain_s=5):
             await asyncio.sleep(120)
+
+
+async def test_a_servers_last_words_that_a_full_disk_has_lost_are_no_error_of_the_supervisors(store_node):
+    store_node.folder.mkdir(parents=True)
+    (store_node.folder / "server.log").write_text('{"message": "of an earlier run"}\n{"mess')
+    store_node.command = ["timeit", f"import os; os._exit({os.EX_CONFIG})"]
+    with pytest.raises(UserError, match="store-1: it cannot start"):
+        await store_node.keep_running()
 
 
 def test_a_port_in_use_is_named(store_node):

@@ -1,12 +1,16 @@
 """Copies the ledger's records out of the store before they are trimmed, as lines that any release can read."""
 
+import asyncio
+import fcntl
 import gzip
 import os
 import re
-from contextlib import aclosing
+import zlib
+from collections.abc import Iterator
+from contextlib import aclosing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import msgspec
 
@@ -16,6 +20,7 @@ from fleettune.ledger.state import EPOCH, State
 from fleettune.ops.transcript.export import transcribe
 from fleettune.store.client import Store
 from fleettune.store.snapshots import Snapshot, oldest_first, starting_state
+from fleettune.wire.files import sync_folder_of
 
 _FILE_NAME = re.compile(r"ledger\.(\d+)\.after-(\d+)(?:\.of-([\w-]+))?\.jsonl\.gz")
 
@@ -45,13 +50,13 @@ def archived_files(folder: Path) -> list[ArchiveFile]:
 
 async def archive(store: Store, folder: Path) -> Archived:
     """Adds one file of all that the folder lacks. In the order of their names, its files make one `ledger.jsonl`."""
-    folder.mkdir(parents=True, exist_ok=True)
-    files = archived_files(folder)
-    archived = max((file.last for file in files), default=0)
-    state, last = await _state_before(store, archived), await store.log.last_sequence()
-    after, gap = max(archived, state.number), state.number > archived
-    count, encoder, unfinished = 0, msgspec.json.Encoder(), folder / "unfinished"
-    with unfinished.open("wb") as raw:
+    with _claimed(unfinished := folder / "unfinished") as raw:
+        if files := archived_files(folder):
+            await asyncio.to_thread(_check_is_whole, files[-1].path)
+        archived = max((file.last for file in files), default=0)
+        state, last = await _state_before(store, archived), await store.log.last_sequence()
+        after, gap = max(archived, state.number), state.number > archived
+        count, encoder = 0, msgspec.json.Encoder()
         with gzip.GzipFile("", "wb", 3, raw) as file:
             async with aclosing(store.log.follow(state.sequence)) as entries:
                 while state.sequence < last:
@@ -60,17 +65,51 @@ async def archive(store: Store, folder: Path) -> Archived:
                     if state.number > archived:
                         count += 1
                         file.write(encoder.encode_lines(lines))
+        origin = state.origin or store.identity
+        if archived > state.number or any(each.origin not in (None, origin) for each in files):
+            raise UserError(f"{folder} holds the records of another ledger than this deployment's: name a new folder.")
+        if not count:
+            return Archived(None, 0, gap)
         raw.flush()
         os.fsync(raw.fileno())
-    origin = state.origin or store.identity
-    if archived > state.number or any(each.origin not in (None, origin) for each in files):
-        unfinished.unlink()
-        raise UserError(f"{folder} holds the records of another ledger than this deployment's: name a new folder.")
-    if not count:
-        unfinished.unlink()
-        return Archived(None, 0, gap)
-    finished = unfinished.replace(folder / f"ledger.{state.number:018}.after-{after}.of-{origin}.jsonl.gz")
+        finished = unfinished.replace(folder / f"ledger.{state.number:018}.after-{after}.of-{origin}.jsonl.gz")
     return Archived(str(finished), count, gap)
+
+
+@contextmanager
+def _claimed(path: Path) -> Iterator[BinaryIO]:
+    """An empty file that no other command writes. It goes unless the block renames it, and the folder is synced."""
+
+    def is_at_path() -> bool:
+        with suppress(FileNotFoundError):
+            return os.path.samestat(path.stat(), os.fstat(file.fileno()))
+        return False
+
+    for folder in reversed([each for each in path.parents if not each.exists()]):
+        folder.mkdir(exist_ok=True)
+        sync_folder_of(folder)
+    with path.open("ab") as file:
+        is_claimed = False
+        with suppress(BlockingIOError):
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            is_claimed = is_at_path()  # or the other command has just finished this very file
+        if not is_claimed:
+            raise UserError(f"Another `fleettune archive` is writing into {path.parent}: run this again once it ends.")
+        try:
+            file.truncate(0)
+            yield file
+        finally:
+            if is_at_path():
+                path.unlink()
+    sync_folder_of(path)
+
+
+def _check_is_whole(path: Path) -> None:
+    try:
+        with gzip.open(path) as file:
+            file.seek(0, os.SEEK_END)
+    except (gzip.BadGzipFile, EOFError, zlib.error):
+        raise UserError(f"{path} is damaged: move it away, and run this again before any trim.") from None
 
 
 async def _state_before(store: Store, number: int) -> State:

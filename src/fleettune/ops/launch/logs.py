@@ -1,10 +1,13 @@
 """A server's log: one JSON object a line."""
 
+import asyncio
 import json
 import logging
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
+from typing import NoReturn
 
 LOG_FILE = "server.log"
 LONGEST_LOG_BYTES = 64 << 20
@@ -33,6 +36,18 @@ def trim_log(path: Path) -> None:
     if path.stat().st_size > LONGEST_LOG_BYTES:
         shutil.copyfile(path, path.with_suffix(".old"))
         os.truncate(path, 0)
+
+
+async def keep_log(path: Path, is_evidence: bool) -> NoReturn:
+    """Syncs only what an audit reads, and only if it has changed, since the store may share a slow disk."""
+    synced = 0
+    while True:
+        await asyncio.sleep(1)
+        with suppress(OSError):
+            if is_evidence and (size := (await asyncio.to_thread(path.stat)).st_size) != synced:
+                await asyncio.to_thread(sync_log, path)
+                synced = size
+            await asyncio.to_thread(trim_log, path)
 
 
 def log_to_stderr() -> None:

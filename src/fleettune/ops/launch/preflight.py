@@ -41,13 +41,17 @@ async def check_servers(deployment: Deployment, servers: Sequence[Server]) -> No
 def check_stored_formats(deployment: Deployment, servers: Sequence[Server]) -> None:
     check_is_not_swapping(deployment.data)
     for node in (server for server in servers if server.role == "store"):
-        check_format(deployment.folder(node))
+        with suppress(OSError):  # the node reports a disk that cannot be read, and checks it once it can
+            check_format(deployment.folder(node))
 
 
 def check_no_disk_is_left_out(deployment: Deployment, servers: Sequence[Server]) -> None:
     """A node's folder is named after `data` and its host, so a change of either would begin a second, empty ledger."""
     named = set(map(deployment.folder, deployment.of_role("store")))
-    disks = {path.parent for path in deployment.data.glob(f"*/{DATA_FOLDER}")}
+    disks = set()
+    for folder in deployment.data.glob("*"):
+        with suppress(OSError):
+            disks |= {folder} if (folder / DATA_FOLDER).exists() else set()
     for note in deployment.keys.glob(f"*/*/{_DISK_NOTE}"):
         with suppress(OSError):
             if ((former := (note.parent / note.read_text()).resolve()) / DATA_FOLDER).is_dir():

@@ -5,11 +5,12 @@ import json
 import logging
 import os
 import socket
+import sys
 import time
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, nullcontext
 from pathlib import Path
-from typing import NoReturn
+from typing import BinaryIO, NoReturn
 
 from fleettune.errors import UserError
 from fleettune.model.heap import HUGE_PAGES, MANY_ARENAS, ONE_ARENA
@@ -46,15 +47,17 @@ class Supervised:
         pause_s, environment = 0.1, self._environment
         while True:
             await self.wanted.wait()
-            self.folder.mkdir(parents=True, exist_ok=True)
-            with (self.folder / LOG_FILE).open("ab") as output:
+            output, logged = await asyncio.to_thread(self._open_log)  # a disk that hangs must hold up no other server
+            with output or nullcontext():
+                if not self.wanted.is_set():
+                    continue
                 self.child = child = Child(self.command, environment, stdout=output, stderr=output)
             started = time.monotonic()
             code = await child.wait()
             if self.child is not child:
                 continue
             if code == os.EX_CONFIG:
-                raise UserError(f"{self.server.name}: {self._last_message()}")
+                raise UserError(f"{self.server.name}: {await asyncio.to_thread(self._last_message, logged)}")
             if code == os.EX_OK:  # somebody asked it to drain
                 continue
             self.child, self.crashes = None, self.crashes + 1
@@ -77,8 +80,20 @@ class Supervised:
         child, self.child = self.child, None
         return child
 
-    def _last_message(self) -> str:
-        return json.loads((self.folder / LOG_FILE).read_bytes().splitlines()[-1])["message"]
+    def _open_log(self) -> tuple[BinaryIO | None, int]:
+        """The log and its length. Without one, the server writes where this process does."""
+        try:
+            self.folder.mkdir(parents=True, exist_ok=True)
+            return (output := (self.folder / LOG_FILE).open("ab")), output.tell()
+        except OSError as error:
+            log.error("%s logs here, since %s takes no writes (%s).", self.server.name, self.folder, error.strerror)
+            return None, sys.maxsize
+
+    def _last_message(self, after: int) -> str:
+        try:
+            return json.loads((self.folder / LOG_FILE).read_bytes()[after:].splitlines()[-1])["message"]
+        except (OSError, ValueError, LookupError):
+            return f"it cannot start, and could not write the reason in {self.folder / LOG_FILE}: mend that disk."
 
 
 @asynccontextmanager

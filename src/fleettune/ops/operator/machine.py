@@ -17,7 +17,7 @@ from fleettune.errors import UserError
 from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import health_of, troubles
 from fleettune.ops.launch.keys import issue_keys, lacking_keys
-from fleettune.ops.launch.logs import LOG_FILE, sync_log, trim_log
+from fleettune.ops.launch.logs import LOG_FILE, keep_log
 from fleettune.ops.launch.preflight import (
     check_bucket_is_its_own,
     check_no_disk_is_left_out,
@@ -27,6 +27,7 @@ from fleettune.ops.launch.preflight import (
 )
 from fleettune.ops.launch.supervisor import STOPPING_ORDER, Supervised, check_ports
 from fleettune.split.server import DRAIN_S
+from fleettune.store.context import running
 from fleettune.store.presence import BEAT_S
 from fleettune.store.segments import longest_check_s
 from fleettune.store.server import DATA_FOLDER
@@ -70,12 +71,11 @@ class Machine:
             try:
                 async with asyncio.TaskGroup() as self._tasks:
                     await self._match(deployment)
-                    chores = [self._tasks.create_task(chore) for chore in (self._announce(), self._keep_logs())]
+                    announcing = self._tasks.create_task(self._announce())
                     restarting = self._tasks.create_task(self._restart_outdated())
                     while await signals.get() == signal.SIGHUP:
                         await self._reload()
-                    for chore in chores:
-                        chore.cancel()
+                    announcing.cancel()
                     log.info("Stopping, once the legs under way have ended. Ctrl-C again stops at once.")
                     endings = [self._tasks.create_task(each) for each in (self._stop(self._running), _hurry(signals))]
                     await asyncio.wait(endings, return_when=asyncio.FIRST_COMPLETED)
@@ -132,14 +132,15 @@ class Machine:
 
     async def _keep(self, supervised: Supervised) -> NoReturn:
         """An error at start-up ends the command. Later, one server's error must not stop the others."""
-        while True:
-            try:
-                await supervised.keep_running()
-            except UserError as error:
-                if not self._is_up:
-                    raise
-                log.error("%s", error)
-                await asyncio.sleep(RETRY_S)
+        async with running(keep_log(supervised.folder / LOG_FILE, is_evidence=supervised.server.role == "split")):
+            while True:
+                try:
+                    await supervised.keep_running()
+                except UserError as error:
+                    if not self._is_up:
+                        raise
+                    log.error("%s", error)
+                    await asyncio.sleep(RETRY_S)
 
     async def _stop(self, servers: Iterable[Server]) -> None:
         leaving = list(servers)
@@ -157,19 +158,6 @@ class Machine:
             await asyncio.sleep(_LOOK_S)
         self._is_up = True
         log.info("All %d servers on %s are up.", len(self._running), self._host)
-
-    async def _keep_logs(self) -> NoReturn:
-        """Syncs only what an audit reads, and only if it has changed, since the store may share a slow disk."""
-        sizes: dict[Path, int] = {}
-        while True:
-            await asyncio.sleep(1)
-            for supervised, _ in list(self._running.values()):
-                with suppress(OSError):
-                    size = (path := supervised.folder / LOG_FILE).stat().st_size
-                    if supervised.server.role == "split" and size != sizes.get(path):
-                        await asyncio.to_thread(sync_log, path)
-                    sizes[path] = size
-                    await asyncio.to_thread(trim_log, path)
 
 
 def prepare(deployment: Deployment, servers: Sequence[Server]) -> None:

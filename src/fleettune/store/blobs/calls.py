@@ -38,6 +38,7 @@ nobody writes to the ledger before listing its snapshots, so this keeps out the 
 
 LABEL = re.compile(r"[\w-]+(\.[\w-]+)*", re.ASCII)
 KEY = re.compile(LABEL.pattern + r"\.[0-9a-f]{64}", re.ASCII)
+is_store = re.compile(r"[\w-]+", re.ASCII).fullmatch
 is_blob = re.compile(rf"[\w-]+/{KEY.pattern}", re.ASCII).fullmatch
 is_copy = re.compile(rf"[\w-]+/{KEY.pattern}@[0-9a-f]{{16}}", re.ASCII).fullmatch
 is_place = re.compile(rf"{NODES}|{FOLDER}|s3://[a-z0-9][a-z0-9.-]+(/[\w-][\w.-]*)*", re.ASCII).fullmatch

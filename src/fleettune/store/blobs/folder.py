@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, BinaryIO, TypeVar
 
 from fleettune.errors import UserError
-from fleettune.store.blobs.calls import PIECE_BYTES
+from fleettune.store.blobs.calls import PIECE_BYTES, is_store
 from fleettune.store.disk_probe import LEAST_ROOM
 from fleettune.wire.files import sync_folder_of
 
@@ -77,6 +77,9 @@ class Folder:
 
         return size, pieces()
 
+    async def stores(self) -> list[str]:
+        return await self._read(self._stores)
+
     async def sizes(self, start: str) -> dict[str, int]:
         return await self._read(self._scan, start)
 
@@ -117,12 +120,16 @@ class Folder:
         self._check_is_there()
         return (self.root / name).open("rb")
 
-    def _scan(self, start: str) -> dict[str, int]:
+    def _stores(self) -> list[str]:
         self._check_is_there()
+        names = [each.name for each in os.scandir(self.root) if is_store(each.name) and each.is_dir()]
+        return [name for name in names if name != _DRAFTS]
+
+    def _scan(self, start: str) -> dict[str, int]:
         sizes = {}
-        for store in (each for each in os.scandir(self.root) if each.is_dir() and each.name != _DRAFTS):
-            for file in os.scandir(store) if f"{store.name}/".startswith(start[: len(store.name) + 1]) else ():
-                if (name := f"{store.name}/{file.name}").startswith(start):
+        for store in self._stores():
+            for file in os.scandir(self.root / store) if f"{store}/".startswith(start[: len(store) + 1]) else ():
+                if (name := f"{store}/{file.name}").startswith(start):
                     with suppress(FileNotFoundError):
                         sizes[name] = file.stat().st_size
         return sizes

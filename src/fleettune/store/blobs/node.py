@@ -39,6 +39,10 @@ _MOST_PUTS = 128
 """Each holds about 2 MB. Beyond these, a node with a slow disk falls behind, and catches up by repair."""
 
 
+class FolderGone(UserError):
+    """The blobs' one folder is not there. Its disk may yet be mounted."""
+
+
 class Shelf(Protocol):
     """Where a node keeps blobs. Each call raises `OSError`, and `get` raises `FileNotFoundError` for one it lacks."""
 
@@ -139,6 +143,8 @@ class BlobNode:
             if self.upgrading_from and request.name != calls.THE_UPGRADE:
                 raise OSError(calls.UPGRADING)
             return Reply(text=self._place), None
+        if self._replica and request.name:  # peers name no store, and learn what it knows, as from an empty disk
+            self._replica.check_can_read(request.name)
         if request.verb == "health":
             return await self._health(request.name), None
         if request.place != self._place:
@@ -261,9 +267,9 @@ def check_blobs_place(node: StoreNode) -> None:
             f'store.blobs = "{place}". To move them, back up, and restore into nodes with empty folders.'
         )
     if place == FOLDER and not holds_blobs(node.shared_blobs_folder):
-        raise UserError(
-            f"The store's blobs were in {node.shared_blobs_folder}, which is gone: put it back, or restore a backup "
-            "into nodes with empty folders."
+        raise FolderGone(
+            f"The store's blobs were in {node.shared_blobs_folder}, which is gone: mount it or put it back, or restore "
+            "a backup into nodes with empty folders."
         )
 
 

@@ -25,6 +25,7 @@ REMEMBERED_DELETIONS = 250_000
 _ID_BYTES = 8
 _COMPARE_S, _FIRST_COMPARE_S = 2.0, 0.2
 _FETCHES = 2
+_ALL = "*"
 
 
 class Replica:
@@ -43,6 +44,8 @@ class Replica:
         self._arriving: set[str] = set()
         self._lacked: set[str] = set()
         """The copies that a peer had at the last comparison, and this node had not."""
+        self._unreadable: dict[str, str] = {}
+        """Why a store's folder could not be listed at the last look. Under `_ALL`, why none could."""
         self._deleted: dict[bytes, None] = {}
         self._deletions_file, self._noting = folder.root / "deleted", asyncio.Lock()
 
@@ -50,11 +53,12 @@ class Replica:
         with suppress(OSError):
             ids = self._deletions_file.read_bytes()
             self._deleted = dict.fromkeys(ids[at : at + _ID_BYTES] for at in range(0, len(ids), _ID_BYTES))
-        with suppress(OSError):
-            found = {name: size for name, size in (await self._folder.sizes("")).items() if is_copy(name)}
-            for name, size in found.items():
-                self._note(name, size)
-            await self._folder.delete(self.deleted_among(found))
+        await self._read_folder()
+
+    def check_can_read(self, name: str) -> None:
+        """Raises `OSError` unless it knows what its disk holds of the store with which the name begins."""
+        if why := self._unreadable.get(_ALL) or self._unreadable.get(_store_of(name)):
+            raise OSError(why)
 
     def has(self, copy: str) -> bool:
         return self._size_of(copy) != OWED or _id_of(copy) in self._deleted
@@ -153,12 +157,34 @@ class Replica:
         while True:
             with suppress(OSError):
                 await self._folder.write(self._folder.create)
-                held = [copy for copy, size in self._sizes("").items() if size != OWED]
-                for copy in set(held).difference(await self._folder.sizes("")):
-                    self._note(copy, OWED)
+            await self._read_folder()
             owed = filter(self._is_wanted, self._sizes(""))
             await asyncio.gather(*(self._fetch(owed) for _ in range(_FETCHES)))
             await asyncio.sleep(_COMPARE_S / 2)
+
+    async def _read_folder(self) -> None:
+        """Notes the files that have come and gone. A folder that cannot be listed says nothing of its own."""
+        known, found, unreadable = self._sizes(""), dict[str, int](), dict[str, str]()
+        try:
+            for store in await self._folder.stores():
+                try:
+                    found |= await self._folder.sizes(f"{store}/")
+                except OSError as error:
+                    unreadable[store] = _cannot_read(self._folder.root / store, error)
+        except OSError as error:
+            unreadable[_ALL] = _cannot_read(self._folder.root, error)
+        for store in unreadable.keys() - self._unreadable.keys():
+            logger.error("This node leaves some blobs out, since %s.", unreadable[store])
+        for copy in known.keys() - found.keys():
+            if known[copy] != OWED and unreadable.keys().isdisjoint({_ALL, _store_of(copy)}):
+                self._note(copy, OWED)
+        unseen = [copy for copy in found if copy not in known or self._unreadable.keys() & {_ALL, _store_of(copy)}]
+        for copy in (new := set(filter(is_copy, unseen)) - self._arriving):
+            self._note(copy, found[copy])
+        self._unreadable = unreadable
+        if deleted := self.deleted_among(new):
+            with suppress(OSError):
+                await self._folder.delete(deleted)
 
     async def _fetch(self, copies: Iterable[str]) -> None:
         for copy in copies:
@@ -175,7 +201,7 @@ class Replica:
                     await peer.call(Request("check", NODES, name))
 
     def _is_wanted(self, copy: str) -> bool:
-        return copy.partition("/")[0] in self.stores_in_use
+        return _store_of(copy) in self.stores_in_use
 
     def _sizes(self, start: str) -> dict[str, int]:
         if start.endswith("@"):  # as before every put
@@ -210,6 +236,14 @@ async def _whole(data: bytes) -> AsyncGenerator[bytes, None]:
 
 def _answered(replies: Iterable[Reply]) -> list[Reply]:
     return [reply for reply in replies if reply.status is not Status.FAILED]
+
+
+def _cannot_read(folder: Path, error: OSError) -> str:
+    return f"it cannot read {folder} ({error.strerror or error})"
+
+
+def _store_of(name: str) -> str:
+    return name.partition("/")[0]
 
 
 def _id_of(copy: str) -> bytes:
