@@ -5,18 +5,20 @@ record in the ledger, no signature, and no line in the log. Such callers share o
 """
 
 import logging
+import time
 
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_der_public_key
 
-from fleettune.ledger.enrollment import NEEDS_A_NEW_KEY, why_not_join
+from fleettune.ledger.enrollment import EXPIRED, NEEDS_A_NEW_KEY, why_not_join
 from fleettune.ledger.records import Join
 from fleettune.ledger.rules import Rejected
+from fleettune.ledger.state import Invitation, State
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.enrollment import digest, name_in_depot
+from fleettune.wire.enrollment import depot_of, digest, name_in_depot
 from fleettune.wire.identity import Signer
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
@@ -27,6 +29,7 @@ class EnrollmentService:
     def __init__(self, ledger: Ledger, signer: Signer) -> None:
         self._ledger = ledger
         self._signer = signer
+        self._began_at, self._wall_lead_s = ledger.now(), time.time() - time.monotonic()
 
     async def join(self, _: str, request: pb.JoinRequest) -> pb.JoinReply:
         """A repeat, after a lost reply, gets the same name and uses up nothing."""
@@ -34,15 +37,30 @@ class EnrollmentService:
             await self._ledger.up_to_date()
         state, token, key_digest = self._ledger.state, digest(request.secret), digest(request.public_key)
         if (invitation := state.invitations.get(token)) is None:
-            raise Refused(Reason.BAD_TOKEN, "the token has expired or been withdrawn")
-        name = name_in_depot(invitation.name, key_digest) if invitation.is_depot else invitation.name
+            raise Refused(Reason.BAD_TOKEN, EXPIRED)
+        if self._has_ended_by_the_calendar(invitation):
+            if 0 < request.date <= invitation.ends_on:
+                raise TryAgain("the token has expired by this coordinator's clock, and not by this device's")
+            raise Refused(Reason.BAD_TOKEN, EXPIRED)
+        name = _name_for(state, invitation, key_digest)
         record, key = Join(token, name, key_digest), _public_key(request.public_key)
         if why := why_not_join(state, record, self._ledger.now()):
             raise Refused(Reason.NOT_ENROLLED if why == NEEDS_A_NEW_KEY else Reason.BAD_TOKEN, why)
+        for former in *request.names, *filter(state.devices.__contains__, request.names_under_other_keys):
+            if former != name:
+                raise Refused(Reason.HAS_A_NAME, former)
         if key_digest not in invitation.used_by:
             await self._record(record)
         certificate = self._signer.certify("device", name, key)
         return pb.JoinReply(name=name, certificate=certificate, devices_ca=self._signer.pem)
+
+    def _has_ended_by_the_calendar(self, invitation: Invitation) -> bool:
+        """The ledger's clock misses outages and sleep. Only if it can have missed none does it overrule the date."""
+        if not invitation.ends_on or time.time() <= invitation.ends_on:
+            return False
+        slept_s = max(0.0, time.time() - time.monotonic() - self._wall_lead_s)
+        oldest_s = self._ledger.now() - invitation.made_at + slept_s
+        return invitation.made_at <= self._began_at or oldest_s > invitation.lifetime_s
 
     async def _record(self, record: Join) -> None:
         try:
@@ -52,6 +70,14 @@ class EnrollmentService:
         if isinstance(verdict, Rejected):
             raise Refused(Reason.BAD_TOKEN, verdict.why)
         log.info("a device joined", extra={"device": record.device})
+
+
+def _name_for(state: State, invitation: Invitation, key: str) -> str:
+    """A key that was enrolled under one of the depot's names, as after a wipe, keeps it."""
+    if not invitation.is_depot:
+        return invitation.name
+    known = state.names.get(key)
+    return known if known and depot_of(known) == invitation.name else name_in_depot(invitation.name, key)
 
 
 def _public_key(der: bytes) -> ec.EllipticCurvePublicKey:

@@ -8,9 +8,10 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from fleettune.device.joining import HasAName, join
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.enrollment import servers_ca_pem
+from fleettune.wire.enrollment import depot_of, servers_ca_pem
 from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials
 
@@ -35,18 +36,44 @@ def _write(place: Path, note: bytes) -> bool:
     return False
 
 
-def refuse_a_second_name(state: Path, data: Path | None, token: pb.Token) -> None:
-    former = dict[str, str]()
+def join_as_itself(state: Path, data: Path | None, token: pb.Token, known: Credentials | None = None) -> Credentials:
+    """Joins under the name on its certificate or in its notes, or under a new one if it has had none."""
+    if known:
+        note_name(state, data, known)  # the join may discard the certificate, and then fail
+    notes, here = _read_notes(state, data), _deployment(servers_ca_pem(token))
+    names = [known.name] if known else [name for deployment, name in notes.values() if deployment == here]
+    others = [] if known else [name for deployment, name in notes.values() if deployment != here]
+    try:
+        credentials = join(token, state / "keys", names, others)
+    except HasAName as former:
+        places = [str(place) for place, (_, name) in notes.items() if name == str(former)]
+        raise UserError(
+            f"{state} was the device {former}, and under a new name it would train its saved examples again: give it a "
+            f"token from `fleettune enroll {former}`"
+            + ("." if known else f", or remove {' and '.join(places)} if this is another device.")
+        ) from None
+    note_name(state, data, credentials)
+    return credentials
+
+
+def refuse_anothers_token(state: Path, data: Path | None, token: pb.Token, name: str) -> None:
+    """Whoever gives a clone such a token means to part it from the original, and must hear that this does not."""
+    if token.name not in ("", name, depot_of(name)):
+        own = " and ".join(map(str, [state / "keys", *_read_notes(state, data)]))
+        raise UserError(
+            f"{state} is the device {name}, and the token is for {token.name}: give it its own token, or none. "
+            f"To part a clone from its original, remove {own}. It then trains its saved examples again."
+        )
+
+
+def _read_notes(state: Path, data: Path | None) -> dict[Path, tuple[str, str]]:
+    """Each note's deployment and name."""
+    notes = {}
     for place in _places(state, data):
         with suppress(OSError, ValueError):
             deployment, name = place.read_text().split()
-            if deployment == _deployment(servers_ca_pem(token)) and name != token.name:
-                former[str(place)] = name
-    if name := next(iter(former.values()), ""):
-        raise UserError(
-            f"{state} was the device {name}, and under a new name it would train its saved examples again: give it a "
-            f"token from `fleettune enroll {name}`, or remove {' and '.join(former)} if this is another device."
-        )
+            notes[place] = deployment, name
+    return notes
 
 
 def _places(state: Path, data: Path | None) -> list[Path]:

@@ -3,6 +3,7 @@
 import logging
 import random
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
@@ -21,19 +22,31 @@ PATIENCE_S, CROWDED_PATIENCE_S = 30.0, 900.0
 TIMEOUT_S = 10.0
 
 
-def join(token: pb.Token, folder: Path) -> Credentials:
+class HasAName(Exception):
+    """The token would give the device another name than this one, which it has had."""
+
+
+def join(
+    token: pb.Token, folder: Path, names: Sequence[str] = (), names_under_other_keys: Sequence[str] = ()
+) -> Credentials:
     """The key is saved before it is sent, so an interrupted attempt can be repeated without using up the token."""
     key, servers_ca = own_key(folder), servers_ca_pem(token)
     public_key = key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
     link = GrpcLink(Credentials("", "device", b"", b"", servers_ca, b""))
+    request = pb.JoinRequest(
+        secret=token.secret, public_key=public_key, names=names, names_under_other_keys=names_under_other_keys
+    )
+    request.date = time.time()
     try:
-        reply = _call_join(link, list(token.join_addresses), pb.JoinRequest(secret=token.secret, public_key=public_key))
+        reply = _call_join(link, list(token.join_addresses), request)
     except Refused as no:
+        if no.reason == Reason.HAS_A_NAME:
+            raise HasAName(no.why) from None
         if no.reason != Reason.NOT_ENROLLED:
             raise UserError(f"This device cannot join, since {no.why}: ask the operator for a new token.") from None
         for name in CERTIFICATE_FILE, KEY_FILE:  # an old disk has brought back a key that was replaced
             (folder / name).unlink(missing_ok=True)
-        return join(token, folder)
+        return join(token, folder, names, names_under_other_keys)
     finally:
         link.hang_up()
     credentials = Credentials(

@@ -21,8 +21,7 @@ from fleettune.device.examples.database import Files
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source, folder_sources, with_tasks
-from fleettune.device.former_name import note_name, refuse_a_second_name
-from fleettune.device.joining import join
+from fleettune.device.former_name import join_as_itself, note_name, refuse_anothers_token
 from fleettune.device.limits import Limits, NotNow, Stopped
 from fleettune.device.memory import spare_bytes
 from fleettune.device.program import Device
@@ -32,9 +31,9 @@ from fleettune.errors import UserError
 from fleettune.model.fields import Fields
 from fleettune.wire.enrollment import read_token, servers_ca_pem
 from fleettune.wire.files import replace_file
-from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE, Credentials
+from fleettune.wire.identity import CERTIFICATE_FILE, SERVERS_CA_FILE, Credentials
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.refusals import REVOKED, Reason, Refused, TryAgain
 from fleettune.wire.task_names import TASK_NAME
 
 log = logging.getLogger(__name__)
@@ -89,7 +88,7 @@ class Trainer:
         self._on_progress, self._on_release, self._in_use = on_progress, on_release, Lock()
         self.progress = Progress(0, 0)
         """The latest, over all the sources that the device last read."""
-        self._folder, self._kind = Path(folder), kind
+        self._folder, self._data, self._kind = Path(folder), Path(data) if data else None, kind
         self._memory_bytes = memory_mb << 20 if memory_mb else spare_bytes()
         cap = None if mb_a_night is None else int(mb_a_night * 2**20)
         self._limits = Limits(process_bytes=memory_mb and memory_mb << 20, bytes_a_night=cap, not_now=not_now)
@@ -100,7 +99,7 @@ class Trainer:
                 Disk(self._folder).prepare()
                 if gguf:
                     AdapterFolder(self._folder).want_gguf()
-                self._credentials = self._identify(Path(data) if data else None)
+                self._credentials = self._identify()
                 self._coordinators = (self._folder / "coordinators").read_text().split()
             except OSError as error:
                 raise (DiskFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else UserError)(
@@ -247,11 +246,11 @@ class Trainer:
         except TryAgain as error:
             raise _Setback(f"The model's download failed ({error}): it will be tried again.") from None
         except Refused as refusal:
-            if refusal.reason != Reason.NOT_ENROLLED or self._token is None:
+            if refusal.reason != Reason.NOT_ENROLLED or refusal.why == REVOKED or self._token is None:
                 raise UserError(f"The cluster refused {self.name}: {refusal.why}.") from None
         # A restored backup may be older than this device's enrollment.
         token, self._token = self._token, None
-        self._credentials = join(token, self._folder / "keys")
+        self._credentials = join_as_itself(self._folder, self._data, token, self._credentials)
         return self._take_part(sources, after, measures, waits_at_cap)
 
     def _coordinators_to_spare(self) -> list[str]:
@@ -263,28 +262,29 @@ class Trainer:
         self.progress = Progress(sum(one.acknowledged for one in each), sum(one.usable for one in each))
         self._on_progress(self.progress)
 
-    def _identify(self, data: Path | None) -> Credentials:
+    def _identify(self) -> Credentials:
         """A device that has joined keeps its name, and takes from a later token only the coordinators' addresses."""
         keys, token = self._folder / "keys", self._token
         known = Credentials.load(keys) if (keys / CERTIFICATE_FILE).exists() else None
         if token is None:
             if known is None:
                 raise UserError("This device has not joined yet: give it a token from `fleettune enroll`.")
+            note_name(self._folder, self._data, known)
             return known
         if known and known.servers_ca_pem != servers_ca_pem(token):
             raise UserError(
                 f"{self._folder} belongs to another deployment: choose another folder, "
                 f"or remove {keys / CERTIFICATE_FILE} if this one has been given new keys."
             )
-        if not (keys / KEY_FILE).exists():
-            refuse_a_second_name(self._folder, data, token)
+        if known:
+            note_name(self._folder, self._data, known)
+            refuse_anothers_token(self._folder, self._data, token, known.name)
         if not (trusted := keys / SERVERS_CA_FILE).exists() or trusted.read_bytes() != servers_ca_pem(token):
             Disk(self._folder).distrust_servers()
         addresses, path = "\n".join(token.coordinators), self._folder / "coordinators"
         if not path.exists() or path.read_text() != addresses:
             replace_file(path, addresses.encode())
-        note_name(self._folder, data, known := known or join(token, keys))
-        return known
+        return known or join_as_itself(self._folder, self._data, token)
 
     def _disk_trouble(self, error: OSError) -> str:
         place = error.filename or self._folder

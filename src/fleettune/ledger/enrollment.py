@@ -7,6 +7,7 @@ from fleettune.ledger.state import Device, Invitation, State
 
 FRESH_S = 300.0
 """A token's first minutes, which no leap of the store's clock takes from it."""
+EXPIRED = "the token has expired or been withdrawn"
 UNKNOWN_KEY = "unknown"
 """Stands for one that joined after the backup which was restored. No caller has it."""
 NEEDS_A_NEW_KEY = "its key has been replaced, and may have been stolen"
@@ -18,6 +19,7 @@ def invite(state: State, record: Invite) -> str | None:
         return f"{record.name} has been revoked, and a revoked name is never used again"
     invitation = Invitation(record.name, record.is_depot, record.uses, state.time + record.lifetime_s)
     invitation.fresh_until = state.time + min(record.lifetime_s, FRESH_S)
+    invitation.made_at, invitation.lifetime_s, invitation.ends_on = state.time, record.lifetime_s, record.ends_on
     state.invitations.setdefault(record.token, invitation)
     return None
 
@@ -52,6 +54,7 @@ def join(state: State, record: Join) -> str | None:
     if why := why_not_join(state, record, state.time):
         return why
     state.invitations[record.token].used_by[record.key] = record.device
+    state.names[record.key] = record.device
     if known := state.devices.get(record.device):  # it has forgotten what it fetched, and none may come under less
         known.highest_version = max(known.highest_version, state.highest_release)
         known.adapters = dict.fromkeys(known.adapters, Holding())
@@ -66,14 +69,27 @@ def replace_key(state: State, device: Device, key: str) -> None:
         state.void_leg(device)
 
 
+def name_keys(state: State, revoked_keys: dict[str, str]) -> None:
+    """After a restore. A backup lacks the keys that joined since, and one of an earlier release has no `names`.
+
+    Such a release let a key take several names, of which it keeps the last.
+    """
+    devices = sorted(state.devices.items(), key=lambda each: each[1].joined)
+    names = {key: name for name, device in devices for key in device.keys if key != UNKNOWN_KEY}
+    state.names = revoked_keys | state.names | names
+
+
 def why_not_join(state: State, record: Join, now: float) -> str | None:
     """Why a key is refused. Only a token that names a device can give its name to a new key, as after a wipe."""
     if (invitation := state.invitations.get(record.token)) is None or now > invitation.expires_at:
-        return "the token has expired or been withdrawn"
+        return EXPIRED
     if record.key not in invitation.used_by and len(invitation.used_by) >= invitation.uses:
         return "the token has been used up"
-    if (device := state.devices.get(record.device)) and device.revoked:
-        return f"{record.device} has been revoked"
+    name = state.names.get(record.key, record.device)
+    if (device := state.devices.get(name)) and device.revoked:
+        return f"{name} has been revoked"
+    if name != record.device:
+        return f"its key belongs to {name}, and the token is not for that name"
     if device and device.is_shut_out(record.key):
         if invitation.is_depot or record.key in invitation.used_by:
             return f"{record.device} has been enrolled again, with another key"

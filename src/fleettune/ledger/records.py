@@ -57,6 +57,8 @@ class Invite(Record, frozen=True):
     """Whether each device that joins is called by this name and a part of its key's hash."""
     uses: int
     lifetime_s: float
+    ends_on: float = 0.0
+    """By the operator's wall clock. Coordinators hold it to their own, since the ledger's stands still in an outage."""
 
 
 class Withdraw(Record, frozen=True):
@@ -428,6 +430,8 @@ class Restored(Record, frozen=True):
     retirements: list[Retire] = []
     enrolled_again: list[str] = []
     """The devices whose keys may have been replaced since the backup."""
+    revoked_keys: dict[str, str] = {}
+    """The hash of each key that has been revoked since the backup, with its device."""
 
 
 AnyRecord = (

@@ -337,6 +337,7 @@ def _restore(state: State, record: r.Restored) -> Verdict:
     for name in record.revoked:
         state.devices.setdefault(name, Device()).revoked = True
         releases.strike_off(state, name)
+    enrollment.name_keys(state, record.revoked_keys)
     for name in record.enrolled_again:
         enrollment.replace_key(state, state.devices.setdefault(name, Device()), enrollment.UNKNOWN_KEY)
     for device in state.devices.values():

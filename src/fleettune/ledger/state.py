@@ -261,6 +261,10 @@ class Invitation(Struct):
     used_by: dict[str, str] = {}
     """The hash of each key that has joined, with its device."""
     fresh_until: float = 0.0
+    made_at: float = 0.0
+    lifetime_s: float = 0.0
+    ends_on: float = 0.0
+    """By the operator's wall clock, or 0 if that is not known."""
 
 
 class State(Struct):
@@ -300,6 +304,8 @@ class State(Struct):
     """The orders of which devices may still have the examples, by their records' numbers."""
     commands: dict[int, float] = {}
     """The nonce of each recent command of the operator's, and when it landed."""
+    names: dict[str, str] = {}
+    """The one name of each key that has ever joined, by the key's hash."""
 
     @property
     def number(self) -> int:

@@ -71,18 +71,34 @@ class JoinRequest(_message.Message):
 
     SECRET_FIELD_NUMBER: _builtins.int
     PUBLIC_KEY_FIELD_NUMBER: _builtins.int
+    NAMES_FIELD_NUMBER: _builtins.int
+    NAMES_UNDER_OTHER_KEYS_FIELD_NUMBER: _builtins.int
+    DATE_FIELD_NUMBER: _builtins.int
     secret: _builtins.bytes
     public_key: _builtins.bytes
     """DER"""
+    date: _builtins.float
+    """by its own clock, which never lets it in: it only tells whether to try another coordinator"""
+    @_builtins.property
+    def names(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """those that it has had in this deployment"""
+
+    @_builtins.property
+    def names_under_other_keys(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """in another deployment, or in this one before a rekey"""
+
     def __init__(
         self,
         *,
         secret: _builtins.bytes = ...,
         public_key: _builtins.bytes = ...,
+        names: _abc.Iterable[_builtins.str] | None = ...,
+        names_under_other_keys: _abc.Iterable[_builtins.str] | None = ...,
+        date: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["public_key", b"public_key", "secret", b"secret"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["date", b"date", "names", b"names", "names_under_other_keys", b"names_under_other_keys", "public_key", b"public_key", "secret", b"secret"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -8,6 +8,7 @@ class Reason(StrEnum):
     NOT_FINITE = "not_finite"
     NOT_ENROLLED = "not_enrolled"
     BAD_TOKEN = "bad_token"
+    HAS_A_NAME = "has_a_name"
     WRONG_MODEL = "wrong_model"
     FORGED = "forged"
     NOT_YOURS = "not_yours"

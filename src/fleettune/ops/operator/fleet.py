@@ -4,6 +4,7 @@ import asyncio
 import datetime
 import re
 import secrets
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -12,7 +13,7 @@ from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ledger.state import State
 from fleettune.ops.launch.deployment import Deployment
-from fleettune.ops.operator.lost_keys import note_new_token
+from fleettune.ops.operator.lost_keys import note_new_token, note_revoked_keys
 from fleettune.ops.operator.session import enact
 from fleettune.ops.status.evaluating import awaited_sets
 from fleettune.ops.status.stages import awaited
@@ -37,7 +38,8 @@ async def invite(
         raise UserError(f"{name!r} cannot be a name: use up to 40 letters, digits, dots and dashes.")
     _check_is_the_fleets(deployment, store.identity, ledger.state)
     secret, coordinators = secrets.token_bytes(16), deployment.of_role("coordinator")
-    invitation = records.Invite(digest(secret), name, depot_size is not None, depot_size or 1, lifetime_s)
+    ends_on = time.time() + lifetime_s
+    invitation = records.Invite(digest(secret), name, depot_size is not None, depot_size or 1, lifetime_s, ends_on)
     await enact(ledger, invitation, "choose another name")
     if not invitation.is_depot:
         note_new_token(deployment, ledger.state, name)
@@ -66,6 +68,7 @@ async def revoke(deployment: Deployment, ledger: Ledger, name: str) -> str:
         return f"The tokens for {name} are withdrawn. Devices that have joined with them are still enrolled."
     with _revoked_file(deployment).open("a") as file:
         print(name, file=file)
+    note_revoked_keys(deployment, ledger.state, name)
     await ledger.propose(records.Withdraw(name))
     await enact(ledger, records.Revoke(name), "check the name")
     return (

@@ -14,7 +14,7 @@ from fleettune.ledger.state import State
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.backing_up import copy_ledger
 from fleettune.ops.operator.fleet import ever_revoked
-from fleettune.ops.operator.lost_keys import in_doubt
+from fleettune.ops.operator.lost_keys import in_doubt, revoked_keys_since
 from fleettune.ops.operator.retirements import retirements_since
 from fleettune.ops.operator.rollbacks import rollbacks_since
 from fleettune.store import backup, snapshots
@@ -66,8 +66,8 @@ async def _restore(deployment: Deployment, store: Store, folder: Path) -> tuple[
     state = _replay(folder, taken := backup.verified(folder))
     missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), next_epoch(deployment, state)
     since = rollbacks_since(deployment, state), retirements_since(deployment, state)
-    doubted = in_doubt(deployment, state)
-    restored = records.Restored(epoch, missing, ever_revoked(deployment), taken.store, *since, doubted)
+    doubted, revoked_keys = in_doubt(deployment, state), revoked_keys_since(deployment, state)
+    restored = records.Restored(epoch, missing, ever_revoked(deployment), taken.store, *since, doubted, revoked_keys)
     closing_entry = records.encode(records.Envelope(restored, secrets.randbits(63), None))
     earlier = _note_stores(deployment, await store.history())
     try:
