@@ -63,12 +63,6 @@ class Facts(NamedTuple):
         replace_file(folder / FACTS_FILE, json.dumps(self._asdict()).encode())
 
 
-def _is_undone(servers: Servers, cluster: str, facts: Facts) -> bool:
-    """Whether the ledger's present history has never had these weights as that cluster's."""
-    offer = servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=bytes.fromhex(facts.sha256)))
-    return offer.model != facts.model or not offer.cluster or bool(facts.sha256 and offer.is_kept_withdrawn)
-
-
 class AdapterFolder:
     def __init__(self, state: Path) -> None:
         self.in_use, self.copies = state / "adapter", state / "adapters"
@@ -261,17 +255,25 @@ class AdapterFolder:
             memo.unmeasured.pop(cluster, None)
 
     def drop_undone(self, servers: Servers, era: int) -> None:
-        """After a restore or a rebase, deletes the weights of the history that it has undone."""
+        """After a restore or a rebase, deletes the weights of the history that it has undone.
+
+        The links of a named task that has a release await that. Any other cluster's name may be another task's now.
+        """
         for cluster in self._own():
             if (facts := Facts.read(link := self.link_of(cluster))) and facts.era < era:
-                is_undone = _is_undone(servers, cluster, facts)
+                offer = servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=bytes.fromhex(facts.sha256)))
+                fits = offer.model == facts.model and bool(offer.cluster)
                 with self.alone():
                     if Facts.read(link) != facts:  # another process has seen to it
                         continue
-                    if not is_undone:
-                        facts._replace(era=era).write(link)
+                    if fits and not offer.is_kept_withdrawn:
+                        with suppress(OSError):  # a full disk: it asks again
+                            facts._replace(era=era).write(link)
                         continue
-                    self._drop(cluster)
+                    if fits and offer.is_released and offer.label == facts.cluster and link.is_symlink():
+                        self.empty(cluster)
+                    else:
+                        self._drop(cluster)
                 log.warning("Version %d of %s is withdrawn by a restore or a new model.", facts.version, cluster)
 
     def drop_damaged(self) -> None:

@@ -76,13 +76,14 @@ class Adopting:
             self._fetch(hello, base)
         return self._disk.notes.highest_version
 
-    def obey_without_room(self, say_hello: Callable[[], pb.HelloReply], base: Callable[[], BaseModel]) -> None:
-        """For a device whose disk or cap lets it do nothing else: withdrawn weights must still leave use."""
+    def obey_without_room(self, base: BaseModel) -> None:
+        """For a device whose disk lets it do nothing else: withdrawn weights must still leave use."""
         if self._fetches and self._folder.clusters():
             self._servers.rest(0)
-            (hello := say_hello()).ClearField("released")
+            self._folder.drop_undone(self._servers, (hello := self._servers.hello()).era)
+            hello.ClearField("released")
             hello.fetch_in_s = inf
-            self._fetch(hello, base())
+            self._fetch(hello, base)
 
     def describe(self, request: pb.CheckInRequest) -> None:
         """Call once the request has its backlog."""

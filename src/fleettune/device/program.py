@@ -125,7 +125,7 @@ class Device:
     def _obey_without_room(self) -> None:
         try:
             with suppress(OSError, UserError):
-                self._adopting.obey_without_room(self._servers.hello, partial(BaseModel, self._disk.model))
+                self._adopting.obey_without_room(self._given_base or BaseModel(self._disk.model))
         finally:
             self._link.hang_up()
 

@@ -232,6 +232,7 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
     unsound = (later | {each.weights for each in cluster.reviews if not each.has_passed}) - {"", target.weights}
     cluster.withdrawn = sorted({*cluster.withdrawn, *unsound})
     cluster.former_releases = [each for each in cluster.former_releases if each.weights not in unsound]
+    cluster.commanded_in = state.number
     cluster.ordered_weights = None  # a rollback brings no device from another cluster
     return None
 

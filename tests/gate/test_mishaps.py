@@ -1,0 +1,176 @@
+"""A device uses the right adapter, whatever has happened to it."""
+
+import json
+
+import pytest
+
+from fleettune.ledger import records as r
+from tests.support.gate import BASE, OTHER, RIGHT, WRONG
+from tests.support.gate_mishaps import Host, back_up, restore
+
+RARE, SPOILT = "rare:right", {"d0": "rare:wrong"}
+
+
+@pytest.fixture
+def d0(fleet):
+    """The one device whose work is rare. It has an adapter that knows it."""
+    host = Host(fleet["d0"])
+    fleet.night(RIGHT, {"d0": RARE})
+    return host
+
+
+def roll_back_three_nights(fleet):
+    """So that no device has a spare copy of what it goes back to."""
+    good = fleet.c1.released
+    fleet.night(), fleet.night(), fleet.night()
+    bad = fleet.c1.released
+    fleet.propose(r.Rollback("c1", good.number))
+    return good.sha256, bad.sha256
+
+
+@pytest.mark.parametrize(("names", "night", "moves"), [([], 2, True), ([""], 2, True), ([], 3, True), ([""], 3, False)])
+def test_a_named_task_stands_until_a_later_round_has_other_examples(fleet, names, night, moves):
+    fleet["d0"].adopting.note_tasks(["twin"], 2), Host(fleet["d0"]).restart()
+    fleet["d0"].adopting.note_tasks(names, night)
+    fleet.work(RIGHT, {"d0": f"{WRONG}@c2"}), fleet.propose(r.NameCluster("c2", "twin")), fleet.judge()
+    assert fleet["d0"].knows(WRONG) == moves
+
+
+@pytest.mark.parametrize("nights_with_a_finding", [0, 3])
+def test_mornings_with_no_way_to_measure_cost_a_device_no_evidence(fleet, d0, nights_with_a_finding):
+    for _ in range(nights_with_a_finding):
+        fleet.night(RIGHT, SPOILT)
+    for _ in range(4):
+        fleet.work(RIGHT, SPOILT), d0.device.vote(), fleet.judge(off=["d0"]), fleet.night(RIGHT, {"d0": None})
+        fleet.set_split_servers(False), d0.wake(), fleet.set_split_servers(True)
+    assert fleet.night(RIGHT, SPOILT) == "released" and d0.device.knows(RARE)
+
+
+def test_a_finding_outlasts_forget_until_a_release_is_measured_again(fleet, d0):
+    fleet.night(RIGHT, SPOILT), d0.forget(), d0.restart(), d0.wake()
+    assert d0.device.knows(RARE) and "Nothing changed on d0" in fleet.warnings()
+    fleet.night(RIGHT, {"d0": ""})
+    assert d0.device.knows(RARE) and "d0, which could not measure" in fleet.warnings()
+    fleet.night(RIGHT, {"d0": RARE})
+    assert d0.serves == fleet.c1.released.sha256
+
+
+def test_forget_does_not_move_a_link_that_had_stayed(new_fleet):
+    fleet = new_fleet(devices=5)
+    fleet.night(RIGHT, {"d4": f"{WRONG}@c2"}), fleet.night(RIGHT, {"d0": f"{WRONG}@c2", "d4": ""})
+    (host := Host(fleet["d0"])).forget(), host.wake()
+    assert fleet["d0"].knows(RIGHT)
+
+
+def test_a_change_of_the_answers_ends_the_finding_of_a_device_that_was_off(fleet, d0):
+    fleet.night(RIGHT, SPOILT), fleet.night(WRONG, {"d0": None}), fleet.release(number=fleet.c1.reviews[-1].version)
+    fleet.night(WRONG, {"d0": None}), d0.wake()
+    assert d0.serves == fleet.c1.released.sha256
+
+
+def test_nights_that_await_approval_do_not_push_out_the_released_ones_examples(fleet, d0):
+    fleet.needs_approval = True
+    assert [fleet.night(RIGHT, SPOILT) for _ in range(5)] == ["passed"] * 5 and not fleet.release()
+    fleet.morning()
+    assert d0.device.knows(RARE) and fleet["d1"].has() == fleet.c1.released.sha256
+
+
+@pytest.mark.parametrize("order", [r.Release, r.Rollback])
+def test_an_order_does_not_impose_a_later_release(fleet, d0, order):
+    fleet.propose(order("c1", fleet.c1.released.number))
+    assert fleet.night(RIGHT, SPOILT) == "released" and d0.device.knows(RARE)
+
+
+def test_an_order_lasts_while_its_weights_are_the_release(fleet, d0):
+    fleet.night(RIGHT, SPOILT), fleet.release()
+    assert fleet.night(WRONG, {"d0": None}) == "held"
+    d0.wake()
+    assert d0.serves == fleet.c1.released.sha256
+
+
+@pytest.mark.parametrize("share", [0.99, 1.0])
+def test_releasing_an_unmeasured_night_overrides_no_finding(fleet, d0, share):
+    fleet.work(RIGHT, SPOILT)
+    assert fleet.review().outcome == "unmeasured" and not fleet.release(share=share)
+    fleet.morning()
+    assert d0.device.knows(RARE) and fleet["d1"].has() == fleet.c1.head.sha256
+
+
+@pytest.mark.parametrize("lacks", [Host.set_cap, Host.set_disk])
+def test_withdrawn_weights_leave_with_nothing_to_spend_and_the_release_comes_once_there_is(fleet, d0, lacks):
+    good, _ = roll_back_three_nights(fleet)
+    lacks(d0, True), d0.wake()
+    assert d0.serves == d0.device.has() == "" and (d0.device.folder.in_use / "adapter_model.safetensors").exists()
+    lacks(d0, False), d0.wake()
+    assert d0.serves == good
+
+
+def test_withdrawn_weights_do_not_wait_for_the_devices_turn_to_download(fleet, d0):
+    roll_back_three_nights(fleet)
+    (hello := d0.device.hello()).fetch_in_s = 3600
+    d0.device.adopting.fetch_if_due(hello, BASE)
+    assert d0.serves == ""
+
+
+def test_withdrawn_weights_do_not_wait_for_another_clusters_verdict(fleet, d0):
+    fleet.work(OTHER, {"d0": ""}, cluster="c2"), fleet.propose(r.Rollback("c1", fleet.c1.kept[1].number)), d0.wake()
+    assert not fleet.state.reviewed and d0.serves == fleet.c1.kept[1].sha256
+
+
+def test_a_stand_in_for_withdrawn_weights_lets_no_spoilt_cluster_take_the_link(fleet, d0):
+    fleet.night(), fleet.night(RIGHT, {"d0": f"{WRONG}@c2"}), fleet.propose(r.Rollback("c1", fleet.c1.kept[1].number))
+    d0.set_cap(True), d0.wake(), d0.restart(), d0.wake(), d0.set_cap(False), d0.wake()
+    assert d0.serves == fleet.c1.released.sha256
+
+
+def test_a_rollback_reaches_the_devices_of_a_task_that_was_retired_into_its_cluster(fleet):
+    fleet.night(RIGHT, {"d0": f"{OTHER}@c2"}), fleet.propose(r.Retire("c2", "by hand", "c1"))
+    good = fleet.c1.released
+    fleet.night(RIGHT, {"d0": OTHER})
+    assert fleet["d0"].has("c2") == fleet.c1.released.sha256
+    fleet.propose(r.Rollback("c1", good.number)), fleet.morning()
+    assert fleet["d0"].has("c2") == fleet.state.clusters["c2"].released.sha256 and not fleet.breaches()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_an_application_whose_last_run_failed_is_told_of_the_rollback(fleet, d0, is_restarted):
+    good, d0.fails = fleet.c1.released, True
+    fleet.night()
+    if is_restarted:
+        d0.restart()
+    d0.fails = False
+    fleet.propose(r.Rollback("c1", good.number)), d0.wake()
+    assert d0.serves == good.sha256
+
+
+def test_a_device_keeps_a_sound_adapter_whose_blob_the_servers_have_lost(fleet, d0):
+    restore(fleet, back_up(fleet), missing=fleet.c1.released.weights), d0.wake()
+    assert d0.device.knows(RARE)
+    fleet.night(RIGHT, {"d0": ""})
+    assert d0.device.knows(RARE)
+
+
+def test_an_old_offer_from_a_coordinator_that_lags_is_asked_for_again(fleet, d0, monkeypatch):
+    old, _ = back_up(fleet)
+    fleet.night(RIGHT, {"d0": None})
+    hello = d0.device.hello()
+    with monkeypatch.context() as lagging:
+        lagging.setattr(fleet.downloads, "_state", old)
+        d0.device.adopting.fetch_if_due(hello, BASE)
+    d0.wake()
+    assert d0.serves == fleet.c1.released.sha256
+
+
+def test_a_device_with_nothing_to_change_asks_for_no_offer(fleet, d0, monkeypatch):
+    fleet.night(RIGHT, SPOILT), fleet.morning()
+    monkeypatch.setattr(fleet.downloads, "fetch", lambda *_: pytest.fail("it has asked"))
+    fleet.morning()
+
+
+def test_a_finding_that_release_0_2_0_wrote_still_stands(fleet, d0):
+    fleet.work(RIGHT, SPOILT), fleet.judge(off=["d0"]), d0.forget()
+    finding = [fleet.c1.released.sha256, 8, 1.0, 0.1, True, False, 2]
+    memo = {"losses": {}, "findings": {"c1": finding}, "tasks": ["rare"], "told": {"adapter": "0" * 64}}
+    (d0.device.folder.in_use.parent / "adapters/fleettune-memo-1.json").write_text(json.dumps(memo))
+    d0.restart(), d0.wake(), fleet.night(RIGHT, {"d0": ""})
+    assert d0.device.knows(RARE) and d0.device.folder.memo().tasks == ["rare"]
