@@ -41,7 +41,7 @@ class FlakyWorkers(PlainWorkers):
 
     async def call(self, order, callees: list[Callee]) -> Outcome:
         outcome = await super().call(order, callees)
-        for leg, step in (each for callee in callees for each in callee.passes if each[0] in outcome.summed):
+        for leg, step in (each for callee in callees for each in callee.passes if each in outcome.summed):
             self.delivered.setdefault(leg, []).append(step)
         return outcome
 

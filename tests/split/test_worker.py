@@ -95,10 +95,10 @@ async def test_a_worker_whose_last_split_server_drains_stays_until_its_layers_ar
 
 async def test_a_gradient_is_refused_if_a_slow_step_has_moved_the_weights_since_its_prediction(bench):
     owner, leg = bench.owner(), await bench.opened("overtaken")
-    collect, _ = await collected(bench, owner, lane=1)
+    collect, passes = await collected(bench, owner, lane=1)
     step = asyncio.create_task(owner.step([leg]))
     prediction = await bench.call("overtaken", calls.FORWARD, forward(leg))
-    apply = Apply(**owner.heading(lane=1), collected=collect.number, move=Move(0.01, 1, 0, is_slow=True))
+    apply = Apply(**owner.heading(lane=1), collected=collect.number, passes=passes, move=Move(0.01, 1, 0, is_slow=True))
     assert (await owner.order(apply, [bench.split])).done
     assert await bench.refusal("overtaken", calls.BACKWARD, backward(prediction)) == Reason.LATE_GRADIENT
     assert not (await step).passes and not owner.gradient.any()
@@ -122,7 +122,8 @@ async def test_a_sum_counts_only_if_the_owner_has_heard_of_its_passes(bench, is_
 
 async def test_a_sum_moves_the_weights_once_however_often_that_is_ordered(bench):
     owner, callees = bench.owner(), [Callee(bench.split.name, bench.split.peer_address, [])]
-    own = {"collected": (await collected(bench, owner))[0].number, "move": Move(0.01, 1, 0, is_slow=False)}
+    collect, passes = await collected(bench, owner)
+    own = {"collected": collect.number, "passes": passes, "move": Move(0.01, 1, 0, is_slow=False)}
     apply, read = Apply(**owner.heading(), **own), Read(**owner.heading(), weights=1, layer=0)
     first = [await owner.tree.call(order, callees) for order in (apply, read)]
     assert first[0].probe and first[1].stored.mean

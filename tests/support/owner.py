@@ -93,7 +93,7 @@ class ScriptedOwner:
         for outcome in await self.tree.gather(collect, callees):
             if outcome.layers:
                 self.gradient += np.concatenate([decode_flat(layer, True) for layer in outcome.layers])
-            for leg in outcome.summed:
+            for leg, _ in outcome.summed:
                 self.counted[leg] += 1
                 self.steps_of.setdefault(leg, []).append(step.number)
 

@@ -17,7 +17,7 @@ from fleettune.model.muon import flatten, unflatten
 from fleettune.model.replica import Schedule
 from fleettune.split.orders import Orders
 from fleettune.store.context import Context
-from fleettune.wire.steps import Callee, Collect, LegProgress, Share, Step, combined
+from fleettune.wire.steps import Callee, Collect, LegProgress, PassKey, Share, Step, combined
 from tests.support.models import random_examples
 from tests.support.orders import a_step
 from tests.support.owner import worker_of
@@ -117,8 +117,8 @@ class Cluster:
         return [each.vitals.member for each in self.servers]
 
 
-async def collected(bench: Bench, owner, lane: int = 0, is_heard: bool = True) -> tuple[Collect, list[int]]:
-    """Has the holder take one pass and collect it. Returns that order, and the legs in its sum."""
+async def collected(bench: Bench, owner, lane: int = 0, is_heard: bool = True) -> tuple[Collect, list[PassKey]]:
+    """Has the holder take one pass and collect it. Returns that order, and the passes in its sum."""
     await owner.supply(lane)
     leg, heading = await bench.opened("collected"), owner.heading(lane)
     step = a_step(**heading, sum=heading["number"], window_s=120, patience_s=120)

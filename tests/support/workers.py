@@ -4,6 +4,7 @@ import asyncio
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from fleettune.aggregator.holders import Start, Workers
 from fleettune.aggregator.stepper import Stepper
@@ -101,7 +102,7 @@ class PlainWorkers:
                     if (own := self._sums.pop((each.name, order.sum, self._held[order.lane][0]), set())).issubset(
                         each.passes
                     ):
-                        outcome.summed += [leg for leg, _ in own]
+                        outcome.summed += own
                 self._collected[order.lane], outcome.has_gradient = {order.number: outcome.summed}, True
             case Apply():
                 outcome.probe = self._apply(order)
@@ -115,6 +116,7 @@ class PlainWorkers:
         assert self._copies[callee.name, step.lane] == step.weights == self._held[step.lane][0]
         outcome = self.take_passes(step, callee)
         outcome.done = [self.members[callee.name].worker]
+        outcome.passes = [replace(each, worker=outcome.done[0]) for each in outcome.passes]
         taken = {(each.leg, step.number) for each in outcome.passes if self.has_weight(each.leg)}
         self._sums.setdefault((callee.name, step.sum, step.weights), set()).update(taken)
         return outcome
@@ -132,7 +134,8 @@ class PlainWorkers:
 
     def _apply(self, order: Apply) -> list[float]:
         assert order.weights == self._held[0][0] and order.move.is_slow == bool(order.lane)
-        self.applied.append(Applied(order.lane, sorted(self._collected.pop(order.lane)[order.collected])))
+        assert order.passes == sorted(self._collected.pop(order.lane)[order.collected])
+        self.applied.append(Applied(order.lane, [leg for leg, _ in order.passes]))
         self.change = order.move.change(self.gradient(), self._held[order.lane][1], self._momentum)
         order.move.apply(self.change, self.parameters, self.lead)
         self._held[0] = order.weights + 1, self.optimizer

@@ -20,7 +20,7 @@ from fleettune.model.codec import Codec
 from fleettune.model.replica import Move
 from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
 from fleettune.store.presence import BEAT_S, Member, Roster
-from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, Drop, Fork, Found, Outcome, Read, Share
+from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, Drop, Fork, Found, Outcome, PassKey, Read, Share
 from fleettune.wire.tree import Tree
 
 LEAST_SHARD_BYTES = 4 << 20
@@ -29,8 +29,8 @@ LOOK_EVERY_S = 0.25
 SHUNNED_S = 60.0
 """For so long after a split server has failed to answer, others are preferred."""
 
-Passes = Mapping[int, list[tuple[int, int]]]
-"""For each worker, the leg and the step's number of each of its passes."""
+Passes = Mapping[int, list[PassKey]]
+"""By the boot of the worker that has them."""
 NONE: Passes = {}
 
 
@@ -64,9 +64,13 @@ class Start(NamedTuple):
 
 class Collected(NamedTuple):
     number: int
-    legs: frozenset[int]
-    """Those whose passes are in every holder's sum, which has no others."""
+    passes: list[PassKey]
+    """Each is in every holder's sum once, and no sum has any other."""
     has_gradient: bool
+
+    @property
+    def legs(self) -> set[int]:
+        return {leg for leg, _ in self.passes}
 
 
 class Holders:
@@ -120,27 +124,33 @@ class Holders:
         self._note_changed(lane)
 
     async def drop(self, lane: int) -> None:
-        await self._tell_all(
-            lambda *_: Drop(**self.heading(lane)), {x.worker: [] for x in self._workers.roster.alive()}
-        )
+        order = Drop(**self.heading(lane))
+        await self._tell_all(lambda *_: order, {each.worker: [] for each in self._workers.roster.alive()})
 
     async def collect(self, lane: int, sum_id: int, passes: Passes) -> Collected:
-        """A worker that only some holders reached is left out, and they collect again."""
-        while True:
+        """Passes that are not in every holder's sum once are left out, and the holders collect again.
+
+        Each try names fewer passes than the last. With none left, the step is to be taken anew.
+        """
+        while named := {key for own in passes.values() for key in own}:
             heading = self.heading(lane) | {"sum": sum_id}
 
             def order(holder: int, own: range, heading: dict[str, Any] = heading) -> Collect:
                 return Collect(**heading, holder=holder, first=own.start, stop=own.stop)
 
             outcomes = await self._tell_all(order, passes)
-            legs = frozenset.intersection(*(frozenset(each.summed) for each in outcomes))
-            if all(len(each.summed) == len(legs) for each in outcomes):
-                return Collected(heading["number"], legs, outcomes[0].has_gradient)
-            passes = {worker: kept for worker, own in passes.items() if (kept := [x for x in own if x[0] in legs])}
+            sound = named.intersection(*(_once_in(each.summed) for each in outcomes))
+            if all(len(each.summed) == len(sound) for each in outcomes):
+                return Collected(heading["number"], sorted(sound), outcomes[0].has_gradient)
+            if sound == named:  # a sum has a pass that was not asked for
+                break
+            passes = {worker: kept for worker, own in passes.items() if (kept := [x for x in own if x in sound])}
+        return Collected(0, [], has_gradient=False)
 
     async def apply(self, lane: int, collected: Collected, move: Move) -> np.ndarray:
         """Returns the flat probe of the change."""
-        outcomes = await self._tell_all(lambda *_: Apply(**self.heading(lane), collected=collected.number, move=move))
+        order = Apply(**self.heading(lane), collected=collected.number, passes=collected.passes, move=move)
+        outcomes = await self._tell_all(lambda *_: order)
         self.weights += 1
         self._note_changed(0)
         return np.sum([each.probe for each in outcomes], axis=0)
@@ -194,7 +204,8 @@ class Holders:
             servers[server.worker].append((place, server))
 
         def callee(place: int, server: Member) -> Callee:
-            return Callee(server.name, server.peer_address, [], place=place, passes=others.get(server.worker, []))
+            passes = others.get(server.worker, [])
+            return Callee(server.name, server.peer_address, [], place=place, passes=passes, worker=server.worker)
 
         async def tell(holder: int, order: AnyOrder) -> Outcome:
             """The roster may only be late, so the server that last answered is tried, unless its worker has failed."""
@@ -229,3 +240,7 @@ class Holders:
     def _failed_at(self, server: Member) -> float:
         failed_at = self._workers.tree.failed_at.get(server.name, 0.0)
         return failed_at if time.monotonic() < failed_at + SHUNNED_S else 0.0
+
+
+def _once_in(summed: list[PassKey]) -> list[PassKey]:
+    return [key for key, count in Counter(summed).items() if count == 1]

@@ -48,6 +48,7 @@ class SteppingLeg:
     is_slow: bool = False
     called_at: float = 0.0
     worker: int = 0
+    """By its server's heartbeat, so it only says where to send weights. A pass itself says whose sum it is in."""
 
     def tokens_for(self, counted: CountedPass) -> float:
         """A step's length goes by its tokens, so they come from nothing that the device can inflate."""
@@ -298,7 +299,7 @@ class Stepper:
         """Closes the lane's open step. Without the passes that its workers have lost it must still be mixed."""
         gathered, beside, passes = lane.gathered, self._beside(lane), defaultdict(list)
         for each, counted, number in gathered.passes:
-            passes[each.worker].append((counted.leg, number))
+            passes[counted.worker].append((counted.leg, number))
         if passes:
             collected = await self.holders.collect(lane.number, gathered.sum, passes)
             gathered.drop(but=collected.legs)

@@ -21,7 +21,8 @@ class Orders:
         self._context, self._worker, self._pool = context, worker, pool
         self._tree = Tree(context.credentials, context.route)
         self._latest_replicas: dict[str, int] = {}
-        self._running: dict[tuple[str, int], asyncio.Task[None]] = {}
+        self._latest_steps: dict[tuple[str, int], tuple[tuple[int, int], asyncio.Task[Outcome]]] = {}
+        """For each cluster and lane: the replica and the number of its latest step, and this server's part in it."""
 
     async def obey(self, order: AnyOrder) -> Outcome:
         """An earlier replica of the cluster gets nothing, so two halves of a parted deployment never share a leg."""
@@ -32,7 +33,8 @@ class Orders:
             case Collect():
                 below = await self._tree.gather(order, others)
                 own = await self._tell_worker(order, below)
-                return replace(combined([own, *below]), layers=own.layers) if own.done else Outcome()
+                total = combined([own, *below])
+                return replace(own, done=total.done if own.done else [], unreached=total.unreached)
             case Share() if not order.layers:
                 own = await self._tell_worker(order)
                 below = await self._tree.gather(replace(order, layers=own.layers), others if own.done else [])
@@ -46,35 +48,43 @@ class Orders:
     async def _tell_worker(self, order: AnyOrder, below: Sequence[Outcome] = ()) -> Outcome:
         own = replace(order, callees=[replace(order.callees[0], legs=[])])
         try:
-            return await self._worker.call(Head.obey, own, [each.layers for each in below if each.layers])
+            return await self._worker.call(Head.obey, own, [each for each in below if each.layers])
         except EngineLost:
             return Outcome()
 
     async def _step(self, step: Step) -> Outcome:
-        """Ends any step of that lane which its caller has given up."""
-        started, legs = time.monotonic(), step.callees[0].legs
+        """A step is taken once, however often it comes, and goes on if its caller dies: another may ask for it."""
         if step.is_roll_call:
-            for each in legs:
+            for each in step.callees[0].legs:
                 if slot := self._pool.by_leg.get(each.leg):
                     slot.hear_roll_call(each.stored, step.is_last)
             return Outcome()
+        key, rank = (step.cluster, step.lane), (step.replica, step.number)
+        latest, running = self._latest_steps.get(key, (rank, None))
+        if rank < latest:
+            return Outcome()
+        if rank > latest or running is None:
+            running = asyncio.create_task(self._take_part(step, earlier=running))
+            running.add_done_callback(_drop_traceback)
+            self._latest_steps[key] = rank, running
+        await asyncio.wait([running])
+        return Outcome() if running.cancelled() else running.result()
+
+    async def _take_part(self, step: Step, earlier: asyncio.Task[Outcome] | None) -> Outcome:
+        """First ends the lane's earlier step, which the owner has given up if it is still running."""
+        started = time.monotonic()
+        if earlier and earlier.cancel():
+            await asyncio.wait([earlier])
         if not (outcome := await self._tell_worker(step)).done:
             return outcome
-        while (earlier := self._running.get(key := (step.cluster, step.lane))) and earlier.cancel():
-            await asyncio.wait([earlier])
-        own = ServerStep(self._context, self._worker, self._pool, step)
-        running = self._running[key] = asyncio.create_task(own.run())
-        running.add_done_callback(_drop_traceback)
-        await asyncio.wait([running])
-        if running.cancelled():
-            return Outcome()
-        running.result()
-        slots = filter(None, (self._pool.by_leg.get(each.leg) for each in legs))
+        await (own := ServerStep(self._context, self._worker, self._pool, step)).run()
+        passes = [replace(each, worker=outcome.done[0]) for each in own.passes]
+        slots = filter(None, (self._pool.by_leg.get(each.leg) for each in step.callees[0].legs))
         turnarounds_s = {slot.ticket.leg: slot.turnaround_s for slot in slots if slot.turnaround_s}
-        return replace(outcome, passes=own.passes, turnarounds_s=turnarounds_s, seconds=time.monotonic() - started)
+        return replace(outcome, passes=passes, turnarounds_s=turnarounds_s, seconds=time.monotonic() - started)
 
 
-def _drop_traceback(task: asyncio.Task[None]) -> None:
+def _drop_traceback(task: asyncio.Task[Outcome]) -> None:
     """A cancelled task group leaves its frames, and so a step's tensors, in a cycle of references (Python 3.11)."""
     if task.cancelled():
         try:

@@ -184,14 +184,18 @@ class Slot:
         return self.receipt
 
     def hear(self, step: Step, progress: LegProgress, stirred: asyncio.Event) -> bool:
-        """A step has named this leg. False if a later one has already: a paused worker can pass an old step on."""
-        if self._is_over or (step.replica, step.number) < self._latest_step:
+        """A step has named this leg. False if it or a later one has already: an order can come twice, or late."""
+        if self._is_over or (step.replica, step.number) <= self._latest_step:
             return False
         self._latest_step = step.replica, step.number
         self._progress, self.stirred, self._is_slow = progress, stirred, step.lane > 0
         self._listed_until, self.looks_unlisted = time.monotonic() + UNLISTED_S, 0
         self._listed.set()
         return True
+
+    def is_in(self, step: Step) -> bool:
+        """Whether that is still the latest step to have named this leg. No other knows which of its passes is due."""
+        return self._latest_step == (step.replica, step.number)
 
     def hear_roll_call(self, stored: int, is_last: bool = False) -> None:
         self._listed_until, self.looks_unlisted = time.monotonic() + UNLISTED_S, 0

@@ -73,7 +73,9 @@ class ServerStep:
 
     def _is_ready(self, slot: Slot) -> bool:
         """A leg that has proved too slow for this lane waits to be named by a slower one."""
-        return slot.waiting is not None and (self._step.lane == LAST_LANE or slot.turnaround_s <= self._step.patience_s)
+        if slot.waiting is None or not slot.is_in(self._step):
+            return False
+        return self._step.lane == LAST_LANE or slot.turnaround_s <= self._step.patience_s
 
     def _is_expected(self, slot: Slot, now: float) -> bool:
         return not (slot.waiting or slot.is_closing) and now < slot.moved_at + self._step.patience_s

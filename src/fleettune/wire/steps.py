@@ -2,6 +2,9 @@
 
 A step takes three: `Step` has split servers take passes, `Collect` closes the sums, and `Apply` moves the weights.
 The workers that keep and move some of the layers are the replica's *holders*. Tensors pass only between machines.
+
+Any order may be lost, or come twice, late, or to the successor of the worker that it was meant for. A sum always
+travels with the passes that are in it, and a holder steps on it only if those are the ones that `Apply` names.
 """
 
 from msgspec import Struct
@@ -14,6 +17,9 @@ LONGEST_UNSTORED_S = 40.0
 LAST_LANE = 3
 FEW_ONE_IN = 8
 """Up to this share of a step's devices are too few to be waited for long."""
+
+PassKey = tuple[int, int]
+"""A leg, and the number of the `Step` that took its pass."""
 
 
 class LegProgress(Struct, array_like=True, gc=False):
@@ -34,8 +40,10 @@ class Callee(Struct, array_like=True):
     """Among all split servers, with legs or without. An order lists its callees by this, and it shapes the tree."""
     expected: int = 0
     """How many legs the step names at all the split servers of its worker."""
-    passes: list[tuple[int, int]] = []
-    """Of a `Collect`: the leg and the step's number of each pass on its worker that the owner has heard of."""
+    passes: list[PassKey] = []
+    """Of a `Collect`: the passes on its worker that the owner has heard of."""
+    worker: int = 0
+    """The boot of the worker that the order is meant for. Any other refuses it. 0 means whichever is there."""
 
 
 class Order(Struct, tag=True, kw_only=True):
@@ -43,7 +51,7 @@ class Order(Struct, tag=True, kw_only=True):
     replica: int
     """Rises whenever a cluster's replica is begun again, so that workers can shun an earlier one."""
     number: int
-    """Rises with each order. A worker ignores one that has been overtaken, and answers a repeat as before."""
+    """Rises with each order. A worker refuses one that is overtaken on its lane, and answers a repeat as before."""
     lane: int = 0
     weights: int = 0
     """Names the lane's parameters, by how many changes the replica had had."""
@@ -87,9 +95,10 @@ class Collect(Order, kw_only=True):
 
 
 class Apply(Order, kw_only=True):
-    """Has a holder step on what the `Collect` of that number brought it."""
+    """Has a holder step on what the `Collect` of that number brought it, if that has exactly these passes."""
 
     collected: int
+    passes: list[PassKey]
     move: Move
 
 
@@ -124,6 +133,8 @@ class CountedPass(Struct, array_like=True, gc=False):
     answer_tokens: int = 0
     repeats: int = 0
     """The examples of a pass of a later epoch, whose other counts are zero."""
+    worker: int = 0
+    """The boot of the worker whose sum it has joined."""
 
 
 class Outcome(Struct, omit_defaults=True):
@@ -138,8 +149,8 @@ class Outcome(Struct, omit_defaults=True):
     """Each leg's recent time from a prediction to its gradient."""
     seconds: float = 0.0
     """The longest that one of them took over its own part of a step."""
-    summed: list[int] = []
-    """Of a `Collect`: exactly the legs whose passes are in the sum."""
+    summed: list[PassKey] = []
+    """Of a `Collect`: each pass that is in the sum, as often as it is."""
     has_gradient: bool = False
     layers: list[bytes] = []
     probe: list[float] = []
@@ -151,7 +162,7 @@ class Outcome(Struct, omit_defaults=True):
 
 
 def combined(outcomes: list[Outcome]) -> Outcome:
-    """All of them as one, without their layers and probes."""
+    """All of them as one, without their sums, layers and probes."""
     total = Outcome()
     for each in outcomes:
         total.done += each.done
@@ -159,6 +170,4 @@ def combined(outcomes: list[Outcome]) -> Outcome:
         total.passes += each.passes
         total.turnarounds_s |= each.turnarounds_s
         total.seconds = max(total.seconds, each.seconds)
-        total.summed += each.summed
-        total.has_gradient |= each.has_gradient
     return total

@@ -40,6 +40,7 @@ MAX_STRANGERS = 128
 _SERVICE, _METHOD = "fleettune.Worker", "Step"
 _HANDSHAKE_MS = 2000
 _OPTIONS = [("grpc.http2.ping_timeout_ms", int(1000 * HUNG_S))]  # gRPC also pings to size its windows
+_NO_ANSWER = grpc.aio.AioRpcError, grpc.aio.InternalError, ConnectionError, TimeoutError, msgspec.DecodeError
 _DIALLING = [
     ("grpc.ssl_target_name_override", dns_name("split")),
     ("grpc.enable_http_proxy", 0),
@@ -91,6 +92,8 @@ class _Connection:
                 heard, silent_beats = self.pieces_heard, silent_beats + 1 if heard == self.pieces_heard else 0
                 if silent_beats == SILENT_BEATS:
                     raise TimeoutError("it is silent")
+            if reading.cancelled():  # by gRPC
+                raise ConnectionError("the call was broken off")
             reading.result()
             return b"".join(pieces)
         finally:
@@ -134,15 +137,15 @@ class Tree:
         callee, request = callees[0], msgspec.msgpack.encode(replace(order, callees=callees))
         connection = self._connection_to(callee.address)
         try:
-            reply, self._failing = await connection.call(request, HUNG_S), None
-        except (grpc.aio.AioRpcError, TimeoutError) as error:
+            outcome = msgspec.msgpack.decode(await connection.call(request, HUNG_S), type=Outcome)
+        except _NO_ANSWER as error:
             log.debug("order %d of %s goes on without %s: %s", order.number, order.cluster, callee.name, error)
             if isinstance(error, TimeoutError) and self._connections.get(callee.address) is connection:
                 self._given_up.add(self._connections.pop(callee.address))
             now = self.failed_at[callee.name] = time.monotonic()
             self._failing = self._failing[0] if self._failing and now < self._failing[1] + CUT_OFF_S else now, now
             return None
-        outcome = msgspec.msgpack.decode(reply, type=Outcome)
+        self._failing = None
         self.failed_at.pop(callee.name, None)
         self.failed_at |= dict.fromkeys(outcome.unreached, time.monotonic())
         self._direct_until |= dict.fromkeys(outcome.unreached, time.monotonic() + DIRECT_S)
@@ -152,7 +155,7 @@ class Tree:
         """Takes it out of `failed_at` if it answers a roll call of no legs."""
         heading: dict[str, Any] = {"cluster": "", "replica": 0, "number": 0, "lane": 0, "weights": 0}
         request = msgspec.msgpack.encode(Step(**heading, is_roll_call=True, callees=[Callee(name, address, [])]))
-        with suppress(grpc.aio.AioRpcError, TimeoutError):
+        with suppress(*_NO_ANSWER):
             await self._connection_to(address).call(request, HUNG_S)
             self.failed_at.pop(name, None)
 
@@ -196,8 +199,10 @@ async def serving_steps(
         door.trust(context.peer())
         try:
             await exchange(request, context)
-        except (msgspec.DecodeError, grpc.aio.InternalError):  # its caller is gone, so gRPC is about to cancel it
-            await asyncio.Future()
+        except (msgspec.DecodeError, grpc.aio.InternalError):
+            # If its caller is gone, gRPC is about to cancel it. If not, that caller must not be left waiting.
+            await asyncio.sleep(SILENT_BEATS * BEAT_S)
+            raise
 
     async def exchange(request: AsyncIterator[bytes], context: Any) -> None:
         pieces, beat_at = [], time.monotonic() + BEAT_S
@@ -213,6 +218,8 @@ async def serving_steps(
                 await context.write(b"")
         finally:
             working.cancel()
+        if working.cancelled():  # gRPC would take that error for the caller's own doing, and send no status
+            await context.abort(grpc.StatusCode.ABORTED, "the order was broken off")
         for piece in _pieces(msgspec.msgpack.encode(working.result())):
             await context.write(piece)
 

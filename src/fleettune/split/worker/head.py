@@ -26,10 +26,10 @@ from fleettune.split.worker.engines import EngineLost, Engines, all_of
 from fleettune.split.worker.frames import BUFFER_BYTES, Outbox, peer_of, receive
 from fleettune.split.worker.memory import Block
 from fleettune.split.worker.replicas import Lacking, ReplicaHere
-from fleettune.split.worker.sums import OpenSum, Pace, PassKey, Reply, SumBlocks, Trip, new_number, no_reply
+from fleettune.split.worker.sums import OpenSum, Pace, Reply, SumBlocks, Trip, new_number, no_reply
 from fleettune.split.worker.trays import Parcel
 from fleettune.store.presence import LATE_AFTER_S
-from fleettune.wire.steps import LONGEST_UNSTORED_S, Collect, Order, Outcome, Step
+from fleettune.wire.steps import LONGEST_UNSTORED_S, Collect, Order, Outcome, PassKey, Step
 
 TIDY_S = 0.5
 KEEP_S = 10.0
@@ -109,7 +109,9 @@ class Head:
             must_stay=is_unread and now > max(self._staying_until.values()),
         )
 
-    async def obey(self, order: Order, below: list[list[bytes]]) -> Outcome:
+    async def obey(self, order: Order, below: list[Outcome]) -> Outcome:
+        if order.callees[0].worker not in (0, self._boot):
+            return Outcome()
         if isinstance(order, Collect) and order.holder != self._boot:
             order = replace(order, holder=0)
         try:

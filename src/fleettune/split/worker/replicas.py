@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -32,6 +32,8 @@ class Lane:
     pace: Pace = field(default_factory=Pace)
     collected: list[Gradient] = field(default_factory=list)
     collect_number: int = -1
+    as_collected: Outcome = field(default_factory=Outcome)
+    """The reply to that `Collect`, which has the passes that are in `collected`."""
     fork_steps: int = 0
     fork: tuple[Block, Block] | None = None
     """A slow lane's copy of the shard's values, and of its optimizer's roots."""
@@ -50,10 +52,12 @@ class ReplicaHere:
         self.unread_at = -math.inf
         """When it last took a step, unless the owner has read its layers since."""
         self._unread: set[int] = set()
+        self._latest = Counter[int]()
+        """The number of each lane's latest order. An owner gives a lane's orders one after another."""
         self.number = self._founded = self._lineage = self._held_weights = -1
         self._applied, self._as_founded = (-1, Outcome()), Outcome()
 
-    async def obey(self, order: Order, below: list[list[bytes]]) -> Outcome:
+    async def obey(self, order: Order, below: list[Outcome]) -> Outcome:
         """`below` has other machines' sums, for a `Collect`. Raises `Lacking` or `EngineLost` if it is not done."""
         if isinstance(order, Read):
             return await self._read(order)
@@ -61,8 +65,12 @@ class ReplicaHere:
             if order.replica > self.number:
                 self.drop_lanes()
                 self.number, self._founded, self._held_weights = order.replica, -1, -1
-                self._applied, self.unread_at = (-1, Outcome()), -math.inf
+                self._applied, self.unread_at, self._latest = (-1, Outcome()), -math.inf, Counter()
             _require(order.replica == self.number and order.number >= self._founded)
+            if isinstance(order, Apply) and order.number == self._applied[0]:
+                return self._applied[1]
+            _require(order.number >= self._latest[order.lane])
+            self._latest[order.lane] = order.number
             self.used_at, lane = time.monotonic(), self.lanes[order.lane]
             match order:
                 case Step():
@@ -83,7 +91,7 @@ class ReplicaHere:
                 case Collect():
                     return await self._collect(order, lane, below)
                 case Apply():
-                    return self._applied[1] if order.number == self._applied[0] else await self._apply(order, lane)
+                    return await self._apply(order, lane)
             return Outcome()
 
     def drop_lanes(self) -> None:
@@ -160,22 +168,23 @@ class ReplicaHere:
             await all_of(self._engines.run(Engine.take_encoded, weights, *each) for each in layers.items())
             lane.names |= dict.fromkeys(layers, order.weights)
 
-    async def _collect(self, order: Collect, lane: Lane, below: list[list[bytes]]) -> Outcome:
-        """A worker that had no part in the step adds nothing of its own."""
+    async def _collect(self, order: Collect, lane: Lane, below: list[Outcome]) -> Outcome:
+        """A worker that had no part in the step adds nothing of its own. A holder keeps what it first collected."""
+        if order.holder and order.number == lane.collect_number:
+            return lane.as_collected
         _require(lane.weights is not None and (lane.sum is None or lane.sum.id <= order.sum))
         assert lane.weights
         sums = await lane.sum.collect({*order.callees[0].passes}) if lane.sum and lane.sum.id == order.sum else []
         outcome = Outcome(
-            summed=[leg for each in sums for leg, _ in each.passes],
-            has_gradient=any(each.has_gradient for each in sums),
+            summed=[key for each in sums for key in each.passes] + [key for each in below for key in each.summed],
+            has_gradient=any(each.has_gradient for each in sums) or any(each.has_gradient for each in below),
         )
         gradients = [
-            Gradient(layer, [each.block for each in sums], [layers[row] for layers in below])
+            Gradient(layer, [each.block for each in sums], [each.layers[row] for each in below])
             for row, layer in enumerate(range(order.first, order.stop))
         ]
         if order.holder:
-            _require(order.number >= lane.collect_number)
-            lane.collected, lane.collect_number = gradients, order.number
+            lane.collected, lane.collect_number, lane.as_collected = gradients, order.number, outcome
         elif sums or below:
             form = lane.weights.form
             outcome.layers = await all_of(self._engines.run(Engine.encode_gradient, form, each) for each in gradients)
@@ -184,6 +193,7 @@ class ReplicaHere:
     async def _apply(self, order: Apply, lane: Lane) -> Outcome:
         shard = self._holding(order.weights)
         _require(bool(lane.collected) and lane.collect_number == order.collected)
+        _require(sorted(lane.as_collected.summed) == sorted(order.passes))
         gradients, lane.collected, self._held_weights = lane.collected, [], -1
         weights = await self._rewritten(usual := self.lanes[0], self._form.exact)
         usual.names |= dict.fromkeys(_layers_of(shard), -1)

@@ -20,6 +20,7 @@ from fleettune.split.worker.engine import Engine, Weights
 from fleettune.split.worker.engines import EngineLost, Engines, Process
 from fleettune.split.worker.memory import Block
 from fleettune.split.worker.trays import OnArrival, Parcel, Tray, unpack
+from fleettune.wire.steps import PassKey
 
 LINGER_SHARE = 0.5
 """A pass waits for those still expected for this share of a forward product's time, since a product of its own would
@@ -28,8 +29,6 @@ GPU_LINGER_S, GPU_LOOK_S = 0.25, 0.002
 SPARE_S = 1.0
 """A split server says when a gradient is late. The worker waits so much longer, in case that server has stopped."""
 
-PassKey = tuple[int, int]
-"""A leg, and the number of the `Step` that took its pass."""
 Reply = asyncio.Future[Parcel | BadTensor | None]
 _WITHDRAWN = Pass(Layout((1,), (1,)), b"", b"", Codec.EXACT, with_loss=False)
 """Stands for a pass whose split server has given it up, or died. An engine refuses it."""
@@ -77,7 +76,7 @@ class Trip:
 @dataclass
 class EngineSum:
     block: Block
-    passes: set[PassKey] = field(default_factory=set)
+    passes: list[PassKey] = field(default_factory=list)
     unfinished: int = 0
     """The backward jobs that have not answered. If their engine is lost, they never do."""
     jobs: list[asyncio.Future[Any]] = field(default_factory=list)
@@ -124,6 +123,7 @@ class OpenSum:
 
     def __post_init__(self) -> None:
         self.sealed: list[EngineSum] | None = None
+        self._admitted: set[PassKey] = set()
         self._trips: dict[PassKey, Trip] = {}
         self._undealt: list[Trip] = []
         self._sums: dict[Process, EngineSum] = {}
@@ -140,8 +140,9 @@ class OpenSum:
 
     def forward(self, trip: Trip, expected: int, patience_s: float) -> Reply:
         """The prediction, or None if the pass must wait for another step."""
-        if self.sealed is not None:
+        if self.sealed is not None or trip.key in self._admitted:
             return no_reply()
+        self._admitted.add(trip.key)
         self._trips[trip.key] = trip
         self._undealt.append(trip)
         self._positions += trip.positions
@@ -176,7 +177,7 @@ class OpenSum:
             self.pace.positions, self._undealt = self._positions or self.pace.positions, []
             for trip in self._trips.values():
                 trip.give_up()
-        return [each for each in self.sealed if each.passes.issubset(heard)]
+        return [each for each in self.sealed if all(key in heard for key in each.passes)]
 
     async def collect(self, heard: Collection[PassKey]) -> list[EngineSum]:
         """As `seal`, with every sum in its block. One that is lost with its GPU's engine is left out."""
@@ -262,7 +263,7 @@ class OpenSum:
         own.unfinished -= 1
         for trip, (result, has_gradient) in zip(group, results, strict=True):
             if result and not isinstance(result, BadTensor) and trip.weight:
-                own.passes.add(trip.key)
+                own.passes.append(trip.key)
                 own.has_gradient |= has_gradient
             if not trip.result.done():
                 trip.result.set_result(result)
