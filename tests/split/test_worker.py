@@ -132,6 +132,13 @@ async def test_a_sum_moves_the_weights_once_however_often_that_is_ordered(bench)
     assert [await owner.tree.call(order, callees) for order in (apply, read)] == first
 
 
+async def test_a_holder_steps_only_on_a_sum_that_has_exactly_the_passes_that_the_order_names(bench):
+    collect, passes = await collected(bench, owner := bench.owner())
+    for named in [], 2 * passes, [*passes, (0, 0)], passes:
+        apply = Apply(**owner.heading(), collected=collect.number, passes=named, move=Move(0.01, 1, 0, is_slow=False))
+        assert bool((await owner.order(apply, [bench.split])).done) == (named == passes)
+
+
 async def test_a_layer_is_read_only_at_the_weights_and_from_the_replica_that_the_order_names(bench):
     async def is_read(owner, **named) -> bool:
         return bool((await owner.order(Read(**owner.heading(), **named), [bench.split])).done)

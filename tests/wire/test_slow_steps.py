@@ -4,6 +4,8 @@ import asyncio
 import os
 from contextlib import AsyncExitStack
 
+import grpc
+import msgspec
 import pytest
 
 from fleettune.wire import tree
@@ -72,3 +74,23 @@ async def test_a_step_whose_caller_is_lost_ends_without_an_error(ends, caplog, i
         await calling
     await caller.gather(order(b""), [Callee("s", f"127.0.0.1:{far}", [])])
     assert [each.getMessage() for each in caplog.records if each.levelname == "ERROR"] == []
+
+
+@pytest.mark.parametrize("error", [asyncio.CancelledError, grpc.aio.InternalError, msgspec.DecodeError])
+async def test_a_call_whose_work_is_broken_off_ends_while_others_are_answered(tmp_path, monkeypatch, error):
+    """Silence is judged by the connection, on which roll calls go on."""
+
+    async def work(order: Share) -> Outcome:
+        if order.layers:
+            raise error
+        return Outcome(done=[1])
+
+    monkeypatch.setattr(tree, "BEAT_S", 0.2)
+    authority = Authority.create(tmp_path / "keys")
+    async with AsyncExitStack() as stack, asyncio.timeout(30):
+        address, caller = f"127.0.0.1:{reserve_ports(stack)}", tree.Tree(authority.issue("aggregator", "owner"))
+        await stack.enter_async_context(tree.serving_steps(address, authority.issue("split", "s"), work))
+        broken = asyncio.create_task(caller.call(order(b"weights"), [Callee("s", address, [])]))
+        while not (await asyncio.wait([broken], timeout=0.1))[0]:
+            await caller.call(order(b""), [Callee("s", address, [])])
+    assert broken.result() is None
