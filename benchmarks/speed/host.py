@@ -30,7 +30,8 @@ import uvloop
 from benchmarks.speed.llama_shape import write_model
 from benchmarks.speed.step import RANK, layout_of
 from fleettune.aggregator import lanes
-from fleettune.aggregator.holders import Holders, Workers
+from fleettune.aggregator.holders import Holders
+from fleettune.aggregator.workers import Workers
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import BaseModel

@@ -1,10 +1,12 @@
 """Whatever befalls its orders, a replica's layers have each pass that its versions name once, and it steps on."""
 
 import asyncio
+from itertools import permutations
 
 import pytest
 
 from fleettune.aggregator import holders
+from fleettune.split.slot import UNLISTED_S
 from fleettune.wire.steps import Apply, Collect, Fork, Found, Read, Share, Step
 from tests.support.simulation.clock import in_simulated_time
 from tests.support.simulation.fleet import OF_THE_NETWORK, RESTARTS, Fleet
@@ -49,4 +51,47 @@ async def test_named_passes_are_in_the_weights_once_whichever_worker_a_heartbeat
     async with Fleet(seed=0).running() as fleet:
         await fleet.until_every_device_stores(within_s=15)
         fleet.said = {name: said for name in fleet.servers if not name.endswith("0")}
-        await fleet.until_every_device_stores(within_s=15, passes=4)
+        await asyncio.sleep(3)
+        fleet.said = {}
+        await fleet.until_every_device_stores(within_s=15)
+
+
+@pytest.mark.parametrize("cut", ["ab ba", "ac", "cb", "ab ba ac ca", "ab ba ac ca bc cb"])
+@in_simulated_time
+async def test_every_device_trains_on_when_links_between_workers_break(cut):
+    async with Fleet(seed=0, devices=8).running() as fleet:
+        await fleet.until_every_device_stores(within_s=15)
+        fleet.cut = {(caller, called) for caller, called in cut.split()}
+        await fleet.until_every_device_stores(within_s=60, passes=10)
+
+
+@in_simulated_time
+async def test_a_worker_that_was_left_out_gets_work_again_once_its_link_is_mended(monkeypatch):
+    monkeypatch.setattr("fleettune.aggregator.workers.SHUNNED_S", 15)
+    async with Fleet(seed=0, devices=8).running() as fleet:
+        fleet.cut = {*permutations(fleet.machines, 2)}
+        await asyncio.sleep(45)
+        assert fleet.workers.unanswering()
+        fleet.cut = set()
+        await asyncio.sleep(25)
+        assert not fleet.workers.unanswering()
+
+
+@in_simulated_time
+async def test_a_machine_that_nobody_reaches_has_no_sound_one_left_out():
+    async with Fleet(seed=0, devices=8).running() as fleet:
+        await fleet.until_every_device_stores(within_s=15)
+        fleet.cut = {(each, "a") for each in ("owner", "b", "c")}
+        await asyncio.sleep(1)
+        await fleet.until_every_device_stores(within_s=60)
+        assert {each.name[0] for each in fleet.workers.unanswering()} == {"a"}
+
+
+@pytest.mark.parametrize("failing", "abc")
+@in_simulated_time
+async def test_a_replica_begins_again_without_a_holder_whose_engines_keep_dying(failing):
+    async with Fleet(seed=0, devices=4).running() as fleet:
+        for engine in fleet.machines[failing].engines.ready:
+            engine.is_gone = True
+        await asyncio.sleep(UNLISTED_S + 10)
+        assert fleet.stored.total()

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from fleettune.aggregator.holders import Workers
+from fleettune.aggregator.workers import Workers
 from fleettune.model.recipe import Recipe
 from fleettune.split.orders import Orders
 from fleettune.split.pool import CUT_OFF_LOOKS, SlotPool

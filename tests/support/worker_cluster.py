@@ -9,7 +9,8 @@ from unittest.mock import patch
 
 import numpy as np
 
-from fleettune.aggregator.holders import Holders, Workers
+from fleettune.aggregator.holders import Holders
+from fleettune.aggregator.workers import Workers
 from fleettune.model.adapter import of_layers
 from fleettune.model.batch import Batch
 from fleettune.model.codec import decode_flat

@@ -6,8 +6,9 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from fleettune.aggregator.holders import Start, Workers
+from fleettune.aggregator.holders import Start
 from fleettune.aggregator.stepper import Stepper
+from fleettune.aggregator.workers import Workers
 from fleettune.ledger.state import State
 from fleettune.model.adapter import initial_adapter, of_layers
 from fleettune.model.config import ModelConfig

@@ -11,23 +11,21 @@ import time
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple
 
 import numpy as np
 
+from fleettune.aggregator.workers import Workers
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
 from fleettune.model.replica import Move
 from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
-from fleettune.store.presence import BEAT_S, Member, Roster
+from fleettune.store.presence import Member
 from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, Drop, Fork, Found, Outcome, PassKey, Read, Share
-from fleettune.wire.tree import Tree
 
 LEAST_SHARD_BYTES = 4 << 20
 """A smaller shard saves less time than its calls take."""
 LOOK_EVERY_S = 0.25
-SHUNNED_S = 60.0
-"""For so long after a split server has failed to answer, others are preferred."""
 
 Passes = Mapping[int, list[PassKey]]
 """By the boot of the worker that has them."""
@@ -36,23 +34,6 @@ NONE: Passes = {}
 
 class ReplicaLost(Exception):
     pass
-
-
-class Workers(NamedTuple):
-    """The split servers that are alive, and the way to call them."""
-
-    roster: Roster
-    tree: Tree
-    is_store_in_reach: Callable[[], bool] = lambda: True
-
-    def unanswering(self) -> list[Member]:
-        return [each for each in self.roster.alive() if each.name in self.tree.failed_at]
-
-    async def keep_probing(self) -> NoReturn:
-        """One that has not answered is sent no devices, so no step would find out that it is back."""
-        while True:
-            probes = (self.tree.probe(each.name, each.peer_address) for each in self.unanswering())
-            await asyncio.gather(asyncio.sleep(BEAT_S), *probes)
 
 
 class Start(NamedTuple):
@@ -92,9 +73,9 @@ class Holders:
 
     @property
     def are_leaving(self) -> bool:
-        """Whether some holder's split servers are all stopping, while another worker's are not."""
+        """Whether some holder's split servers are all stopping or it is left out, while another worker stays."""
         alive = self._workers.roster.alive()
-        staying = {each.worker for each in alive if not each.draining} - {0}
+        staying = {each.worker for each in alive if not each.draining} - {0} - self._workers.left_out
         return bool(staying and self._layers.keys() & {each.worker for each in alive} - staying)
 
     def heading(self, lane: int = 0, weights: int | None = None) -> dict[str, Any]:
@@ -169,8 +150,7 @@ class Holders:
     async def _found(self) -> None:
         """The largest workers are preferred, and each cluster prefers others among equals."""
         (codec, layers), cores = self._start, Counter[int]()
-        serving = self._workers.roster.serving()
-        for server in [each for each in serving if not self._failed_at(each)] or serving:
+        for server in self._workers.fit_to_hold():
             cores[server.worker] += server.cores
         size = packed_size(codec.config, range(len(layers)), codec.rank, Codec.EXACT)
         count = min(len(cores), len(layers), math.ceil(size / LEAST_SHARD_BYTES))
@@ -199,8 +179,8 @@ class Holders:
         self, order: Callable[[int, range], AnyOrder], others: Passes = NONE, parts: Sequence[tuple[int, range]] = ()
     ) -> list[Outcome]:
         """Each holder passes its order on to the `others`. With `parts`, it gets an order for each of its own."""
-        servers = defaultdict[int, list[tuple[int, Member]]](list)
-        for place, server in sorted(enumerate(self._workers.roster.alive()), key=lambda x: self._failed_at(x[1])):
+        servers, failed_at = defaultdict[int, list[tuple[int, Member]]](list), self._workers.failed_at
+        for place, server in sorted(enumerate(self._workers.roster.alive()), key=lambda x: failed_at(x[1])):
             servers[server.worker].append((place, server))
 
         def callee(place: int, server: Member) -> Callee:
@@ -214,12 +194,16 @@ class Holders:
             )
             last = [] if self._is_gone(holder) else self._last_heard.get(holder, [])[:1]
             for place, server in servers[holder] or enumerate(last):
+                began = time.monotonic()
                 outcome = await self._workers.tree.call(order, [callee(place, server), *below])
                 if outcome and holder in outcome.done:
-                    self._last_heard[holder] = [server, *(x for _, x in servers[holder] if not self._failed_at(x))]
+                    self._last_heard[holder] = [server, *(x for _, x in servers[holder] if not failed_at(x))]
+                    unreached = [each.worker for each in below if each.name in outcome.unreached]
+                    self._workers.note_calls(holder, reached=outcome.done, unreached=unreached, began=began)
                     return outcome
                 if holder not in {each.worker for each in self._workers.roster.alive()}:
                     break
+            self._workers.note_lost(holder)
             raise ReplicaLost(f"a holder did not carry out {type(order).__name__}")
 
         telling = asyncio.gather(*(tell(holder, order(holder, own)) for holder, own in parts or self._layers.items()))
@@ -234,12 +218,8 @@ class Holders:
 
     def _is_gone(self, holder: int) -> bool:
         """One of its split servers has failed a call, and none has heartbeats."""
-        has_failed = any(map(self._failed_at, self._last_heard.get(holder, [])))
+        has_failed = any(map(self._workers.failed_at, self._last_heard.get(holder, [])))
         return has_failed and holder not in {each.worker for each in self._workers.roster.alive()}
-
-    def _failed_at(self, server: Member) -> float:
-        failed_at = self._workers.tree.failed_at.get(server.name, 0.0)
-        return failed_at if time.monotonic() < failed_at + SHUNNED_S else 0.0
 
 
 def _once_in(summed: list[PassKey]) -> list[PassKey]:

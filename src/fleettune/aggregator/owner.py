@@ -15,11 +15,12 @@ import numpy as np
 
 from fleettune.aggregator import saved_replica
 from fleettune.aggregator.cadence import Cadence
-from fleettune.aggregator.holders import Start, Workers
+from fleettune.aggregator.holders import Start
 from fleettune.aggregator.intake import MAX_WAITING, Intake
 from fleettune.aggregator.merge import Merge
 from fleettune.aggregator.stepper import Snapshot, Stepper
 from fleettune.aggregator.updates import UpdateCache, in_turn
+from fleettune.aggregator.workers import Workers
 from fleettune.ledger import records
 from fleettune.ledger.state import Saved, State
 from fleettune.model.adapter import VERSION_CODEC, packed_size

@@ -8,13 +8,13 @@ from functools import partial
 from typing import NoReturn
 
 from fleettune.aggregator.cadence import Cadence
-from fleettune.aggregator.holders import Workers
 from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES, Intake
 from fleettune.aggregator.owner import Owner
 from fleettune.aggregator.settings import Settings
 from fleettune.aggregator.sweep import sweep
 from fleettune.aggregator.takeover import Standby
 from fleettune.aggregator.updates import UpdateCache, updates_thread
+from fleettune.aggregator.workers import Workers
 from fleettune.model.adapter import packed_size
 from fleettune.model.codec import Codec
 from fleettune.model.heap import keep_freed_memory
@@ -52,13 +52,18 @@ async def run(context: Context, settings: Settings) -> None:
     limits = Limits(request_bytes, 5 + update_bytes / 4 / calls.SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
     tree = Tree(context.credentials, context.route)
-    workers = Workers(await Roster.of(context.store, "split"), tree, lambda: context.store.is_in_reach)
+    workers = Workers(await Roster.of(context.store, "split"), tree, lambda: context.store.is_in_reach, peers)
 
     def describe() -> Member:
         is_full = time.monotonic() < context.vitals.found_store_full_at + FULL_LATELY_S
         is_cut_off = tree.is_cut_off or not context.store.is_in_reach
-        unanswering = [each.name for each in workers.unanswering()]
-        return context.member(is_cut_off=is_cut_off, unanswering=unanswering, finds_store_full=is_full)
+        return context.member(
+            is_cut_off=is_cut_off,
+            unanswering=[each.name for each in workers.unanswering()],
+            broken_links=workers.broken_links(),
+            failed_holders=workers.failed_holders(),
+            finds_store_full=is_full,
+        )
 
     async with context.following_ledger() as ledger:
         cache = UpdateCache(context, 2 * slots)

@@ -21,7 +21,8 @@ from typing import NamedTuple, NoReturn
 import numpy as np
 
 from fleettune.aggregator import lanes, quorum
-from fleettune.aggregator.holders import Collected, Holders, ReplicaLost, Start, Workers
+from fleettune.aggregator.holders import Collected, Holders, ReplicaLost, Start
+from fleettune.aggregator.workers import Workers
 from fleettune.ledger.allowance import LEAST_WEIGHT, overdraws
 from fleettune.ledger.records import Assignment, Lead, LegSteps, Plan, ReplicaUpdate, SlowStep
 from fleettune.ledger.state import Leg, State
@@ -298,7 +299,7 @@ class Stepper:
     async def _collect(self, lane: Lane) -> Collected | None:
         """Closes the lane's open step. Without the passes that its workers have lost it must still be mixed."""
         gathered, beside, passes = lane.gathered, self._beside(lane), defaultdict(list)
-        for each, counted, number in gathered.passes:
+        for _, counted, number in gathered.passes:
             passes[counted.worker].append((counted.leg, number))
         if passes:
             collected = await self.holders.collect(lane.number, gathered.sum, passes)
@@ -455,7 +456,10 @@ class Stepper:
         return total.seconds if total.passes else time.monotonic() - started
 
     def _callees_of(self, legs: dict[int, SteppingLeg]) -> list[Callee]:
-        """There are none while no step could be stored. The legs then end, and their devices try elsewhere."""
+        """There are none while no step could be stored, nor on a worker that is left out.
+
+        The legs then end, and their devices try elsewhere.
+        """
         if self.is_refused or not self._workers.is_store_in_reach():
             return []
         by_server, named = defaultdict(list), Counter[int]()
@@ -475,7 +479,7 @@ class Stepper:
                 expected=named[server.worker],
             )
             for place, server in enumerate(alive)
-            if (own := by_server[server.name, server.boot])
+            if (own := by_server[server.name, server.boot]) and server.worker not in self._workers.left_out
         ]
 
 

@@ -55,7 +55,11 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     is_cut_off: bool = False
     """From an aggregator: it reaches no worker, or too few store nodes, so another should own its clusters."""
     unanswering: list[str] = []
-    """From an aggregator: the split servers that it hears beating, and that did not answer its last call."""
+    """From an aggregator: the split servers that beat, and did not answer its last call or are left out."""
+    broken_links: list[tuple[int, int]] = []
+    """From an aggregator: each holder that cannot reach another worker, and that worker."""
+    failed_holders: list[int] = []
+    """From an aggregator: the workers that have lately lost a replica."""
     finds_store_full: bool = False
     """From an aggregator: the store has lately had no room for a version."""
     lost_blobs: list[str] = []

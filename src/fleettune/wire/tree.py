@@ -151,13 +151,15 @@ class Tree:
         self._direct_until |= dict.fromkeys(outcome.unreached, time.monotonic() + DIRECT_S)
         return outcome
 
-    async def probe(self, name: str, address: str) -> None:
-        """Takes it out of `failed_at` if it answers a roll call of no legs."""
-        heading: dict[str, Any] = {"cluster": "", "replica": 0, "number": 0, "lane": 0, "weights": 0}
-        request = msgspec.msgpack.encode(Step(**heading, is_roll_call=True, callees=[Callee(name, address, [])]))
+    async def probe(self, name: str, address: str, *onward: Callee) -> Outcome | None:
+        """A roll call of no legs, which it passes on. One that answers is taken out of `failed_at`."""
+        callees = [Callee(name, address, []), *onward]
+        request = msgspec.msgpack.encode(Step(cluster="", replica=0, number=0, is_roll_call=True, callees=callees))
         with suppress(*_NO_ANSWER):
-            await self._connection_to(address).call(request, HUNG_S)
+            outcome = msgspec.msgpack.decode(await self._connection_to(address).call(request, HUNG_S), type=Outcome)
             self.failed_at.pop(name, None)
+            return outcome
+        return None
 
     async def _branch(self, order: AnyOrder, callees: list[Callee]) -> Outcome:
         """After a failure that took time the whole branch sits this step out, since its neighbours may be gone too."""
