@@ -11,7 +11,8 @@ from pathlib import Path
 import pytest
 
 from fleettune.device import queue
-from fleettune.device.examples.database import Database, Row
+from fleettune.device.disk import forget_examples
+from fleettune.device.examples.database import Database, Row, one
 from fleettune.model.fields import Fields
 from tests.support.examples import Ledger, Machine, Numbers, numbered
 
@@ -29,6 +30,7 @@ FILES = {
 REWRITES = {"sort": 2, "filter": 2, "export_a_shuffled_copy": 1}
 NIGHTS = {"train": 6, "train_and_be_killed": 3}
 RESTORES = {"back_up_the_ledger": 1, "restore_the_ledger": 1}
+UNDOING = RESTORES | {"rebase": 1, "account": 3}
 DISKS = {"image_the_disk": 1, "put_an_image_back": 1, "clone": 1, "lose_the_state_folder": 1}
 
 
@@ -49,9 +51,46 @@ class History:
             getattr(self, step)()
             seen = Counter(self.ledger.trained + self.ledger.held_back)
             assert max(seen.values(), default=0) <= 1, f"trained twice, after {self.log}"
+        for batch in self.batches if "forget" in weights else ():
+            self.retry_a_batch(batch)
         for machine in self.machines:
-            machine.night()
-            machine.night()
+            self.machine = machine
+            self._night()
+            self._night()
+            self._check_the_sum()
+
+    def _night(self, most_legs: int = 10**6, killed: str = "") -> None:
+        """Notes the lines that a state folder has seen in that folder, so that the note is lost and copied with it."""
+        self.machine.night(most_legs, killed)
+        with (self.machine.state / "seen").open("a") as seen:
+            print(*self._present(), file=seen)
+
+    def _present(self) -> list[int]:
+        return [number for path in self.machine.data.iterdir() for number in self._read(path)]
+
+    def _untrained(self) -> set[int]:
+        seen = (path := self.machine.state / "seen").exists() and path.read_text().split()
+        return set(map(int, seen or ())).difference(self.ledger.trained, self.ledger.held_back)
+
+    def _has_parked_any(self) -> bool:
+        with Database(self.machine.state).reading() as db:
+            return bool(one(db, f"SELECT 1 FROM rows WHERE state = {Row.PARKED}"))
+
+    def account(self) -> None:
+        self._night(most_legs=0)
+        self._night(most_legs=0)
+        self._check_the_sum()
+
+    def _check_the_sum(self) -> None:
+        """Each line that was seen is in the ledger, or is shown under its file, or is shown once as vanished."""
+        counts = self.machine.queue.counts()
+        vanished = sum(each.pop("vanished", 0) for each in counts.values())
+        for path in self.machine.data.iterdir():
+            assert counts[path.name].total() == len(self._read(path)), self.log
+        lost = self._untrained().difference(self._present())
+        assert vanished >= len(lost), f"lost in silence, after {self.log}"
+        is_in_doubt = DISKS.keys() & {*self.log} or self._has_parked_any()
+        assert vanished == len(lost) or is_in_doubt, f"a false alarm, after {self.log}"
 
     def examples_on(self, machine: Machine) -> dict[int, int]:
         """The furthest state of each example that the machine has."""
@@ -93,6 +132,15 @@ class History:
             machine, name, numbers = batch or self.random.choice(self.batches)
             machine.queue.add(numbered(numbers), batch=name)
 
+    def forget(self) -> None:
+        self.machine.queue.add([])
+        forget_examples(self.machine.state, waiting_too=self.random.random() < 0.5)
+
+    def drop_the_unsure(self) -> None:
+        """Never one that is untrained, which the user would lose on purpose."""
+        if not (self._untrained() and self._has_parked_any()):
+            self.machine.queue.settle(train=False)
+
     def restart_the_application(self) -> None:
         queue._writing.clear()
 
@@ -101,6 +149,9 @@ class History:
 
     def new_file(self) -> None:
         self.machine.write(f"{next(self.names)}.jsonl", self._some())
+
+    def overwrite(self) -> None:
+        self.machine.write(self._a_file().name, self._some())
 
     def rotate(self) -> None:
         (path := self._a_file()).rename(path.with_name(f"{path.name}.{next(self.names)[1:]}"))
@@ -132,7 +183,7 @@ class History:
 
     def mend(self) -> None:
         """Only a line that the device has reported."""
-        self.machine.night(most_legs=self.random.randint(0, 1))
+        self._night(most_legs=self.random.randint(0, 1))
         lines = "".join(json.dumps(each) + "\n" for each in numbered(self._some()[: self.random.randint(0, 2)]))
         (path := self._a_file()).write_text(path.read_text().replace("{cut\n", lines, 1))
 
@@ -153,11 +204,11 @@ class History:
             self.machine.write(f"{next(self.names)}.jsonl", numbers)
 
     def train(self) -> None:
-        self.machine.night(self.random.choice([1, 2, 100]))
+        self._night(self.random.choice([1, 2, 100]))
 
     def train_and_be_killed(self) -> None:
         killed = self.random.choice(["in mid-leg", "before sending", "before the answer"])
-        self.machine.night(self.random.randint(1, 3), killed)
+        self._night(self.random.randint(1, 3), killed)
 
     def back_up_the_ledger(self) -> None:
         self.backups.append(self.ledger.backup())
@@ -165,6 +216,9 @@ class History:
     def restore_the_ledger(self) -> None:
         if self.backups:
             self.ledger.restore(self.random.choice(self.backups), lacks_the_last_update=self.random.random() < 0.3)
+
+    def rebase(self) -> None:
+        self.ledger.rebase()
 
     def image_the_disk(self) -> None:
         self.images.append(self.machine.clone(self.folder / next(self.names)))
@@ -214,6 +268,14 @@ SCENARIOS = {
         True,
     ),
     "unique_lines": (FILES | REWRITES | NIGHTS | RESTORES, "unique", False),
+    "overwritten_files": ({"overwrite": 6, "new_file": 1} | NIGHTS | UNDOING, "replace", False),
+    "dropped_lines": ({"append": 2, "drop_the_unsure": 5} | REWRITES | NIGHTS | UNDOING, "append", True),
+    "erased_batches": ({"add_a_batch": 5, "retry_a_batch": 4, "forget": 3} | NIGHTS | UNDOING, "append", True),
+    "erased_batches_with_clones": (
+        {"add_a_batch": 4, "retry_a_batch": 4, "forget": 3} | NIGHTS | {"clone": 1},
+        "append",
+        True,
+    ),
 }
 
 
@@ -222,6 +284,8 @@ def check(folder: Path, scenario: str, seed: int) -> Counter[int]:
     (history := History(folder, seed, files)).run(weights)
     done, states = Counter(history.ledger.trained + history.ledger.held_back), Counter[int]()
     assert max(done.values()) == 1, "trained twice"
+    for machine, _, numbers in history.batches if "forget" in weights else ():
+        assert history.examples_on(machine).keys() | done >= {*numbers}, f"not added again, after {history.log}"
     for machine in history.machines:
         for number, state in history.examples_on(machine).items():
             states[state] += 1

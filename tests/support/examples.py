@@ -90,6 +90,9 @@ class Ledger:
     def backup(self) -> "Ledger":
         return copy.deepcopy(self)
 
+    def rebase(self) -> None:
+        vars(self).update(vars(Ledger(night=self.night, era=next(_legs), is_private=self.is_private)))
+
     def restore(self, backup: "Ledger", lacks_the_last_update: bool = False) -> None:
         vars(self).update(vars(backup.backup()), era=next(_legs))
         if lacks_the_last_update and self.last:  # the bookmark stays

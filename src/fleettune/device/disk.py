@@ -43,12 +43,7 @@ def forget_examples(folder: Path, waiting_too: bool = False) -> int:
     """Erases the examples that are held back, and the text of those that are saved, or of all. Returns how many."""
     for name in (from_0_1.SKETCHES, from_0_1.HELD_BACK):
         erase_file(folder / name)
-    database = Database(folder)
-    with database.reading() as db:
-        both = one(
-            db, f"SELECT count(*) FROM texts JOIN rows ON id = row WHERE state = {Row.HELD_BACK} AND cluster != ''"
-        )
-    return max(0, HeldBack(database).erase() - both) + Queue(folder).erase(waiting_too)
+    return Queue(folder).erase(waiting_too)
 
 
 @dataclass

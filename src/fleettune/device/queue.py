@@ -3,7 +3,6 @@
 Queue("/var/lib/fleettune").add([("Box crushed at one corner.", "crushed"), ...], batch="2027-01-04")
 """
 
-import json
 import os
 import secrets
 import sqlite3
@@ -12,23 +11,35 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from fnmatch import fnmatch
+from itertools import islice
 from pathlib import Path
-from typing import IO, Any, NamedTuple
+from typing import Any, NamedTuple
 
-from fleettune.device.examples.database import UNSURE, Database, Kind, Row, chained, hashed, one, printable, signed
-from fleettune.device.examples.digest import digest_of
-from fleettune.device.examples.files import MAX_LINE_BYTES, NO_FIELDS, Numbered, read_file, why_unreadable
+from fleettune.device.examples.adding import Spool, beginning_of, give_texts_back, has_texts
+from fleettune.device.examples.adding import insert as _insert
+from fleettune.device.examples.database import (
+    FORGOTTEN,
+    UNSURE,
+    Database,
+    Kind,
+    Row,
+    hashed,
+    inserted,
+    one,
+    printable,
+)
+from fleettune.device.examples.erasing import erasing
+from fleettune.device.examples.files import NO_FIELDS, Numbered, read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.retention import erase_oldest_texts, erase_texts
+from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.device.state_folder import adopt, give_to_the_device, require_room
 from fleettune.errors import UserError
 from fleettune.model.fields import Fields
-from fleettune.model.shapes import Broken, parse_example
+from fleettune.model.shapes import Broken
 from fleettune.wire.task_names import TASK_NAME
 
 MOST_MB = 1024
-_ROW_BYTES = 80
-"""What a row takes beside its text."""
 _STATES = {
     Row.WAITING: "waiting",
     Row.SAVED: "saved",
@@ -41,7 +52,6 @@ _STATES = {
     Row.COPY: "copies",
 }
 
-_as_json = json.JSONEncoder(default=str, separators=(",", ":")).encode
 _writing = dict[tuple[int, Path, str], tuple[int, int]]()
 """For each process, database and task: the queue that it adds to, and that queue's chain."""
 
@@ -78,7 +88,8 @@ class Queue:
         """Adds all of these or none, and returns how many once they are on the disk. Equal examples each count.
 
         `task` is one that the operator has named; without it, the examples decide. A call that repeats an earlier one's
-        `batch` adds nothing, so it is safe to retry. `fields` says where each has its prompt, label and so on.
+        `batch` adds only what has been erased and is not trained, so it is safe to retry. `fields` says where each has
+        its prompt, label and so on.
 
         Raises `NotExamples` if one is broken, and `QueueFull` if there is no room. Both are kinds of `UserError`.
         """
@@ -101,15 +112,28 @@ class Queue:
         """Adds a file's records, unless one of that name and content has been added."""
         return self._add(records, name, task, name, is_name_unique=False)
 
+    def add_rest(self, records: Numbered, name: str) -> int:
+        """Adds what a file has gained since `add_dropped` took it. Returns how many examples."""
+        with self._spooled(records, name) as (spool, _), self._database.writing() as db:
+            if not (known := beginning_of(db, printable(name), spool)):
+                raise NotExamples(f"Nothing was added, since {name} no longer begins with what was taken from it.")
+            queue, length, chain = known
+            self._make_room(db, spool.size)
+            _insert(db, queue, length, chain, islice(spool, length, None))
+            db.execute("UPDATE queues SET salt = ? WHERE id = ?", [spool.content, queue])
+        return spool.count - length
+
     def counts(self) -> dict[str, Counter[str]]:
         """How many examples are in each state, for each followed file and batch. "" has those with no batch."""
         counts = dict[str, Counter[str]]()
         with self._using(), self._database.reading() as db:
             for name, state, word, count in db.execute(
                 f"""SELECT coalesce(name, ''), state, CASE WHEN leg = -1 THEN 'saved_or_held_back'
+                    WHEN {HAS_VANISHED} THEN 'vanished'
                     WHEN state = {Row.SKIPPED} AND kind != {Kind.FILE} AND rows.id NOT IN (SELECT row FROM texts)
                     THEN 'erased' END, count(*) FROM queues CROSS JOIN rows ON queue = queues.id
-                WHERE (kind != {Kind.FILE} OR is_open) AND state != {Row.AWAY} GROUP BY 1, 2, 3 ORDER BY min(queue)"""
+                WHERE (kind != {Kind.FILE} OR is_open) AND state != {Row.AWAY} OR {HAS_VANISHED}
+                GROUP BY 1, 2, 3 ORDER BY min(queue)"""
             ):
                 counts.setdefault(name, Counter())[word or _STATES[state]] += count
         return counts
@@ -117,28 +141,46 @@ class Queue:
     def settle(self, train: bool, names: Sequence[str] = ()) -> int:
         """Has the unsure and parked examples trained, or dropped: those of the files and batches that match `names`,
         or all. Returns how many. Some that are trained may have been trained before."""
-        state, count = f"{Row.WAITING}, position = NULL" if train else f"{Row.DROPPED}, position = 0", 0
+        # They are dropped as trained before, which holds only while the ledger has that position.
+        dropped = f"{Row.DROPPED}, position = coalesce(position, (SELECT max(1, position) FROM device))"
+        state, count = f"{Row.WAITING}, position = NULL, since = NULL, is_called_new = 1" if train else dropped, 0
         with self._using(), self._database.writing() as db:
             for queue, name, is_there in db.execute(
                 f"SELECT id, name, kind != {Kind.FILE} OR is_open FROM queues "
                 f"WHERE id IN (SELECT queue FROM rows WHERE state IN {UNSURE})"
             ).fetchall():
                 if not names or any(name == each or fnmatch(name or "", each) for each in names):
-                    change = f"UPDATE rows SET state = {state}, since = NULL WHERE queue = ? AND +state IN {UNSURE}"
+                    change = f"UPDATE rows SET state = {state} WHERE queue = ? AND +state IN {UNSURE}"
                     count += db.execute(change, [queue]).rowcount * is_there
+                    db.execute("UPDATE queues SET settled_length = length WHERE name = ? AND is_open", [name])
                     forget_paths = f"UPDATE queues SET name = NULL WHERE kind = {Kind.FILE} AND NOT is_open"
                     db.execute(f"{forget_paths} AND name IN (?, '')", [name])
         return count
 
     def erase(self, waiting_too: bool = False) -> int:
-        """Erases the text of the added examples that are trained or held back, or of all. Returns how many."""
-        with self._using(), self._database.writing() as db:
-            db.execute(
-                f"UPDATE rows SET state = {Row.DROPPED}, position = 0 "
-                f"WHERE state <= {Row.DROPPED} AND id IN (SELECT row FROM texts) AND (? OR origin)",
-                [waiting_too],
-            )
-            return erase_texts(db, f"state >= {Row.DROPPED}")
+        """Erases the examples that are held back, and the text of the added ones that are trained, or of all.
+
+        Returns how many. A device that is running makes no further pass over any of them.
+        """
+        count, has_text = 0, "id IN (SELECT row FROM texts)"
+        chosen = f"{has_text} AND ({waiting_too} OR origin)"
+        with self._using():
+            for _ in range(2):  # the device may read again, or hold back, what the first pass has yet to reach
+                with erasing(self._database) as db:
+                    forgotten = f"state = {Row.DROPPED}, position = iif(state IN {UNSURE}, 0, {FORGOTTEN})"
+                    db.execute(f"UPDATE rows SET {forgotten} WHERE state < {Row.DROPPED} AND {chosen}")
+                    both = f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK} AND cluster != '' AND {has_text}"
+                    count += max(0, db.execute("DELETE FROM held_back").rowcount - one(db, both))
+                count += erase_texts(self._database)
+            try:
+                with self._database.reading() as db:
+                    db.execute("VACUUM")  # pages that are still in use may have stale copies of what was moved off them
+            except OSError as error:
+                raise UserError(
+                    f"The examples are erased, but {self._database.path} may still have traces of them "
+                    f"({error.strerror}): make room, and run `fleettune forget` again."
+                ) from None
+        return count
 
     def _add(
         self,
@@ -150,41 +192,45 @@ class Queue:
         skip_broken: bool = False,
         is_name_unique: bool = True,
     ) -> Added:
-        """The input is first written aside, so that a slow one keeps no other writer waiting."""
         if task and not TASK_NAME.fullmatch(task):
             raise UserError(f"Nothing was added, since no task can be named {task!r}: see `fleettune task`.")
-        broken, content, count = Findings(), hashed(), 0
-        own_errors = list[OSError]()
-        with self._using(own_errors), tempfile.TemporaryFile(dir=self._folder) as spool:
-            for number, record in _noting(records, own_errors):
-                try:
-                    digest, text = _stored(record)
-                except Broken as why:
-                    broken.add(str(why), source, number)
-                    continue
-                content, count = chained(content, digest), count + 1
-                spool.write(b"%d %b\n" % (digest, text))
-                if spool.tell() > self._most_bytes:
-                    raise self._full()
-            if broken.total() and not (skip_broken and count):
-                raise NotExamples(f"Nothing was added: {'; '.join(broken.in_words('broken because'))}.")
-            if not count:
+        with self._spooled(records, source, skip_broken) as (spool, broken):
+            if not spool.count:
                 return Added(0, broken)
-            name, size = printable(batch) if batch else None, spool.tell() + count * _ROW_BYTES
+            name = printable(batch) if batch else None
             with self._database.writing() as db:
                 if name is None:
                     queue, length, chain = self._own_queue(db, task)
-                elif _is_added(db, name, task, content, is_name_unique):
-                    return Added(0, broken, was_there=True)
+                elif queue := _earlier(db, name, task, spool.content, is_name_unique):
+                    if has_texts(db, queue, spool):
+                        return Added(0, broken, was_there=True)
+                    self._make_room(db, spool.size)
+                    return Added(give_texts_back(db, queue, name, spool), broken, was_there=True)
                 else:  # a batch's rows are the same on every disk that it is added to
-                    new = f"INSERT INTO queues (kind, name, task, salt) VALUES ({Kind.ADDED}, ?, ?, ?) RETURNING id"
-                    queue, length, chain = one(db, new, name, task, content), 0, hashed(name, content)
-                self._make_room(db, size)
-                spool.seek(0)
+                    new = f"INSERT INTO queues (kind, name, task, salt) VALUES ({Kind.ADDED}, ?, ?, ?)"
+                    queue, length, chain = inserted(db, new, name, task, spool.content), 0, hashed(name, spool.content)
+                self._make_room(db, spool.size)
                 chain = _insert(db, queue, length, chain, spool)
             if name is None:
                 _writing[os.getpid(), self._database.path, task] = queue, chain
-        return Added(count, broken)
+        return Added(spool.count, broken)
+
+    @contextmanager
+    def _spooled(self, records: Numbered, source: str, skip_broken: bool = False) -> Iterator[tuple[Spool, Findings]]:
+        """The sound records, and the broken ones that are left out."""
+        broken, own_errors = Findings(), list[OSError]()
+        with self._using(own_errors), tempfile.TemporaryFile(dir=self._folder) as file:
+            spool = Spool(file)
+            for number, record in _noting(records, own_errors):
+                try:
+                    spool.write(record)
+                except Broken as why:
+                    broken.add(str(why), source, number)
+                if file.tell() > self._most_bytes:
+                    raise self._full()
+            if broken.total() and not (skip_broken and spool.count):
+                raise NotExamples(f"Nothing was added: {'; '.join(broken.in_words('broken because'))}.")
+            yield spool, broken
 
     def _own_queue(self, db: sqlite3.Connection, task: str) -> tuple[int, int, int]:
         """Each process adds to a queue of its own. Were there one for the database, an old or cloned disk would give
@@ -192,7 +238,7 @@ class Queue:
         queue, chain = _writing.get((os.getpid(), self._database.path, task), (0, 0))
         if length := one(db, "SELECT length FROM queues WHERE id = ? AND chain = ? AND is_open", queue, chain):
             return queue, length, chain
-        queue = one(db, f"INSERT INTO queues (kind, task, is_open) VALUES ({Kind.ADDED}, ?, 1) RETURNING id", task)
+        queue = inserted(db, f"INSERT INTO queues (kind, task, is_open) VALUES ({Kind.ADDED}, ?, 1)", task)
         return queue, 0, hashed(secrets.token_bytes())
 
     def _make_room(self, db: sqlite3.Connection, size: int) -> None:
@@ -242,38 +288,12 @@ def records_in(path: Path, fields: Fields) -> Numbered:
         raise NotExamples(f"{why_unreadable(path.name, error)}, so nothing was added.") from None
 
 
-def _stored(record: object) -> tuple[int, bytes]:
-    """A record's digest, and its text. The digest is of what is read back, in which a tuple is a list."""
-    example = parse_example(record)
-    try:
-        text = _as_json(dict(record) if isinstance(record, Mapping) else record)
-    except (TypeError, ValueError, RecursionError):
-        raise Broken("it cannot be written as JSON") from None
-    if len(text) > 6 * MAX_LINE_BYTES:
-        raise Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB")
-    if "messages" in example or "id" in example:  # all else is text
-        example = parse_example(json.loads(text))
-    return signed(digest_of(example)), text.encode()
-
-
-def _is_added(db: sqlite3.Connection, name: str, task: str, content: int, is_name_unique: bool) -> bool:
-    earlier = db.execute(f"SELECT salt, task FROM queues WHERE name = ? AND kind = {Kind.ADDED}", [name]).fetchall()
+def _earlier(db: sqlite3.Connection, name: str, task: str, content: int, is_name_unique: bool) -> int:
+    """The queue of the batch that was added with this name and content, or 0."""
+    batches = f"FROM queues WHERE name = ? AND kind = {Kind.ADDED}"
+    earlier = db.execute(f"SELECT salt, task {batches}", [name]).fetchall()
     if is_name_unique and earlier and (content, task) not in earlier:
         raise UserError(
             f"Nothing was added: the batch {name!r} had other examples or another task, so name this one anew."
         )
-    return content in dict(earlier)
-
-
-def _insert(db: sqlite3.Connection, queue: int, length: int, chain: int, spool: IO[bytes]) -> int:
-    """Returns the queue's new chain."""
-    for line in spool:
-        digest, _, text = line.partition(b" ")
-        row = db.execute(
-            "INSERT INTO rows (queue, seq, digest, chain) VALUES (?, ?, ?, ?)",
-            [queue, length, int(digest), chain := chained(chain, int(digest))],
-        )
-        db.execute("INSERT INTO texts VALUES (?, ?)", [row.lastrowid, text[:-1].decode()])
-        length += 1
-    db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [length, chain, queue])
-    return chain
+    return one(db, f"SELECT id {batches} AND salt = ?", name, content) or 0

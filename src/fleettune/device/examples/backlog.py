@@ -18,6 +18,7 @@ from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.catching_up import seek
 from fleettune.device.examples.database import AMONG, UNSURE, Kind, Row, one
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.examples.erasing import Permit
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.following import Followed
 from fleettune.device.examples.held_back import IS_CONFIRMED, hold, how_many
@@ -25,6 +26,7 @@ from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.retention import retrain, tidy
 from fleettune.device.examples.spent import park_unseen
 from fleettune.device.examples.texts import Text, Texts
+from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.model.batch import Tokens
 from fleettune.model.tokens import Encoded, Encoder, Unusable
 from fleettune.wire import fleet_pb2 as pb
@@ -89,6 +91,8 @@ class Backlog:
         retrains: Sequence[pb.Retrain] = (),
     ) -> None:
         self._database = database = followed.database
+        self.permit = Permit(database)
+        """For all of its examples."""
         self.followed, self._night, self._encoder, self._replacer = followed, night, encoder, replacer
         self._texts, self._most_rows = Texts(database, followed.sources), min(WINDOW_ROWS, WINDOW_TOKENS // token_limit)
         self._window, self._held, self._cached = Window(), Window(), Window()
@@ -117,7 +121,7 @@ class Backlog:
         with database.writing() as db:
             seek(db, followed.files, followed.is_whole)
             park_unseen(db, followed)
-            tidy(db, night, followed.is_whole)
+        tidy(database, night, followed.is_whole)
 
     @property
     def examples(self) -> Examples:
@@ -179,6 +183,7 @@ class Backlog:
                 f"SELECT count(*), count(*) FILTER (WHERE state = {Row.REWRITTEN}) "
                 f"FROM rows JOIN queues ON queues.id = queue WHERE state IN {UNSURE} AND {_IS_THERE}"
             ).fetchone()
+            self._count_vanished(db)
             never_trained = f"SELECT id FROM rows WHERE {AMONG} AND {_IS_NEW} ORDER BY id"
             new = [row for (row,) in db.execute(never_trained, [json.dumps(window.rows.tolist())])]
         self.waiting = {name: count - to_hold[name] for name, count in counts.items()}
@@ -195,6 +200,16 @@ class Backlog:
             middle = set(self._was_to_hold)
         self._window, self._held = window.only(set(window.rows) - middle) if middle else window, window.only(middle)
         return True
+
+    def _count_vanished(self, db: sqlite3.Connection) -> None:
+        """Those that the servers have not heard of."""
+        count, names = db.execute(
+            "SELECT count(*), group_concat(DISTINCT name) FROM rows CROSS JOIN queues ON queues.id = queue "
+            f"WHERE {HAS_VANISHED} AND position IS NULL"
+        ).fetchone()
+        if count > self.counts["vanished"]:
+            log.warning("%d lines have gone untrained from %.200s: put them back.", count, names or "files")
+        self.counts["vanished"] = count
 
     def _next_window(self, spent: Collection[str]) -> tuple[dict[str, int], Window]:
         """How many rows wait in each cluster, and the usable ones among those that come next."""
@@ -323,19 +338,18 @@ class Backlog:
             db.execute(usable, [json.dumps(self._cached.rows.tolist())])
             for text, why in unusable:
                 self.has_moved |= (has_moved := text.is_of_a_file and why == _ERASED)
-                change = (
-                    f"UPDATE rows SET state = ? WHERE id = ? AND +state <= {Row.SKIPPED} RETURNING position IS NULL"
-                )
+                its = f"id = {text.row} AND +state <= {Row.SKIPPED}"
+                db.execute(f"UPDATE rows SET state = {Row.AWAY if has_moved else Row.SKIPPED} WHERE {its}")
                 # One with a position was counted before an update, so the servers have heard of it.
-                if one(db, change, Row.AWAY if has_moved else Row.SKIPPED, text.row) and not has_moved:
+                if one(db, f"SELECT position IS NULL FROM rows WHERE {its}") and not has_moved:
                     self.counts["erased" if why == _ERASED else "skipped"] += 1
                     self._skipped.add(why, text.source, text.line)
         return self._cached
 
     def _encode(self, text: Text, encoder: Encoder) -> Encoded | str:
         """Its tokens, or why it has none."""
-        if text.example is None:
-            return _ERASED
+        if not isinstance(text.example, dict):
+            return str(text.example or _ERASED)
         try:
             example = self._replacer.replace(text.example, text.chain) if self._replacer else text.example
             return encoder.encode_or_explain(example)

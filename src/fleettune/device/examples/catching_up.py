@@ -7,7 +7,7 @@ import sqlite3
 from dataclasses import replace
 
 from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
-from fleettune.device.examples.database import OF_FILES, OF_PRESENT_FILES, Files, Kind, Row, one
+from fleettune.device.examples.database import FORGOTTEN, OF_FILES, OF_PRESENT_FILES, Files, Kind, Row, one
 from fleettune.device.examples.following import settle_alike
 from fleettune.device.examples.saving import GAPS, commit_leg, name_of, outside, queues_with
 
@@ -21,6 +21,9 @@ def catch_up(db: sqlite3.Connection, position: int, bookmark: Bookmark, files: F
     bookmark = bookmark.as_of(position)
     commit_leg(db, None)
     db.execute(f"UPDATE queues SET is_open = 0 WHERE kind = {Kind.ADDED}")
+    if position > since:  # another disk may have trained what this one knew to be untrained
+        db.execute(f"UPDATE rows SET position = 0 WHERE state = {Row.DROPPED} AND position = {FORGOTTEN}")
+        db.execute("UPDATE rows SET is_called_new = 0 WHERE is_called_new")
     spans = [span for span in bookmark.spans if span.position > since]
     unmatched = [span for span in spans if not _find(db, span, since)]
     for span in unmatched:
@@ -124,5 +127,5 @@ def _find_older(db: sqlite3.Connection, sought: Bookmark, bookmark: Bookmark, si
     for index, rows in enumerate(parts if is_found else ()):
         _mark_saved(db, rows, older.held_back // len(parts) + (index < older.held_back % len(parts)), position, since)
     for rows in () if is_found else suspects:
-        settle(db, f"{rows} AND +state <= {Row.SKIPPED}", Row.PARKED, position, since)
+        settle(db, f"{rows} AND +state <= {Row.SKIPPED} AND NOT is_called_new", Row.PARKED, position, since)
     return is_found

@@ -1,6 +1,7 @@
 """`examples.db`: each example that a device knows of, as a numbered row of a *queue*, and what has become of it."""
 
 import errno
+import fcntl
 import hashlib
 import os
 import secrets
@@ -11,14 +12,20 @@ from enum import IntEnum
 from pathlib import Path
 from typing import Any, Literal
 
+from fleettune.device.examples.forks import delaying_forks
 from fleettune.errors import UserError
+from fleettune.wire.files import sync_folder_of
 
 FILE = "examples.db"
-FORMAT = 3
+FORMAT = 4
 CHAIN_BYTES = 6
 CHAIN_MASK = 2 ** (8 * CHAIN_BYTES) - 1
 UNKNOWN_PATH = ""
 """That of a file which release 0.1.0 had read, until the folder is read again."""
+FORGOTTEN = -2
+"""The position of a dropped row that was surely untrained when `forget` erased it, and still is."""
+NO_ROW = -1
+"""The heir of a row whose line is no longer an example."""
 BUSY_S = 300.0
 """How long a writer waits for another, such as one that adds a million examples."""
 
@@ -48,7 +55,7 @@ class Row(IntEnum):
     PARKED = 5
     """Unsure: the state folder was lost or is old, and the bookmark cannot tell whether it was trained."""
     DROPPED = 6
-    """The user has said that it is not to be trained."""
+    """The user has said that it is not to be trained. One that was unsure keeps its position, for a restore to undo."""
     COPY = 7
     """It is the same example as a row that is saved or held back."""
     HELD_BACK = 8
@@ -59,6 +66,7 @@ UNSURE = f"({Row.REWRITTEN}, {Row.PARKED})"
 AMONG = "rows.id IN (SELECT value FROM json_each(?))"
 OF_FILES = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.FILE})"
 OF_PRESENT_FILES = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.FILE} AND is_open)"
+OF_GONE_FILES = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.FILE} AND NOT is_open)"
 
 _SCHEMA = """
 CREATE TABLE device (
@@ -113,6 +121,35 @@ CREATE TABLE texts (row INTEGER PRIMARY KEY, json TEXT NOT NULL);
 CREATE TABLE refused (checksum INTEGER PRIMARY KEY /* of a line that release 0.1.0 left out */);
 CREATE TABLE held_back (night INTEGER, cluster TEXT, position INTEGER, tokens TEXT)
 """
+"""Format 3, which release 0.2.0 wrote."""
+_TO_FORMAT_4 = (
+    # The queue that took its path, once its file has gone.
+    "ALTER TABLE queues ADD COLUMN rewrite INTEGER",
+    # Of a batch whose rows are forgotten: the position from which all of them were trained, held back or dropped.
+    "ALTER TABLE queues ADD COLUMN settled_at INTEGER",
+    f"""UPDATE queues SET settled_at = (SELECT position FROM device)
+    WHERE kind = {Kind.ADDED} AND NOT EXISTS (SELECT 1 FROM rows WHERE queue = queues.id)""",
+    # How many lines a file had when the user last settled its unsure ones.
+    "ALTER TABLE queues ADD COLUMN settled_length INTEGER",
+    # Whether it was unsure, and the user has said that it is to be trained.
+    "ALTER TABLE rows ADD COLUMN is_called_new INTEGER NOT NULL DEFAULT 0",
+    # Format 3 did not note which trained lines the dropped ones were taken for, so they are found by their content.
+    f"""CREATE TEMP TABLE equals AS SELECT digest, queue, max(position) AS position FROM rows
+    WHERE state > {Row.DROPPED} AND {OF_GONE_FILES}
+    AND digest IN (SELECT digest FROM rows WHERE state = {Row.DROPPED} AND {OF_FILES}) GROUP BY 1, 2""",
+    f"""UPDATE rows SET position = latest FROM (SELECT digest AS its, max(position) AS latest FROM equals GROUP BY 1)
+    WHERE state = {Row.DROPPED} AND digest = its AND {OF_FILES}""",
+    f"""UPDATE queues SET rewrite = later FROM (
+        SELECT equals.queue AS former, min(rows.queue) AS later FROM equals JOIN rows USING (digest)
+        WHERE state = {Row.DROPPED} AND rows.{OF_FILES} AND rows.queue > equals.queue GROUP BY 1
+    ) WHERE id = former AND name IS NULL""",
+    f"""UPDATE queues
+    SET settled_length = (SELECT max(seq) + 1 FROM rows WHERE queue = queues.id AND +state = {Row.DROPPED})""",
+    # Nothing says when the other dropped rows were trained, so only a return to the very beginning undoes them.
+    f"""UPDATE rows SET position = 1
+    WHERE state = {Row.DROPPED} AND position = 0 AND ({OF_FILES} OR id IN (SELECT row FROM texts))""",
+    "CREATE TABLE vanished (row INTEGER PRIMARY KEY /* see `vanishing.py` */)",
+)
 
 
 class Database:
@@ -125,13 +162,14 @@ class Database:
     def reading(self) -> Iterator[sqlite3.Connection]:
         """A connection on which each statement is a transaction. No writer can commit while a cursor is open."""
         try:
-            if not self.path.exists():
-                os.close(os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o600))
-            with closing(sqlite3.connect(self.path, timeout=BUSY_S, isolation_level=None)) as db:
-                db.executescript("PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON; PRAGMA cache_size = -512")
-                if one(db, "PRAGMA user_version") != FORMAT:
-                    self._create(db)
-                yield db
+            with delaying_forks():
+                if not self.path.exists():
+                    self._create()
+                with closing(sqlite3.connect(self.path, timeout=BUSY_S, isolation_level=None)) as db:
+                    db.executescript("PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON; PRAGMA cache_size = -512")
+                    if one(db, "PRAGMA user_version") != FORMAT:
+                        self._convert(db)
+                    yield db
         except sqlite3.DatabaseError as error:
             if (code := getattr(error, "sqlite_errorcode", 0) & 0xFF) in _DAMAGE:
                 raise damaged(self.path) from None
@@ -149,17 +187,33 @@ class Database:
             if one(db, "PRAGMA quick_check(1)") != "ok":
                 raise damaged(self.path)
 
-    def _create(self, db: sqlite3.Connection) -> None:
-        with transaction(db):
-            if (found := one(db, "PRAGMA user_version")) == FORMAT:
+    def _create(self) -> None:
+        """It gets its name only once it is whole, so an empty file is a damaged one."""
+        folder, draft = os.open(self.path.parent, os.O_RDONLY), self.path.with_name(f"{FILE}.draft")
+        try:
+            fcntl.flock(folder, fcntl.LOCK_EX)
+            if self.path.exists():
                 return
-            if found or one(db, "SELECT count(*) FROM sqlite_schema"):
-                raise unknown_format(self.path)
-            for statement in _SCHEMA.split(";\n"):
-                db.execute(statement)
-            mark = sum(1 << bit for bit in secrets.SystemRandom().sample(range(63), 5))
-            db.execute("INSERT INTO device (mark) VALUES (?)", [mark])
-            db.execute(f"PRAGMA user_version = {FORMAT}")
+            os.close(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW, 0o600))
+            with closing(sqlite3.connect(draft, isolation_level=None)) as db:
+                db.execute("PRAGMA journal_mode = MEMORY")
+                with transaction(db):
+                    for statement in (*_SCHEMA.split(";\n"), *_TO_FORMAT_4, f"PRAGMA user_version = {FORMAT}"):
+                        db.execute(statement)
+                    mark = sum(1 << bit for bit in secrets.SystemRandom().sample(range(63), 5))
+                    db.execute("INSERT INTO device (mark) VALUES (?)", [mark])
+            sync_folder_of(draft.replace(self.path))
+        finally:
+            os.close(folder)
+
+    def _convert(self, db: sqlite3.Connection) -> None:
+        with transaction(db):
+            if (found := one(db, "PRAGMA user_version")) == 3:
+                for statement in (*_TO_FORMAT_4, f"PRAGMA user_version = {FORMAT}"):
+                    db.execute(statement)
+            elif found != FORMAT:
+                is_empty = not (found or one(db, "SELECT count(*) FROM sqlite_schema"))
+                raise damaged(self.path) if is_empty else unknown_format(self.path)
 
 
 _DAMAGE = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB
@@ -183,8 +237,8 @@ def unknown_format(path: Path) -> UserError:
 
 
 @contextmanager
-def transaction(db: sqlite3.Connection) -> Iterator[None]:
-    db.execute("BEGIN IMMEDIATE")
+def transaction(db: sqlite3.Connection, kind: str = "IMMEDIATE") -> Iterator[None]:
+    db.execute(f"BEGIN {kind}")
     with db:
         yield
 
@@ -193,6 +247,11 @@ def one(db: sqlite3.Connection, query: str, *values: object) -> Any:
     """The first value of the first row, or None."""
     found = db.execute(query, values).fetchmany(1)
     return found[0][0] if found else None
+
+
+def inserted(db: sqlite3.Connection, statement: str, *values: object) -> int:
+    """The id of the new row. `RETURNING` would need SQLite 3.35."""
+    return db.execute(statement, values).lastrowid or 0
 
 
 def hashed(*parts: object) -> int:

@@ -21,6 +21,7 @@ from fleettune.device.examples.database import (
     Kind,
     Row,
     chained,
+    inserted,
     one,
     printable,
     signed,
@@ -32,6 +33,7 @@ from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.realigning import realign
 from fleettune.device.examples.saving import settle_twins
 from fleettune.device.examples.sources import Source
+from fleettune.device.examples.vanishing import list_vanished, note_rewrites
 from fleettune.model.shapes import Broken, parse_example
 
 log = logging.getLogger(__name__)
@@ -96,7 +98,8 @@ class Followed:
             with transaction(db):
                 self.sources[queue := self._queue_for(db, source, length)] = source
                 note = "UPDATE queues SET checksum = ?, fields = ?, task = ?, broken = ?, holes = ? WHERE id = ?"
-                reported = one(db, f"{note} RETURNING reported", checksum, *facts[2:], broken.total(), holes, queue)
+                db.execute(note, [checksum, *facts[2:], broken.total(), holes, queue])
+                reported = one(db, "SELECT reported FROM queues WHERE id = ?", queue)
         if broken.total() > reported:
             self.broken += broken.total() - reported
             for words in broken.in_words("left out as broken, because"):
@@ -128,7 +131,7 @@ class Followed:
                 )
         else:
             salt, start = chain if self.files == "replace" and not known else salt, 0
-            queue = one(db, f"INSERT INTO queues (kind, salt) VALUES ({Kind.FILE}, ?) RETURNING id", salt)
+            queue = inserted(db, f"INSERT INTO queues (kind, salt) VALUES ({Kind.FILE}, ?)", salt)
         db.execute(
             "UPDATE queues SET name = ?, length = ?, chain = ?, family = coalesce(?, id) WHERE id = ?",
             [path, length, chain, family, queue],
@@ -169,11 +172,15 @@ def _compare(db: sqlite3.Connection, files: Files) -> None:
         db.execute(f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE state = {Row.REWRITTEN}")
     # One statement for each state: with `OR`, SQLite would hold every waiting row's number in memory.
     db.execute(f"UPDATE rows SET state = {Row.WAITING} WHERE state = {Row.TWIN}")
-    db.execute(f"UPDATE rows SET state = {Row.WAITING} WHERE state = {Row.AWAY} AND {OF_PRESENT_FILES}")
+    db.execute(
+        f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE state = {Row.AWAY} AND {OF_PRESENT_FILES}"
+    )
     db.execute(
         f"UPDATE rows SET state = {Row.AWAY} WHERE state = {Row.WAITING} AND {OF_FILES} AND NOT {OF_PRESENT_FILES}"
     )
+    note_rewrites(db)
     settle_alike(db, files)
+    list_vanished(db, files)
 
 
 def settle_alike(db: sqlite3.Connection, files: Files) -> None:
@@ -192,6 +199,31 @@ def settle_alike(db: sqlite3.Connection, files: Files) -> None:
             ) AS earlier
             WHERE rows.state = {Row.WAITING} AND rows.queue = earlier.queue AND rows.digest & {bits} = earlier.digest"""
         )
+    if files == "append":
+        _doubt_again(db)
+
+
+def _doubt_again(db: sqlite3.Connection) -> None:
+    """Once a file is settled, its earlier states lose their path, and cast no doubt on what is appended to it.
+
+    They still do on its other lines: a restore may undo a drop, and not all of the training that it was made for.
+    A line that has gone is doubted too, or it would be reported as vanished though its equal is trained.
+    """
+    db.execute(
+        f"""WITH RECURSIVE states (present, gone) AS (
+            SELECT id, id FROM queues WHERE id IN (SELECT queue FROM rows WHERE state <= {Row.AWAY})
+            UNION SELECT present, id FROM states JOIN queues ON rewrite = gone
+        )
+        UPDATE rows SET state = {Row.REWRITTEN}, position = earlier.position FROM (
+            SELECT present, digest, max(position) AS position FROM states
+            CROSS JOIN queues AS own ON own.id = present AND present != gone
+            CROSS JOIN queues AS its ON its.id = gone AND (its.name IS NULL OR NOT own.is_open) AND its.heir IS NULL
+            CROSS JOIN rows ON queue = gone
+            WHERE +state >= iif(own.is_open, {Row.REWRITTEN}, {Row.DROPPED}) GROUP BY 1, 2
+        ) AS earlier
+        WHERE state <= {Row.AWAY} AND queue = present AND rows.digest = earlier.digest AND NOT is_called_new
+        AND seq < (SELECT coalesce(settled_length, length) FROM queues WHERE id = present)"""
+    )
 
 
 def _lines(source: Source, broken: Findings, holes: array) -> Iterator[tuple[int, int, int]]:

@@ -25,6 +25,7 @@ from fleettune.device.examples.database import (
     Row,
     chained,
     damaged,
+    inserted,
     one,
     unknown_format,
 )
@@ -128,7 +129,7 @@ def _import(
     for lines, path in [*((each, None) for each in gone[::-1]), *((each, UNKNOWN_PATH) for each in present)]:
         if not len(lines):
             continue
-        queue, chain = one(db, f"INSERT INTO queues (kind, name) VALUES ({Kind.FILE}, ?) RETURNING id", path), 0
+        queue, chain = inserted(db, f"INSERT INTO queues (kind, name) VALUES ({Kind.FILE}, ?)", path), 0
         for seq, (digest, its_position, status) in enumerate(map(np.void.item, lines)):
             is_unconfirmed = status == _HELD_BACK and its_position >= position
             state, chain = Row.AWAY if is_unconfirmed else _STATES[status], chained(chain, digest)

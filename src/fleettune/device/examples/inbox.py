@@ -1,9 +1,7 @@
 """Takes the files that an application drops in a folder into the device's queue, and deletes them."""
 
-import fcntl
 import logging
 import math
-import signal
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -11,54 +9,69 @@ from pathlib import Path
 
 from fleettune.device.examples.files import NO_FIELDS, Numbered
 from fleettune.device.examples.sources import Source, is_data_file, with_tasks, written_at
+from fleettune.device.examples.writers import Writers, boot_id
 from fleettune.device.queue import NotExamples, Queue, QueueFull, records_in
 from fleettune.model.fields import Fields
 from fleettune.wire.files import sync_folder_of
 
 log = logging.getLogger(__name__)
 
-TAKEN, REJECTED = ".taken", "rejected"
+TAKEN, KEPT, REJECTED = ".taken", ".kept", "rejected"
 
 
 @dataclass
 class Inbox:
-    """A file is known by its name and content, so one that is taken again after a crash adds nothing."""
+    """A file is known by its name and content, so one that is taken again after a crash adds nothing.
+
+    It is deleted only once all of it is in the queue, and nobody can write to it. Until that is known it is kept, in a
+    folder of `KEPT` that is named by its `_stamp`, and what it gains is added.
+    """
 
     folder: Path
     queue: Queue
     tasks: Mapping[str, str] = field(default_factory=dict)
     fields: Fields = NO_FIELDS
     _said: set[str] = field(default_factory=set)
+    _writers: Writers = field(default_factory=Writers)
+
+    def __post_init__(self) -> None:
+        self._writers.watch(self.folder)
 
     def take(self) -> int:
         """Returns how many files are left over: rejected, unfinished, of another kind, or waiting for room."""
         taken, troubles, too_large = self.folder / TAKEN, set[str](), math.inf
+        self._writers.catch_up()
+        kept, unfinished = sorted(self.folder.glob(f"{KEPT}/*/*")), 0
+        for path in kept:
+            try:
+                self._look_again(path)
+            except (NotExamples, QueueFull, OSError) as error:
+                troubles.add(f"{path} has changed since it was taken. {error}")
+                unfinished += 1
         for path in [*_files_in(taken), *_files_in(self.folder)]:
             try:
                 if not (path.is_file() and is_data_file(path)):
                     raise OSError(f"{path.name} is not a .jsonl, .json or .csv file.")
                 is_in_the_way = path.parent != taken and (taken / path.name).exists()
-                if 0 < (size := path.stat().st_size) < too_large and not (is_in_the_way or _is_being_written(path)):
+                if 0 < (size := path.stat().st_size) < too_large and not (is_in_the_way or self._writers.has_any(path)):
                     taken.mkdir(exist_ok=True)
+                    self._writers.watch(taken)
                     self._add(path.replace(taken / path.name))
             except (QueueFull, OSError) as error:
                 troubles.add(str(error))
                 too_large = size if isinstance(error, QueueFull) else too_large
+        for folder in self.folder.glob(f"{KEPT}/*"):
+            with suppress(OSError):  # unless it is empty
+                folder.rmdir()
         for trouble in sorted(troubles - self._said):
             log.warning("Files wait in %s: %s", self.folder, trouble)
         self._said = troubles
-        return sum(len(_files_in(each)) for each in (self.folder / REJECTED, taken, self.folder))
+        return unfinished + sum(len(_files_in(each)) for each in (self.folder / REJECTED, taken, self.folder))
 
     def _add(self, path: Path) -> None:
-        def records() -> Numbered:
-            size = path.stat().st_size
-            yield from records_in(path, self.fields)
-            if size != path.stat().st_size:
-                raise OSError(f"{path.name} is still growing: write each file hidden, and then rename it.")
-
-        (source,) = with_tasks([Source(path.name, list)], self.tasks)
+        (source,), stamp = with_tasks([Source(path.name, list)], self.tasks), _stamp(path)
         try:
-            added = self.queue.add_dropped(records(), path.name, source.task)
+            added = self.queue.add_dropped(self._records(path, stamp), path.name, source.task)
         except NotExamples as why:
             (rejected := self.folder / REJECTED).mkdir(exist_ok=True)
             while (rejected / path.name).exists():
@@ -67,21 +80,42 @@ class Inbox:
             path.rename(rejected / path.name)
             log.warning("%s It is kept in %s.", why, rejected)
         else:
+            is_kept = not self._delete_if_finished(path, stamp)
+            again = ", since a file of that name and content was taken before" * (
+                added.was_there and not added.examples
+            )
+            kept = f" It stays in {KEPT}, since this device cannot tell whether it is still being written." * is_kept
+            log.info("Took %s examples from %s%s.%s", f"{added.examples:,}", path.name, again, kept)
+
+    def _look_again(self, path: Path) -> None:
+        stamp = _stamp(path, boot=path.parent.name.partition("_")[0])
+        if stamp != path.parent.name:
+            count = self.queue.add_rest(self._records(path, _stamp(path)), path.name)
+            log.info("Took %s more examples from %s.", f"{count:,}", path.name)
+        self._delete_if_finished(path, stamp)
+
+    def _records(self, path: Path, stamp: str) -> Numbered:
+        yield from records_in(path, self.fields)
+        if stamp != _stamp(path):
+            raise OSError(f"{path.name} is still growing: write each file hidden, and then rename it.")
+
+    def _delete_if_finished(self, path: Path, stamp: str) -> bool:
+        """The queue has all that the file had at that stamp. Returns False if it is kept."""
+        boot = stamp.partition("_")[0]
+        is_closed = boot != boot_id() or self._writers.has_any(path) is False
+        if is_finished := is_closed and stamp == _stamp(path, boot):
             path.unlink()
             sync_folder_of(path)
-            again = ", since a file of that name and content was taken before" * added.was_there
-            log.info("Took %s examples from %s%s.", f"{added.examples:,}", path.name, again)
+        elif path.parent != (place := self.folder / KEPT / stamp):
+            place.mkdir(parents=True, exist_ok=True)
+            sync_folder_of(path.rename(place / path.name))
+        return is_finished
 
 
-def _is_being_written(path: Path) -> bool:
-    """Linux gives no read lease on a file that is open for writing. It tells only the file's owner, and root."""
-    with suppress(OSError), path.open("rb") as file:
-        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # a writer that came now would end this process with SIGIO
-        try:
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        except BlockingIOError:
-            return True
-    return False
+def _stamp(path: Path, boot: str = "") -> str:
+    """The boot in which a file was taken, which file it is, and how far it has been written."""
+    status = path.stat()
+    return f"{boot or boot_id()}_{status.st_ino}_{status.st_size}_{status.st_mtime_ns}"
 
 
 def _files_in(folder: Path) -> list[Path]:

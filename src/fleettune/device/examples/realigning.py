@@ -13,7 +13,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from fleettune.device.examples.database import Kind, Row, one, signed
+from fleettune.device.examples.database import NO_ROW, Kind, Row, one, signed
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import spelt
 from fleettune.device.examples.saving import move_spans
@@ -22,7 +22,7 @@ from fleettune.model.fields import Fields
 from fleettune.model.shapes import Broken, example_of
 
 _LINE = np.dtype([("digest", "i8"), ("seq", "i8")])
-_NO_ROW, _UNKNOWN = -1, 0
+_UNKNOWN = 0
 
 
 def realign(db: sqlite3.Connection, present: Mapping[int, Source], may_have_grown: bool) -> None:
@@ -46,6 +46,8 @@ def realign(db: sqlite3.Connection, present: Mapping[int, Source], may_have_grow
                 db.executemany(
                     f"UPDATE rows SET heir = ?2 WHERE queue = {former} AND seq = ?1", enumerate(map(int, seqs))
                 )
+                settled = f"SELECT settled_length FROM queues WHERE id = {former}"
+                db.execute(f"UPDATE queues SET settled_length = ({settled}) WHERE id = ?", [queue])
                 pass_on(db, f"id = {former}")
 
 
@@ -64,7 +66,7 @@ def _lines_by(db: sqlite3.Connection, queue: int, source: Source, fields: str | 
                 is_refused = one(db, "SELECT 1 FROM refused WHERE checksum = ?", zlib.crc32(spelt(record)))
                 then = then and {name: value for name, value in then.items() if name != "system"}
             if then if fields else not (is_refused or isinstance(record, Broken)):
-                yield signed(digest_of(then)) if then else _UNKNOWN, seq if now else _NO_ROW
+                yield signed(digest_of(then)) if then else _UNKNOWN, seq if now else NO_ROW
             seq += bool(now)
 
     return _rows(db, queue) if fields == source.fields.as_json else np.fromiter(read(), _LINE)
@@ -96,5 +98,5 @@ def pass_on(db: sqlite3.Connection, which: str = "heir") -> None:
                 AND (its.state > own.state OR its.round)
             ) AS its WHERE rows.id = target"""
         )
-        db.execute(f"UPDATE rows SET round = NULL, leg = NULL WHERE queue = {former} AND heir != {_NO_ROW}")
+        db.execute(f"UPDATE rows SET round = NULL, leg = NULL WHERE queue = {former} AND heir != {NO_ROW}")
         move_spans(db, former, queue)

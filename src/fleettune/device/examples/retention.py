@@ -5,7 +5,18 @@ import sqlite3
 from collections.abc import Sequence
 from itertools import groupby
 
-from fleettune.device.examples.database import OF_FILES, OF_PRESENT_FILES, UNKNOWN_PATH, Kind, Row, chained, hashed, one
+from fleettune.device.examples.database import (
+    OF_FILES,
+    OF_PRESENT_FILES,
+    UNKNOWN_PATH,
+    Database,
+    Kind,
+    Row,
+    chained,
+    hashed,
+    inserted,
+    one,
+)
 from fleettune.wire import fleet_pb2 as pb
 
 TEXT_ROUNDS = 14
@@ -13,14 +24,22 @@ TEXT_ROUNDS = 14
 REMEMBERED_ROWS = 100_000
 """Of files that have gone and of erased texts, beyond the most lines that the data folder has ever had: a whole folder
 may be away for a night."""
+ERASED_AT_ONCE = 1 << 20
+"""In bytes of text. A transaction needs as much room for its journal as it erases."""
 _WITH_TEXT = "rows.id IN (SELECT row FROM texts)"
 
 
-def tidy(db: sqlite3.Connection, night: int, is_whole: bool) -> None:
+def tidy(database: Database, night: int, is_whole: bool) -> None:
     """Call after each reading. `is_whole`: it has seen all the followed files."""
-    is_done = f"{_WITH_TEXT} AND +state >= {Row.DROPPED}"
-    db.execute(f"UPDATE rows SET round = ?, cluster = '' WHERE {is_done} AND round IS NULL", [night])
-    erase_texts(db, f"state >= {Row.DROPPED} AND round <= {night - TEXT_ROUNDS}")
+    with database.writing() as db:
+        is_done = f"{_WITH_TEXT} AND +state >= {Row.DROPPED}"
+        db.execute(f"UPDATE rows SET round = ?, cluster = '' WHERE {is_done} AND round IS NULL", [night])
+    erase_texts(database, f"round <= {night - TEXT_ROUNDS}")
+    with database.writing() as db:
+        _forget_rows(db, night, is_whole)
+
+
+def _forget_rows(db: sqlite3.Connection, night: int, is_whole: bool) -> None:
     if is_whole:
         db.execute(f"UPDATE queues SET name = NULL WHERE name = '{UNKNOWN_PATH}' AND kind = {Kind.FILE}")
     # With `OR` in place of the union, SQLite would hold every row's number in memory.
@@ -33,18 +52,40 @@ def tidy(db: sqlite3.Connection, night: int, is_whole: bool) -> None:
             WHERE NOT ({is_needed}) AND EXISTS (SELECT 1 FROM rows WHERE queue = queues.id)
         ) WHERE later >= {REMEMBERED_ROWS} + (SELECT most_lines FROM device)"""
     ).fetchall()
+    settled_at = f"SELECT iif(min(state >= {Row.DROPPED} AND position > 0), max(position), NULL) FROM rows"
+    db.executemany(f"UPDATE queues SET settled_at = ({settled_at} WHERE queue = queues.id) WHERE id = ?", forgotten)
     db.executemany("DELETE FROM rows WHERE queue = ?", forgotten)
     db.executemany(f"DELETE FROM queues WHERE id = ? AND (kind = {Kind.FILE} OR name IS NULL)", forgotten)
 
 
-def erase_texts(db: sqlite3.Connection, which: str) -> int:
-    return db.execute(f"DELETE FROM texts WHERE EXISTS (SELECT 1 FROM rows WHERE id = row AND {which})").rowcount
+def erase_texts(database: Database, which: str = "TRUE") -> int:
+    """Those of such rows as are trained, held back or dropped, a few at a time. Returns how many."""
+    count = after = 0
+    while True:
+        with database.writing() as db:
+            if not (rows := _erase_some(db, f"{which} AND row > {after}")):
+                return count
+        count, after = count + len(rows), rows[-1]
+
+
+def _erase_some(db: sqlite3.Connection, which: str) -> list[int]:
+    rows, size = list[int](), 0
+    texts = db.execute(
+        f"""SELECT row, length(json) FROM texts CROSS JOIN rows ON id = row
+        WHERE state >= {Row.DROPPED} AND {which} ORDER BY row"""
+    )
+    while size < ERASED_AT_ONCE and (text := texts.fetchone()):
+        rows.append(text[0])
+        size += text[1]
+    texts.close()
+    db.execute("DELETE FROM texts WHERE row IN (SELECT value FROM json_each(?))", [json.dumps(rows)])
+    return rows
 
 
 def erase_oldest_texts(db: sqlite3.Connection) -> bool:
-    """Those of one round. False if only unsaved examples have any."""
+    """Some of the earliest round's. False if only unsaved examples have any."""
     oldest = one(db, f"SELECT min(coalesce(round, 0)) FROM rows WHERE state >= {Row.DROPPED} AND {_WITH_TEXT}")
-    return oldest is not None and bool(erase_texts(db, f"state >= {Row.DROPPED} AND coalesce(round, 0) = {oldest}"))
+    return oldest is not None and bool(_erase_some(db, f"coalesce(round, 0) = {oldest}"))
 
 
 def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain]) -> int:
@@ -82,13 +123,11 @@ def _add_again(db: sqlite3.Connection, order: pb.Retrain, name: str) -> int:
         [order.cluster, order.round, order.number, order.last_leg],
     ).fetchall()
     for task, rows in groupby(saved, key=lambda row: row[0]):
-        queue = one(
-            db, f"INSERT INTO queues (kind, name, task) VALUES ({Kind.RETRAINED}, ?, ?) RETURNING id", name, task
-        )
+        queue = inserted(db, f"INSERT INTO queues (kind, name, task) VALUES ({Kind.RETRAINED}, ?, ?)", name, task)
         chain = hashed(name, task)
         for seq, (_, row, digest, origin) in enumerate(rows):
-            new = "INSERT INTO rows (queue, seq, digest, chain, origin, cluster) VALUES (?, ?, ?, ?, ?, ?) RETURNING id"
-            copy = one(db, new, queue, seq, digest, chain := chained(chain, digest), origin, order.cluster)
+            new = "INSERT INTO rows (queue, seq, digest, chain, origin, cluster) VALUES (?, ?, ?, ?, ?, ?)"
+            copy = inserted(db, new, queue, seq, digest, chain := chained(chain, digest), origin, order.cluster)
             db.execute("INSERT INTO texts SELECT ?, json FROM texts WHERE row = ?", [copy, row])
         db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [seq + 1, chain, queue])
     return len(saved)

@@ -8,13 +8,15 @@ from itertools import groupby
 from typing import NamedTuple
 
 from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
-from fleettune.device.examples.database import AMONG, Files, Kind, Row, hashed, one
+from fleettune.device.examples.database import AMONG, FORGOTTEN, Files, Kind, Row, hashed, one
 
 KEPT_LEGS = 32
 """The latest ones. A replica may have the first rows of any that is unfinished, or that a restore makes so again."""
 IS_UNFINISHED = "stop > (SELECT position FROM device)"
 GAPS = Row.SKIPPED, Row.REWRITTEN, Row.PARKED
 """A span runs across these, and counts them."""
+SAME_LINE = "(chain + (SELECT family FROM queues WHERE id = queue))"
+"""What a followed line has in common with itself in each copy of its file."""
 
 
 class LegRows(NamedTuple):
@@ -69,7 +71,8 @@ def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:
         )
     if one(db, f"SELECT 1 FROM rows WHERE state = {Row.TWIN}"):
         settle_twins(db, leg.files)
-    db.execute(f"UPDATE rows SET position = ? WHERE state = {Row.SKIPPED} AND position IS NULL", [position])
+    for reported in f"state = {Row.SKIPPED}", f"+state = {Row.AWAY} AND id IN (SELECT row FROM vanished)":
+        db.execute(f"UPDATE rows SET position = ? WHERE {reported} AND position IS NULL", [position])
     db.execute("UPDATE queues SET reported = broken WHERE reported != broken")
     bookmark = _with_rows(
         db, Bookmark.from_bytes(stored), [*leg.rows[:examples], *leg.held_back], position, leg.reading
@@ -83,7 +86,7 @@ def settle_twins(db: sqlite3.Connection, files: Files) -> None:
     if files == "unique":
         same, among = "digest", f"kind = {Kind.FILE}"
     else:
-        same = "(chain + (SELECT family FROM queues WHERE id = queue))"
+        same = SAME_LINE
         among = "family IN (SELECT family FROM queues GROUP BY family HAVING count(*) > 1)"
     of_those, is_open = f"queue IN (SELECT id FROM queues WHERE {among})", f"state IN ({Row.WAITING}, {Row.TWIN})"
     db.execute(
@@ -116,6 +119,7 @@ def rewind(db: sqlite3.Connection, position: int, to: Row = Row.WAITING) -> None
     if max([sought.forgotten_through, *(span.position for span in sought.spans)]) > position:
         since, sought = 0, Bookmark()
     db.execute(f"UPDATE rows SET state = {to}, round = NULL, leg = NULL, position = NULL, since = NULL WHERE {undone}")
+    db.execute("UPDATE queues SET settled_at = NULL WHERE settled_at > ?", [position])
     db.execute("UPDATE device SET position = ?", [position])
     commit_leg(db, None)
     # A bookmark does not say which of its rows were saved before that position, so they are all looked up again.
@@ -220,7 +224,7 @@ def _spans(
         "SELECT seq, state, position FROM rows WHERE queue = ? AND seq >= ? AND seq < ? ORDER BY seq",
         [queue, start, stop],
     )
-    for waits, stretch in groupby(rows, key=lambda row: row[1] < Row.SKIPPED):
+    for waits, stretch in groupby(rows, key=lambda row: row[1] < Row.SKIPPED or row[2] == FORGOTTEN):
         length = gaps = held_back = newest = 0
         for seq, state, its_position in stretch:  # noqa: B007
             length, gaps, held_back = length + 1, gaps + (state in GAPS), held_back + (state == Row.HELD_BACK)

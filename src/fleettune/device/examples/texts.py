@@ -9,14 +9,14 @@ from fleettune.device.examples.database import AMONG, Database, Kind, one, signe
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import why_unreadable
 from fleettune.device.examples.sources import Source
-from fleettune.model.shapes import Example, example_of
+from fleettune.model.shapes import Broken, Example, example_of, parse_example
 
 log = logging.getLogger(__name__)
 
 
 class Text(NamedTuple):
     row: int
-    example: Example | None
+    example: Example | Broken | None
     """None if it has been erased, or its file has changed."""
     is_of_a_file: bool
     task: str
@@ -46,7 +46,7 @@ class Texts:
             ).fetchall():
                 stored = kind != Kind.FILE and one(db, "SELECT json FROM texts WHERE row = ?", row)
                 line, example = (seq + 1, _example_in(stored)) if stored else self._line(queue, seq)
-                if example and signed(digest_of(example)) != digest:
+                if isinstance(example, dict) and signed(digest_of(example)) != digest:
                     example = None
                 yield Text(row, example, kind == Kind.FILE, task, digest % 2**64, chain, name or "the queue", line)
 
@@ -62,9 +62,12 @@ class Texts:
         return seq + 1, None
 
 
-def _example_in(stored: str) -> Example | None:
+def _example_in(stored: str) -> Example | Broken | None:
+    """An earlier release may have stored what this one would refuse."""
     try:
-        return example_of(json.loads(stored))
+        return parse_example(json.loads(stored))
+    except Broken as why:
+        return why
     except ValueError:
         return None
 

@@ -1,0 +1,146 @@
+"""Stores added examples: as new rows, or, for a batch that comes again, as the text that its rows have lost."""
+
+import json
+import sqlite3
+from collections.abc import Iterable, Iterator, Mapping
+from typing import IO, Any
+
+from fleettune.device.examples.database import FORGOTTEN, Kind, Row, chained, hashed, one, signed
+from fleettune.device.examples.digest import digest_of
+from fleettune.device.examples.files import MAX_LINE_BYTES
+from fleettune.model.shapes import Broken, identifying, parse_example
+
+_ROW_BYTES = 80
+"""What a row takes beside its text."""
+
+
+class Spool:
+    """Examples that are written aside before they are added, so that a slow input keeps no other writer waiting."""
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file = file
+        self.count = self.size = 0
+        self.content = hashed()
+        """The hash of all of them."""
+
+    def write(self, record: object) -> None:
+        """Raises `Broken` unless what will be read back is an example."""
+        digest, text = _stored(record)
+        self.content, self.count = chained(self.content, digest), self.count + 1
+        self.size += self._file.write(b"%d %b\n" % (digest, text.encode())) + _ROW_BYTES
+
+    def __iter__(self) -> Iterator[tuple[int, str]]:
+        """Each one's digest and text."""
+        self._file.seek(0)
+        for line in self._file:
+            digest, _, text = line[:-1].decode().partition(" ")
+            yield int(digest), text
+
+
+def _stored(record: object) -> tuple[int, str]:
+    """A record's text, and the digest of the example that is read back from that."""
+    given = parse_example(record)
+    try:
+        text = _as_json(record)
+        _as_trained(identifying(given)).encode()
+    except UnicodeError:
+        raise Broken("its text is not valid Unicode") from None
+    except (TypeError, ValueError, RecursionError):
+        raise Broken("it cannot be written as JSON") from None
+    if len(text) > 6 * MAX_LINE_BYTES:
+        raise Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB")
+    return signed(digest_of(parse_example(json.loads(text)))), text
+
+
+def _plain(value: Any) -> object:
+    """What JSON has for any other mapping, sequence or array. A date, an id and the like become text."""
+    match value:
+        case Mapping():
+            return dict(value)
+        case [*items]:
+            return items
+    return value.tolist() if hasattr(value, "tolist") else str(value)
+
+
+def _trainable(value: Any) -> object:
+    """As `_plain`, but refuses a value whose only text is its `repr`."""
+    plain = _plain(value)
+    if isinstance(plain, str) and plain == repr(value):
+        raise Broken(f"it has a value of the type {type(value).__name__}, which has no text to train")
+    return plain
+
+
+_as_json = json.JSONEncoder(default=_plain, separators=(",", ":")).encode
+_as_trained = json.JSONEncoder(default=_trainable, ensure_ascii=False).encode
+
+
+def insert(db: sqlite3.Connection, queue: int, length: int, chain: int, examples: Iterable[tuple[int, str]]) -> int:
+    """Adds rows to a queue of that length and chain. Returns its new chain."""
+    for digest, text in examples:
+        row = db.execute(
+            "INSERT INTO rows (queue, seq, digest, chain) VALUES (?, ?, ?, ?)",
+            [queue, length, digest, chain := chained(chain, digest)],
+        )
+        db.execute("INSERT INTO texts VALUES (?, ?)", [row.lastrowid, text])
+        length += 1
+    db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [length, chain, queue])
+    return chain
+
+
+def beginning_of(db: sqlite3.Connection, name: str, spool: Spool) -> tuple[int, int, int] | None:
+    """The queue, length and chain of the longest batch of that name with which these examples begin."""
+    batches = db.execute(f"SELECT salt, id, length, chain FROM queues WHERE name = ? AND kind = {Kind.ADDED}", [name])
+    by_content, content, found = {each[0]: each[1:] for each in batches}, hashed(), None
+    for digest, _ in spool:
+        found = by_content.get(content := chained(content, digest), found)
+    return found
+
+
+def has_texts(db: sqlite3.Connection, queue: int, spool: Spool) -> bool:
+    """Whether each of a batch's rows has the text that is given now."""
+    stored = db.execute("SELECT json FROM rows LEFT JOIN texts ON row = id WHERE queue = ? ORDER BY seq", [queue])
+    return sum(text == given for (text,), (_, given) in zip(stored, spool, strict=False)) == spool.count
+
+
+def give_texts_back(db: sqlite3.Connection, queue: int, name: str, spool: Spool) -> int:
+    """To all of a batch's rows, since a restore that the device has yet to hear of may want the saved ones.
+
+    Returns how many of them had none, and are not known to be trained.
+    """
+    if not one(db, "SELECT 1 FROM rows WHERE queue = ? AND seq = 0", queue):
+        _remake_rows(db, queue, name, spool)
+    ordered_again = f"""SELECT id FROM rows WHERE queue IN (SELECT id FROM queues WHERE kind = {Kind.RETRAINED})
+        AND digest IN (SELECT digest FROM rows WHERE queue = {queue})"""
+    is_erased = f"""id IN (SELECT id FROM rows WHERE queue = {queue} UNION ALL {ordered_again})
+        AND id NOT IN (SELECT row FROM texts)"""
+    # Under `privacy.epsilon`, a leg may have begun on a row before `forget` erased it.
+    is_untrained = f"+state <= {Row.SKIPPED} OR position = {FORGOTTEN} AND NOT (SELECT is_private FROM device)"
+    is_unsure = f"+state = {Row.PARKED} OR +state = {Row.DROPPED} AND position IN (0, {FORGOTTEN})"
+    wanted = db.execute(
+        f"""UPDATE rows SET state = {Row.WAITING}, position = NULL, round = NULL, cluster = iif(origin, cluster, '')
+        WHERE {is_erased} AND ({is_untrained})"""
+    ).rowcount
+    wanted += db.execute(
+        f"""UPDATE rows SET state = {Row.PARKED}, position = iif(position > 0, position, NULL), round = NULL
+        WHERE {is_erased} AND ({is_unsure})"""
+    ).rowcount
+    db.executemany(
+        f"INSERT OR REPLACE INTO texts SELECT id, ? FROM rows WHERE queue = {queue} AND seq = ?",
+        ((text, seq) for seq, (_, text) in enumerate(spool)),
+    )
+    db.execute(
+        f"""INSERT OR IGNORE INTO texts SELECT rows.id, json FROM rows
+        JOIN (SELECT digest, min(id) AS own FROM rows WHERE queue = {queue} GROUP BY 1) USING (digest)
+        JOIN texts ON row = own WHERE rows.id IN ({ordered_again})"""
+    )
+    return wanted
+
+
+def _remake_rows(db: sqlite3.Connection, queue: int, name: str, spool: Spool) -> None:
+    """Of a batch whose rows were forgotten, only `settled_at` tells. Without that they may or may not be trained."""
+    position, chain = one(db, "SELECT settled_at FROM queues WHERE id = ?", queue), hashed(name, spool.content)
+    db.executemany(
+        f"""INSERT OR IGNORE INTO rows (queue, seq, digest, chain, state, leg, position, since)
+        VALUES ({queue}, ?, ?, ?, {f"{Row.SAVED}, -1" if position else f"{Row.PARKED}, NULL"}, ?, 0)""",
+        ((seq, digest, chain := chained(chain, digest), position) for seq, (digest, _) in enumerate(spool)),
+    )
