@@ -11,9 +11,9 @@ class Settings:
     max_gb: float = 64.0
     """The disk that each store node may fill: a quarter for the ledger, and the rest for blobs, wherever they are."""
     blobs: str = NODES
-    """Where updates and versions are kept. "nodes" is a copy on each node of a group. "folder" is one copy, for a
-    store on one machine. "s3://BUCKET/PREFIX" is your bucket, with its credentials in s3.toml in each store machine's
-    folder of keys. To change it, back up and restore."""
+    """Where updates and versions are kept. "nodes" is a copy on each node of a group. "folder" is one copy on one
+    machine, which one damaged file loses. "s3://BUCKET/PREFIX" is your bucket, with its credentials in s3.toml in each
+    store machine's folder of keys. To change it, back up and restore."""
     s3_endpoint: str | None = None
     """The bucket's server, such as "https://s3.example.com". Unset, it is Amazon's for the region."""
     s3_region: str = "us-east-1"

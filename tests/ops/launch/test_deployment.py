@@ -89,13 +89,12 @@ def test_a_machine_that_is_not_in_the_file_is_told_how_to_name_itself():
 
 
 @pytest.mark.parametrize(
-    ("hosts", "store", "when_new", "when_unset_in_a_file"),
-    [(["a"], {}, "folder", "nodes"), (["a", "b"], {}, "nodes", "nodes"), (["a"], {"blobs": "nodes"}, "nodes", "nodes")],
+    ("hosts", "store", "place"),
+    [(["a"], {}, "nodes"), (["a", "b"], {}, "nodes"), (["a"], {"blobs": "folder"}, "folder")],
 )
-def test_only_a_new_store_on_one_machine_gets_one_copy_of_its_blobs(hosts, store, when_new, when_unset_in_a_file):
+def test_blobs_have_three_copies_unless_the_settings_name_another_place(hosts, store, place):
     settings = {"machines": [{"hosts": hosts, "store": 3, "coordinator": 1, "aggregator": 1}], "store": store}
-    assert Deployment.new(settings, Path(), "").store.blobs == when_new
-    assert Deployment.of(settings, Path(), "").store.blobs == when_unset_in_a_file
+    assert Deployment.new(settings, Path(), "").store.blobs == Deployment.of(settings, Path(), "").store.blobs == place
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,4 @@
-"""One machine keeps one copy of each blob. A damaged one is never used, is named, and is put back or given up."""
+"""A folder keeps one copy of each blob. A damaged one is never used, is named, and is put back or given up."""
 
 from tests.support.site import running_site, until
 from tests.support.store_disks import HARMS
@@ -13,7 +13,7 @@ def test_a_damaged_version_is_named_and_comes_back_from_a_backup_or_is_given_up(
         site.run("export", "c1", name, *options)
         return (tmp_path / name / "adapter_model.safetensors").read_bytes()
 
-    with running_site(tmp_path) as site:
+    with running_site(tmp_path, "store.blobs=folder") as site:
         (tmp_path / "a").mkdir()
         site.device("a")
         train(1)

@@ -9,7 +9,7 @@ from tests.support.site import Site, running_site, until
 def test_nights_scrubs_backups_and_restores_work_in_every_place(tmp_path_factory):
     with (
         running_s3(tmp_path_factory.mktemp("s3")) as s3,
-        running_site(folder := tmp_path_factory.mktemp("site")) as site,
+        running_site(folder := tmp_path_factory.mktemp("site"), "store.blobs=folder") as site,
     ):
 
         def train_and_back_up(night: int) -> None:

@@ -5,7 +5,7 @@ from tests.support.site import running_site, until
 
 
 def test_a_changed_data_folder_is_refused_until_the_stores_folders_are_moved_too(tmp_path):
-    with running_site(tmp_path) as site:
+    with running_site(tmp_path, "store.blobs=folder") as site:
         Trainer(tmp_path / "anna", site.run("enroll", "anna")).close()
         site.stop("up")
         site.edit('data = "servers"', 'data = "big-disk"')
@@ -14,11 +14,11 @@ def test_a_changed_data_folder_is_refused_until_the_stores_folders_are_moved_too
         assert "store-1 would start empty" in site.log("up")
         for folder in list(tmp_path.glob("servers/store-*")):
             folder.rename(tmp_path / "big-disk" / folder.name)
-        up = site.start("up", "up")
-        until(lambda: "are up" in site.log("up") or up.poll() is not None)
-        assert "big-disk/blobs, which is gone" in site.log("up")
+        site.start("up", "up")
+        site.wait_for("up", "big-disk/blobs, which is gone")
+        assert "are up" not in site.log("up")
         (tmp_path / "servers/blobs").rename(tmp_path / "big-disk/blobs")
-        site.up()
+        site.wait_for("up", "are up")
         assert site.json("status", "--device", "anna")["device"] == "anna"
 
 

@@ -270,13 +270,8 @@ class Deployment(_Section):
 
     @classmethod
     def new(cls, settings: dict[str, Any], folder: Path, source: str) -> Self:
-        """As `of`, for a deployment that has no store yet.
-
-        A model's name gets its commit. On one machine, blobs get one folder unless they are set.
-        """
-        deployment, store = cls.of(settings, folder, source), settings.get("store", {})
-        if deployment.has_store_on_one_machine and "blobs" not in store:
-            settings = settings | {"store": store | {"blobs": FOLDER}}
+        """As `of`, for a deployment that has no store yet. A model's name gets its commit."""
+        deployment = cls.of(settings, folder, source)
         if not deployment.model.is_absolute():
             settings = settings | {"model": hub.name_of(deployment.model_folder)}
         return cls.of(settings, folder, source)
