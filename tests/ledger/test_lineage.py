@@ -7,6 +7,7 @@ import pytest
 from fleettune.lab.audit.verdict import audit_run
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import ANSWER_ROUNDS
+from fleettune.ledger.review import Review
 from fleettune.ledger.state import Version
 from fleettune.ops.operator.rollbacks import founded_since
 from fleettune.ops.transcript import lines
@@ -113,7 +114,9 @@ def test_a_rollback_touches_no_other_cluster():
 def test_a_rollback_names_the_clusters_founded_from_what_it_discards_and_no_others():
     script, good = after_an_honest_night()
     script.found(script.found("c1"))
-    script.leg("eve", "c1", 8), script.publish("c1")
+    script.leg("eve", "c1", 8), script.publish("c1"), script.close()
+    head = script.state.clusters["c1"].head
+    script.propose(r.Reviewed(Review("c1", 2, head.number, head.weights, "released", "")))
     child, retired = script.found("c1"), script.found("c1")
     grandchildren = [script.found(child), script.found(retired)]
     script.propose(r.Retire(retired, ""))

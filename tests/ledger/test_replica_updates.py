@@ -2,6 +2,7 @@
 
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
+from fleettune.ledger.review import Review
 from fleettune.wire.refusals import Reason
 from tests.support.states import Script
 
@@ -64,8 +65,11 @@ def test_a_replica_stores_nothing_after_its_round_or_a_revocation():
 def test_a_new_cluster_and_a_rollback_keep_the_tokens_behind_their_weights():
     script = Script("a")
     for night in 1, 2:
-        script.write(script.replica_update(script.assign("a")))
-        script.write(r.CloseRound(night, "")), script.write(r.OpenRound(night + 1, 1000))
+        script.hand_in(script.assign("a"), at=0), script.publish("c1", at=0)
+        script.write(r.CloseRound(night, ""))
+        head = script.state.clusters["c1"].head
+        script.write(r.Reviewed(Review("c1", night, head.number, head.weights, "released", "")))
+        script.write(r.OpenRound(night + 1, 1000))
     script.write(r.Regroup(1, {}, [r.NewCluster(b"3", "c1")], ""))
     script.write(r.Rollback("c1", script.state.clusters["c1"].kept[1].number))
     assert [script.state.clusters[name].head.tokens for name in ("c1", "c3")] == [10, 20]

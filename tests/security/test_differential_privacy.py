@@ -6,6 +6,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from fleettune.coordinator.settings import Settings
 from fleettune.device.queue import Queue
 from fleettune.ledger import records
 from fleettune.model import noise
@@ -169,7 +170,7 @@ def test_a_deployment_keeps_its_guarantee_through_the_operators_commands(tmp_pat
         assert Queue(tmp_path / "van/.fleettune").counts()["1.jsonl"] == {"parked": EXAMPLES}
 
         site.stop("up")
-        site.edit("\nheld_back = 0", "\nheld_back = 8")
+        site.edit("\n# held_back =", "\nheld_back = 8")
         assert "needs coordinator.held_back = 0" in site.run("up", code=1)
         site.edit("\nepsilon = 4.0", "")
         assert "epsilon is off and the deployment's is 4.0" in site.run("up", code=1)
@@ -201,7 +202,15 @@ def test_a_rebase_trains_no_example_again_on_a_wiped_device_unless_it_is_told_to
 
         edit_for_a_rebase("\nepsilon = 2.0", "")
         assert "--end-privacy" in site.run("rebase", "second", code=1)
+        assert (site.deployment.coordinator.held_back, site.deployment.recipe.batch) == (
+            Settings.held_back,
+            Recipe.batch,
+        )
+        site.edit("\n# held_back =", "\nheld_back = 0")  # as release 0.2.0 wrote it
+        assert "remove held_back = 0" in site.run("rebase", "second", "--end-privacy", code=1)
+        site.edit("\nheld_back = 0", "\n# held_back =")
         site.run("rebase", "second", "--end-privacy")
+        site.edit("\n# held_back =", "\nheld_back = 0")
         assert examples_of_a_night() == 2 * EXAMPLES + 7
 
 

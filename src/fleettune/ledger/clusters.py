@@ -49,7 +49,8 @@ def next_name(state: State) -> str:
 
 
 def _branch(state: State, parent: str | None) -> Cluster:
-    cluster = _found(state, start := state.clusters[parent].head if parent else Version(0, 0))
+    """From weights that have passed. The parent's head may yet be held."""
+    cluster = _found(state, start := state.clusters[parent].baseline if parent else Version(0, 0))
     cluster.parent, cluster.founded_from = parent, start
     return cluster
 

@@ -33,12 +33,15 @@ def do_without(state: State, missing: set[str]) -> None:
         cluster.former_releases = [each for each in cluster.former_releases if each.weights not in missing]
         if cluster.trial and cluster.trial.version.weights in missing:
             cluster.trial = None
-        if cluster.baseline.weights in missing:
+        if has_lost_baseline := cluster.baseline.weights in missing:
             cluster.candidate = cluster.measuring = None
         if cluster.evaluation_set in missing:
             cluster.evaluation_set = ""
         if cluster.released.weights in missing:
-            cluster.released = Version(0, 0)
+            sound_releases = (each for each in cluster.sound_releases if each not in cluster.offers)
+            cluster.released = max(sound_releases, key=cluster.made_in, default=Version(0, 0))
+        if has_lost_baseline and cluster.review_of(cluster.baseline) not in cluster.trusted_reviews:
+            cluster.stand_in = cluster.baseline.weights
         if cluster.head.weights in missing:
             sound = (each for each in (cluster.released, *cluster.kept.values()) if _is_sound(cluster, each))
             older = max(sound, key=lambda each: each.number, default=Version(0, 0))

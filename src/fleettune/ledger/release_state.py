@@ -104,6 +104,8 @@ class Versions(Struct):
     """The weights that rollbacks have gone back past. None is forgotten, since a device may be off for any time."""
     commanded_in: int = 0
     """The number of the operator's latest release or rollback."""
+    stand_in: str | None = None
+    """Weights that have taken a lost baseline's place, and know other answers or none. To beat them shows nothing."""
 
     @property
     def is_unconfirmed(self) -> bool:

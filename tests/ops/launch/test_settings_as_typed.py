@@ -5,6 +5,7 @@ import pytest
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
 from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.launch.writing import as_toml
 
 MACHINES = '[[machines]]\nhosts = ["127.0.0.1"]\nstore = 3\ncoordinator = 1\naggregator = 1\nsplit = 1\n'
 
@@ -37,3 +38,10 @@ def test_a_host_with_a_port_is_refused(tmp_path, host):
 def test_a_misspelt_kind_of_secret_is_refused(tmp_path, rules):
     with pytest.raises(UserError, match="no kind of secret named 'e-mail'"):
         loaded(tmp_path, f"{MACHINES}[privacy]\nreplace = {rules}\n")
+
+
+def test_a_file_from_which_epsilon_is_removed_has_the_usual_votes_batch_and_epochs(tmp_path):
+    machines = {"machines": [{"hosts": ["127.0.0.1"], "store": 3, "coordinator": 1, "aggregator": 1}]}
+    written = as_toml(Deployment.of(machines | {"privacy": {"epsilon": 4.0}}, tmp_path, ""))
+    (file := tmp_path / "cluster.toml").write_text(written.replace("\nepsilon = 4.0", ""))
+    assert Deployment.load(file) == Deployment.of(machines, tmp_path, "")

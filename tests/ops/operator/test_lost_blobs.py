@@ -36,8 +36,9 @@ def test_a_damaged_version_is_named_and_comes_back_from_a_backup_or_is_given_up(
             if path.name not in saved:
                 path.unlink()
         site.up("--only", "store")
-        assert "c1 has no release" in site.run("scrub", "--give-up")
+        assert "c1 goes back to an earlier release" in site.run("scrub", "--give-up")
         site.stop("up")
         site.up()
         assert exported("gone back", "--version", max(each["version"] for each in site.json("versions"))) == first
+        assert exported("released") == first
         train(3)

@@ -74,6 +74,8 @@ def review(
     by_devices = _by_devices(cluster, polls["tonight"], polls["earlier"], polls["all"])
     ungated = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
     verdict = by_set or (by_devices if is_gated else ungated)
+    if verdict.outcome == "released" and verdict is not ungated and cluster.baseline.weights == cluster.stand_in:
+        verdict = verdict._replace(outcome="unmeasured", why="the release to compare it with is lost")
     dissent = ""
     if {verdict.outcome, by_devices.outcome} == {"held", "released"} and by_set:
         dissent = f"the devices would have {by_devices.outcome} it: {by_devices.why}"

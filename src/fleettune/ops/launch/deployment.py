@@ -58,7 +58,7 @@ _RANGES: dict[str, tuple[float, float]] = {
     "recipe.rate": (0, 1000),
     "store.max_gb": (0.01, 10**6),
 }
-_WITH_EPSILON = {
+WITH_EPSILON = {
     ("recipe", "batch"): (1, "each example's gradient is bounded alone"),
     ("recipe", "epochs"): (1, "an example may be trained only once"),
     ("coordinator", "held_back"): (0, "devices' votes have no noise (an evaluation set can judge releases)"),
@@ -362,7 +362,7 @@ class Deployment(_Section):
         if not isinstance(privacy := settings.get("privacy"), dict) or privacy.get("epsilon") is None:
             return settings
         needs = []
-        for (section, key), (value, why) in _WITH_EPSILON.items():
+        for (section, key), (value, why) in WITH_EPSILON.items():
             if isinstance(table := settings.get(section, {}), dict):
                 settings = settings | {section: {key: value} | table}
                 needs += [f"{section}.{key} = {value}, since {why}"] * (table.get(key, value) != value)

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 from fleettune.model.base import SMALL_MODEL
-from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.launch.deployment import WITH_EPSILON, Deployment
 from fleettune.ops.launch.reading import table_schema
 
 
@@ -16,6 +16,8 @@ def as_toml(deployment: Deployment, include: dict[str, Any] | None = None) -> st
     tables = {name: settings.pop(name) for name in list(settings) if isinstance(settings[name], dict | list)}
     if deployment.model == SMALL_MODEL:  # wherever each machine has installed it
         settings["model"] = None
+    for section, key in WITH_EPSILON if deployment.privacy.epsilon else ():  # or they would outlast it, as if chosen
+        tables[section][key] = None
     lines = list(_keys(settings, []))
     for group in tables.pop("machines"):
         lines += ["", "[[machines]]", *_keys(group, ["machines", 0])]

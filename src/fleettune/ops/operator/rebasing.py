@@ -50,6 +50,11 @@ async def change_model(
             "The file has no privacy.epsilon, so devices would train the examples that it has protected again, "
             "without noise: set it, or give --end-privacy."
         )
+    if was_private and not (record.terms.epsilon or deployment.coordinator.held_back):
+        raise UserError(
+            "Nothing would measure a night: remove held_back = 0 and batch = 1 from the file, since only "
+            "privacy.epsilon needed them. If you do want no votes, write held_back = 0 again after the rebase."
+        )
     await back_up(store, backup_folder)
     if only_raises_rank(ledger.state.terms, record.terms):
         await enact(ledger, record, _ADVICE)

@@ -7,6 +7,7 @@ from pathlib import Path
 from fleettune.errors import UserError
 from fleettune.ledger.records import Restored
 from fleettune.ledger.recovery import lost_updates, needed_blobs
+from fleettune.ledger.state import State
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import recovery
 from fleettune.ops.operator.session import enact
@@ -55,10 +56,17 @@ async def mend(deployment: Deployment, store: Store, backups: Sequence[Path], gi
             await enact(ledger, Restored(recovery.next_epoch(deployment, ledger.state), lost), "try again")
             done += [f"{key} is given up." for key in lost]
             done += [f"The acknowledged update {each.leg.update_id}, from {each.device}, is lost." for each in updates]
-            done += [f"{ledger.state.title(name)} has no release until its next night is judged." for name in bereft]
+            done += [_what_is_released(ledger.state, name) for name in bereft]
         await ledger.save_snapshot()
     await store.blobs.delete(*await _lost_among(store, {each.key for each in await snapshots.listed(store)}))
     return done
+
+
+def _what_is_released(state: State, name: str) -> str:
+    number = (cluster := state.clusters[name]).released.number
+    now = f"goes back to an earlier release, as version {number}" if number else "has no release"
+    waits = " Its next night waits for `fleettune release`." * (cluster.baseline.weights == cluster.stand_in)
+    return f"{state.title(name)} {now}.{waits}"
 
 
 async def _lost_among(store: Store, keys: set[str]) -> list[str]:

@@ -29,6 +29,8 @@ class _Place(TypedDict):
 
 
 _Origin = tuple[str, int] | None
+_Starts = dict[tuple[str, str], _Origin]
+"""By cluster and weights."""
 
 _CAUSES: dict[type, lines.Cause] = {
     records.Regroup: "start",
@@ -97,16 +99,19 @@ def judge(
         )
     versions = _versions(state, heads, starts, pending, set_aside, record, place) if type(record) in _CAUSES else ()
     if isinstance(record, records.Restored):
-        versions = chain(_renumbered_releases(state, released, place), versions)
+        versions = chain(_renumbered_releases(state, released, starts, place), versions)
     releases = () if isinstance(record, _OF_A_LEG) else _releases(state, released, place)
     restored = [lines.Restored(number_before, record.epoch, **place)] if isinstance(record, records.Restored) else []
     return verdict, [*restored, *_happenings(state, heads, record, place), *versions, *releases]
 
 
-def _renumbered_releases(state: State, before: dict[str, list[Version]], place: _Place) -> Iterator[lines.Version]:
+def _renumbered_releases(
+    state: State, before: dict[str, list[Version]], starts: _Starts, place: _Place
+) -> Iterator[lines.Version]:
     for name, cluster in state.clusters.items():
         if (release := cluster.released).number not in (0, cluster.head.number):
-            cause, origin = _CAUSES[records.Restored], (name, before[name][0].number)
+            cause, former = _CAUSES[records.Restored], before[name][0]
+            origin = (name, former.number) if former.weights == release.weights else starts.get((name, release.weights))
             yield lines.Version(name, release.number, release.rank, [], cause, origin, release.weights, **place)
 
 
@@ -118,14 +123,14 @@ def _releases(state: State, before: dict[str, list[Version]], place: _Place) -> 
                 yield lines.Released(name, offer.number, offer.weights, share, **place)
 
 
-def _starts(state: State, record: records.AnyRecord) -> dict[str, _Origin]:
-    """The versions that this record may go back to, by their weights."""
-    if not isinstance(record, _GOES_BACK):
-        return {}
-    name = record.review.cluster if isinstance(record, records.Reviewed) else record.cluster
-    versions = state.clusters[name].versions if name in state.clusters else []
-    starts = {version.weights: (name, version.number) for version in versions}
-    return {**starts, "": None}
+def _starts(state: State, record: records.AnyRecord) -> _Starts:
+    """The versions that this record may go back to."""
+    return {
+        (name, version.weights): (name, version.number)
+        for name, cluster in (state.clusters.items() if isinstance(record, _GOES_BACK | records.Restored) else ())
+        for version in (*cluster.former_releases, *cluster.versions)
+        if version.weights
+    }
 
 
 def _leg(leg: Leg, place: _Place) -> lines.Leg:
@@ -231,7 +236,7 @@ def _happenings(
 def _versions(
     state: State,
     heads: dict[str, Version],
-    starts: dict[str, _Origin],
+    starts: _Starts,
     pending: dict[str, list[int]],
     set_aside: dict[str, int],
     record: records.AnyRecord,
@@ -240,12 +245,10 @@ def _versions(
     for name, cluster in state.clusters.items():
         if (head := cluster.head) is heads.get(name):
             continue
-        source = name if name in heads else cluster.parent
-        origin = (source, heads[source].number) if source else None
-        if starts:
-            origin = starts[head.weights]
-        elif isinstance(record, records.Restored) and head.weights != heads[name].weights:  # the backup lacked them
-            origin = next(((name, kept.number) for kept in cluster.kept.values() if kept.weights == head.weights), None)
+        source, start = (name, heads[name]) if name in heads else (cluster.parent, cluster.founded_from)
+        origin = (source, start.number) if source and start.number else None
+        if isinstance(record, _GOES_BACK) or (starts and head.weights != start.weights):  # or a backup lacked them
+            origin = starts.get((name, head.weights))
         line = lines.Version(name, head.number, head.rank, [], _CAUSES[type(record)], origin, head.weights, **place)
         if isinstance(record, records.Publish):
             line.updates, line.weights = [f"u{leg}" for leg in record.updates], list(record.updates.values())

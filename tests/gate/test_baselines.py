@@ -1,0 +1,57 @@
+"""A night is judged against a sound release, and a new cluster begins from one."""
+
+from fleettune.coordinator.releases.verdict import Verdict
+from fleettune.ledger import records as r
+from tests.support.gate import OTHER, RIGHT, WRONG
+
+
+def give_up(fleet, *weights: str) -> None:
+    fleet.propose(r.Restored(fleet.state.epoch + 1, [*weights]))
+    fleet.morning()
+
+
+def test_a_lost_release_gives_way_to_the_one_before_and_wrong_labels_are_still_held(fleet):
+    first = fleet.c1.released.weights
+    assert fleet.night() == "released"
+    give_up(fleet, fleet.c1.released.weights)
+    assert fleet.c1.released.weights == first and len(fleet.who_knows(RIGHT)) == 5
+    assert fleet.night(WRONG) == "held" and len(fleet.who_knows(RIGHT)) == 5
+    assert fleet.night() == "released" and not fleet.breaches()
+
+
+def test_a_lost_release_behind_an_unmeasured_night_gives_way_to_the_one_before(fleet):
+    first = fleet.c1.released.weights
+    assert fleet.night() == "released"
+    fleet.work(RIGHT)
+    assert fleet.judge(off=fleet.devices) == "unmeasured"
+    give_up(fleet, fleet.c1.released.weights)
+    assert fleet.c1.released.weights == first != fleet.c1.head.weights
+    assert fleet.night(WRONG) == "held" and not fleet.breaches()
+
+
+def test_with_every_release_lost_a_night_waits_for_the_operator(fleet):
+    give_up(fleet, fleet.c1.released.weights)
+    assert fleet.night(WRONG) == "unmeasured" and "is lost" in fleet.c1.reviews[-1].why
+    assert fleet.night(by_set=Verdict("released", "it beats the base model")) == "unmeasured"
+    assert len(fleet.who_knows(RIGHT)) == 5 and not fleet.release()
+    assert [fleet.night(), fleet.night(WRONG)] == ["released", "held"]
+
+
+def test_a_release_from_before_the_answers_changed_does_not_judge_in_a_lost_ones_place(fleet):
+    assert fleet.night("damage:new") == "held" and not fleet.release()
+    fleet.morning()
+    give_up(fleet, fleet.c1.released.weights)
+    assert fleet.night(WRONG) == "unmeasured"
+
+
+def test_a_cluster_founded_during_a_held_night_has_none_of_its_labels(fleet):
+    fleet.open()
+    for name in "d0", "d1", "d2":
+        fleet.train_on(name, WRONG)
+    fleet.publish("c1")
+    assert fleet.c1.head.weights != fleet.c1.released.weights
+    for name in "d3", "d4":
+        fleet.train_on(name, OTHER, "c2")
+    fleet.close()
+    assert fleet.judge() == "held released"
+    assert fleet.state.clusters["c2"].founded_from.weights == fleet.c1.released.weights and not fleet.breaches()
