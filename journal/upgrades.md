@@ -63,3 +63,26 @@ server's record lands between the two, the backup is taken again.
 A coordinator that lagged called a fresh token expired. Every refusal that reads the ledger was then looked at. Three more could be undone by a later record: a key that has joined
 again, at a coordinator (which made the device erase its held-back examples) and at an aggregator, and a recount of a leg whose latest steps the aggregator had not read.
 All now read to the log's end first. A stranger can cause that read, so callers share one and it writes nothing. The other refusals rest on facts that never go back, or on a record that the rules judge.
+
+## From 0.2.0
+
+Release 0.2.0 is commit 66e4b0a1. Its rules were locked, and its fixture was written by that commit's own programs, before anything changed.
+Its store's files can be read by the next release, so there was a choice.
+
+| Option | Why not, or why |
+| --- | --- |
+| Convert in place: put a new snapshot, and trim the log behind it | No blob is copied. But it is a second procedure with its own interruptions, it destroys the old log, and an old server that is still running could write behind the snapshot. Not built. |
+| **The same way as from 0.1.0** | One procedure, and one reader for both archives. Every blob is copied twice, and a bucket keeps the old ones until the operator deletes them. It also moves one copy of each blob to three, which bug 731 asks of these deployments. Chosen. |
+
+The folder's format rose to 3 although no file changed, since that is what keeps a node with the old log from starting.
+A machine with no disk of the store cannot know which release to run, so it asks the others' new nodes.
+
+The table above says that a machine swaps "when it sees a whole ledger". That was [bug 710](bugs/710-upgrade-swapped-in-an-empty-ledger.md). Three ways to keep other writers out:
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep the restore's mark from the start | A client puts the mark, so a server that is already waiting for the store can win. Store machines also wait for the operator's with no mark at all. |
+| Run the new nodes on other ports too | A machine that misses the swap could no longer finish beside peers that are up. |
+| **The new nodes name the blobs' place only to the upgrade** | Every writer lists snapshots first, so it holds from the node's first instant, and for 0.2.0's programs too. It ends with the process, so nothing is left to clear. Chosen. |
+
+A wrong guess: that the fixture's writer needed no change. It left out `*.log`, which in 0.2.0 are the ledger's own segments. The old gate refused to start on that first fixture.

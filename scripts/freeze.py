@@ -1,4 +1,4 @@
-"""Packs a release's servers, with its reader from scripts/frozen, into the archive that later releases upgrade with.
+"""Packs a release's servers, with scripts/frozen/reader.py, into the archive that later releases upgrade with.
 
     python scripts/freeze.py RELEASE COMMIT
 
@@ -22,7 +22,7 @@ def freeze(release: str, commit: str) -> Path:
     with tarfile.open(fileobj=io.BytesIO(source)) as tar:
         wanted = [each for each in tar if each.name.endswith(".py") and not each.name.startswith(LEFT_OUT)]
         files = {each.name: tar.extractfile(each).read() for each in wanted}
-    files["reader.py"] = (ROOT / "scripts" / "frozen" / f"reader_{release.replace('.', '_')}.py").read_bytes()
+    files["reader.py"] = (ROOT / "scripts" / "frozen" / "reader.py").read_bytes()
     with zipfile.ZipFile(path := ROOT / "src" / "fleettune" / "upgrade" / f"{release}.zip", "w") as archive:
         for name, content in sorted(files.items()):
             archive.writestr(zipfile.ZipInfo(name), content, zipfile.ZIP_DEFLATED, 9)

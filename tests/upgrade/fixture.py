@@ -1,20 +1,23 @@
 """The deployment that each release wrote with `write_fixture.py`, and the examples of its devices."""
 
+import hashlib
+import json
 import random
 import re
 import tarfile
+import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from fleettune.lab.emulator.sizing import free_ports
-from fleettune.upgrade import frozen
+from fleettune.upgrade.frozen import RELEASES
 from tests.support.site import FLEETTUNE, Site
 from tests.support.tiers import skip_if_quick
 
 FIXTURES = Path(__file__).with_name("fixtures")
-FROZEN = ["env", *(f"{name}={value}" for name, value in frozen.environment().items()), *FLEETTUNE]
-"""The command of release 0.1.0, from its archive."""
+FROZEN = {name: ["env", *map("=".join, each.environment.items()), *FLEETTUNE] for name, each in RELEASES.items()}
+"""The command of each earlier release, from its archive."""
 TASKS = "damage", "routes"
 DEVICES = {"scanner-1": "damage", "scanner-2": "damage", "van-1": "routes", "van-2": "routes"}
 EXAMPLES_A_NIGHT = 120
@@ -63,3 +66,23 @@ def stored_site(release: str, folder: Path) -> Iterator[Site]:
             for process in site.processes.values():
                 process.kill()
                 process.wait()
+
+
+def exported(site: Site, task: str) -> str:
+    site.run("export", task, folder := Path(tempfile.mkdtemp(dir=site.folder), task))
+    return hashlib.sha256((folder / "adapter_model.safetensors").read_bytes()).hexdigest()
+
+
+def assert_is_as_reported(site: Site, moment: str) -> None:
+    facts = json.loads((site.folder / "facts.json").read_text())[moment]
+    assert {task: exported(site, task) for task in TASKS} == facts["exports"]
+    for name, reported in facts["devices"].items():
+        assert site.json("status", "--device", name)["examples_saved"] == reported["examples_saved"]
+    has_old_unit = all("unit" not in (each["review"] or {}) for each in facts["versions"])
+    assert ("* In nats per answer" in site.run("versions")) == has_old_unit
+    assert "revoked" in site.run("enroll", "stolen", code=1)
+    assert {each["round"] for each in site.json("versions")} >= {each["round"] for each in facts["versions"]}
+
+
+def files_of(folder: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file() and path.suffix != ".pid"}

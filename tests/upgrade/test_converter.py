@@ -1,9 +1,10 @@
-"""The converter of the ledger's state, on the state at the end of a backup that release 0.1.0 took."""
+"""The converters of the ledger's state, on the state at the end of a backup that each earlier release took."""
 
 import asyncio
 import hashlib
 import json
 import shutil
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -15,40 +16,48 @@ from fleettune.ledger.rebasing import rebase
 from fleettune.ledger.records import Rebase
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.store import backup
-from fleettune.upgrade import from_rules_4, frozen
+from fleettune.upgrade import from_rules_4, from_rules_5
 from fleettune.upgrade.backups import in_this_format
+from fleettune.upgrade.frozen import RELEASES
 from tests.upgrade.fixture import DEVICES, unpack
 
 
+@pytest.fixture(scope="module", params=RELEASES)
+def release(request):
+    return RELEASES[request.param]
+
+
 @pytest.fixture(scope="module")
-def folder(tmp_path_factory):
-    return unpack("0.1.0", tmp_path_factory.mktemp("stored"))
+def folder(release, tmp_path_factory):
+    return unpack(release.name, tmp_path_factory.mktemp("stored"))
 
 
 @pytest.fixture
-def old_state(folder, tmp_path):
-    return lambda: asyncio.run(frozen.final_state(folder / "backup", tmp_path / "state"))
+def old_state(release, folder, tmp_path):
+    return lambda: asyncio.run(release.final_state(folder / "backup", tmp_path / "state"))
 
 
-def differences(old, new, path="state"):
+def differences(release, old, new, path="state"):
     """Each place where the converted state lacks what the old one had, or has something else."""
     if isinstance(old, SimpleNamespace) and isinstance(new, msgspec.Struct):
-        for name in vars(old).keys() - from_rules_4.NOT_COPIED.get(type(new).__name__, set()):
-            yield from differences(getattr(old, name), getattr(new, name, ...), f"{path}.{name}")
+        converters = (from_rules_4, from_rules_5)[release.rules - 4 :]
+        for name in set(vars(old)).difference(*(each.NOT_COPIED.get(type(new).__name__, ()) for each in converters)):
+            yield from differences(release, getattr(old, name), getattr(new, name, ...), f"{path}.{name}")
     elif isinstance(old, dict) and isinstance(new, dict) and old.keys() == new.keys():
         for key in old:
-            yield from differences(old[key], new[key], f"{path}[{key!r}]")
+            yield from differences(release, old[key], new[key], f"{path}[{key!r}]")
     elif isinstance(old, list) and isinstance(new, list | tuple) and len(old) == len(new):
         for index, pair in enumerate(zip(old, new, strict=True)):
-            yield from differences(*pair, f"{path}[{index}]")
+            yield from differences(release, *pair, f"{path}[{index}]")
     elif old != new:
         yield path
 
 
-def test_every_old_field_is_carried_over_or_listed_as_not_copied(old_state):
-    assert list(differences(old_state(), from_rules_4.convert(old_state()))) == []
+def test_every_old_field_is_carried_over_or_listed_as_not_copied(release, old_state):
+    assert list(differences(release, old_state(), release.convert(old_state()))) == []
 
 
+@pytest.mark.parametrize("release", ["0.1.0"], indirect=True)
 def test_the_centres_keep_their_sketches_until_the_model_changes(old_state):
     state = from_rules_4.convert(old_state())
     assert state.old_sketches
@@ -57,14 +66,14 @@ def test_the_centres_keep_their_sketches_until_the_model_changes(old_state):
     assert not rebase(state, Rebase(replace(state.terms, model="other"))) and not state.old_sketches
 
 
-def test_a_dropped_field_is_noticed(old_state):
-    new = from_rules_4.convert(old_state())
+def test_a_dropped_field_is_noticed(release, old_state):
+    new = release.convert(old_state())
     (old := old_state()).devices["van-1"].forgotten = 1
-    assert list(differences(old, new)) == ["state.devices['van-1'].forgotten"]
+    assert list(differences(release, old, new)) == ["state.devices['van-1'].forgotten"]
 
 
-def test_positions_revocations_releases_and_the_carried_update_are_as_the_release_reported(folder, old_state):
-    state, facts = from_rules_4.convert(old_state()), json.loads((folder / "facts.json").read_text())["backup"]
+def test_positions_revocations_releases_and_the_carried_update_are_as_the_release_reported(release, folder, old_state):
+    state, facts = release.convert(old_state()), json.loads((folder / "facts.json").read_text())["backup"]
     assert {name: state.devices[name].position for name in DEVICES} == {
         name: facts["devices"][name]["examples_saved"] for name in DEVICES
     }
@@ -104,5 +113,5 @@ async def test_a_damaged_backup_is_refused_with_the_name_of_the_file(folder, tmp
             pass
 
 
-def test_the_frozen_release_is_the_pinned_one():
-    assert hashlib.sha256(frozen.ARCHIVE.read_bytes()).hexdigest() == frozen.SHA256
+def test_the_frozen_release_is_the_pinned_one(release):
+    assert hashlib.sha256(Path(release.environment["PYTHONPATH"]).read_bytes()).hexdigest() == release.sha256

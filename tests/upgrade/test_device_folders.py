@@ -21,7 +21,7 @@ from fleettune.device.queue import Queue
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
-from fleettune.upgrade import frozen
+from fleettune.upgrade.frozen import RELEASES
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Credentials
 from tests.support.examples import KEY, Ledger, Machine, numbered
@@ -187,7 +187,9 @@ def test_a_file_whose_lines_the_two_releases_accept_differently_trains_none_agai
         ]
     )
     command = [sys.executable, "-c", SAVES_ALL, tmp_path, KEY.hex()]
-    position, bookmark = subprocess.check_output(command, env=os.environ | frozen.environment(), text=True).split()
+    position, bookmark = subprocess.check_output(
+        command, env=os.environ | RELEASES["0.1.0"].environment, text=True
+    ).split()
     assert position == "5"
     machine.ledger = Ledger(int(position), bytes.fromhex(bookmark))
     if habit == "replaces":

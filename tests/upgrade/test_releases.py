@@ -6,15 +6,19 @@ from types import SimpleNamespace
 
 import pytest
 
+from fleettune.ledger import releases
+from fleettune.ledger.records import Rollback
 from fleettune.ledger.recovery import needed_blobs
-from fleettune.upgrade import from_rules_4, frozen
+from fleettune.ops.operator.versions import find
+from fleettune.upgrade import from_rules_4
+from fleettune.upgrade.frozen import RELEASES
 from tests.upgrade.fixture import unpack
 
 
 @pytest.fixture(scope="module")
 def stored(tmp_path_factory):
     folder = unpack("0.1.0", tmp_path_factory.mktemp("stored"))
-    return asyncio.run(frozen.final_state(folder / "backup", folder / "state"))
+    return asyncio.run(RELEASES["0.1.0"].final_state(folder / "backup", folder / "state"))
 
 
 @pytest.fixture
@@ -35,6 +39,15 @@ def test_a_stand_in_is_no_release_and_can_still_be_measured_against(old):
     old.clusters["c1"].stands_in, weights = True, old.clusters["c1"].released.weights
     cluster = from_rules_4.convert(old).clusters["c1"]
     assert not cluster.released.number and weights in {each.weights for each in cluster.sound_releases}
+
+
+def test_the_version_with_a_tail_that_was_cut_off_is_kept_and_can_be_exported_and_released(old):
+    number, weights = old.clusters["c1"].released.number - 1, f"version-c1.99.{'b' * 64}"
+    old.clusters["c1"].spare = SimpleNamespace(number=number, generation=99, weights=weights)
+    state = from_rules_4.convert(old)
+    assert weights in needed_blobs(state) and find(state, "c1", number).version.weights == weights
+    assert releases.apply(state, Rollback("c1", number)) is None
+    assert state.clusters["c1"].released.weights == state.clusters["c1"].head.weights == weights
 
 
 def test_a_change_of_the_answers_stays_one_and_old_losses_keep_their_unit(old):

@@ -15,26 +15,28 @@ from tests.upgrade.fixture import FROZEN
 HOSTS = "127.0.0.2", "127.0.0.3", "127.0.0.4"
 
 
-@pytest.mark.parametrize("left_out", ["authority", "nothing"])
-def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path, left_out):
+@pytest.mark.parametrize(
+    ("release", "left_out"), [("0.1.0", "authority"), ("0.1.0", "nothing"), ("0.2.0", "authority")]
+)
+def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path, release, left_out):
     skip_if_quick()
-    (operator := Site(tmp_path / "operator", FROZEN)).folder.mkdir()
-    machines = {host: Site(tmp_path / host, FROZEN, operator.processes) for host in HOSTS}
+    (operator := Site(tmp_path / "operator", FROZEN[release])).folder.mkdir()
+    machines = {host: Site(tmp_path / host, FROZEN[release], operator.processes) for host in HOSTS}
 
-    def everywhere(command: str, then: str) -> None:
+    def everywhere(*words: str, then: str) -> None:
         for host, machine in machines.items():
-            machine.start(host, command, "--machine", host)
+            machine.start(host, *words, "--machine", host)
         for host, machine in machines.items() if then else ():
             machine.wait_for(host, then)
 
     try:
         with free_ports() as port:
-            operator.run(
-                "init", *(f"--host={host}" for host in HOSTS), "--port", port, "--cores", 1, "--model", SMALL_MODEL
-            )
+            model = "--model", SMALL_MODEL, "--set", "token_limit=192"  # an archive has no model to tell that by
+            operator.run("init", *(f"--host={host}" for host in HOSTS), "--port", port, "--cores", 1, *model)
             for machine in machines.values():
                 shutil.copytree(operator.folder, machine.folder, ignore=shutil.ignore_patterns(left_out))
-            everywhere("up", then="are up")
+            only_the_store = ["--only", "store"] * (release == "0.2.0")  # its worker cannot run from an archive
+            everywhere("up", *only_the_store, then="are up")
             token = operator.run("enroll", "scanner")
             for process in operator.processes.values():
                 process.kill()
@@ -47,6 +49,7 @@ def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path, left_out
             assert [operator.processes[host].wait(120) for host in HOSTS] == [0, 0, 0]
 
             everywhere("up", then="are up")
+            assert "Nothing" in operator.run("upgrade", "--no-servers")
             operator.write("scanner/day.jsonl", 1)
             operator.start("scanner", "device", "--join", token, "--data", "scanner")
             operator.wait_for("scanner", "Waiting for a round")

@@ -1,41 +1,41 @@
-"""`fleettune upgrade` and `restore`, on the store, the backup and the devices' folders that release 0.1.0 wrote."""
+"""`fleettune upgrade` and `restore`, on the store, the backup and the devices' folders that earlier releases wrote."""
 
 import gzip
-import hashlib
 import json
 import shutil
 import socket
-import tempfile
-from pathlib import Path
 
 import pytest
 
 from fleettune.store.folder_format import FORMAT
+from fleettune.upgrade.frozen import RELEASES
 from fleettune.upgrade.staging import KEPT
 from tests.support.s3 import write_credentials
 from tests.support.site import Site, until
-from tests.upgrade.fixture import DEVICES, EXAMPLES_A_NIGHT, FROZEN, TASKS, add_examples, stored_site
+from tests.upgrade.fixture import (
+    DEVICES,
+    EXAMPLES_A_NIGHT,
+    FROZEN,
+    add_examples,
+    assert_is_as_reported,
+    files_of,
+    stored_site,
+)
+
+
+def only(release: str):
+    return pytest.mark.parametrize("release", [release])
+
+
+@pytest.fixture(params=RELEASES)
+def release(request):
+    return request.param
 
 
 @pytest.fixture
-def site(tmp_path):
-    with stored_site("0.1.0", tmp_path) as site:
+def site(release, tmp_path):
+    with stored_site(release, tmp_path) as site:
         yield site
-
-
-def exported(site: Site, task: str) -> str:
-    site.run("export", task, folder := Path(tempfile.mkdtemp(dir=site.folder), task))
-    return hashlib.sha256((folder / "adapter_model.safetensors").read_bytes()).hexdigest()
-
-
-def assert_is_as_reported(site: Site, moment: str) -> None:
-    facts = json.loads((site.folder / "facts.json").read_text())[moment]
-    assert {task: exported(site, task) for task in TASKS} == facts["exports"]
-    for name, reported in facts["devices"].items():
-        assert site.json("status", "--device", name)["examples_saved"] == reported["examples_saved"]
-    assert "* In nats per answer" in site.run("versions")
-    assert "revoked" in site.run("enroll", "stolen", code=1)
-    assert {each["round"] for each in site.json("versions")} >= {each["round"] for each in facts["versions"]}
 
 
 def start_devices(site: Site) -> None:
@@ -49,10 +49,6 @@ def assert_all_is_saved_once(site: Site, nights: int, held_back_before: int) -> 
         device = site.json("status", "--device", name)
         held_back = held_back_before + device["lines"]["held_back"]
         assert device["examples_saved"] == nights * EXAMPLES_A_NIGHT - held_back, device
-
-
-def files_of(folder: Path) -> dict[Path, bytes]:
-    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file() and path.suffix != ".pid"}
 
 
 def test_a_deployment_killed_in_mid_round_is_upgraded_through_kills_and_trains_on(site):
@@ -87,6 +83,7 @@ def test_a_deployment_killed_in_mid_round_is_upgraded_through_kills_and_trains_o
     site.run("audit", "archive", "--devices", "devices", "--servers", "servers")
 
 
+@only("0.1.0")
 def test_a_leg_that_lost_power_before_its_receipt_is_replayed_and_enters_the_adapter_once(site):
     (site.folder / "scanner-1/.fleettune/outbox").unlink()
     stored = site.history("scanner-1", "sent")[-1]["examples"]
@@ -122,6 +119,7 @@ def test_an_old_backup_is_restored_with_its_carried_update(site):
     assert_all_is_saved_once(site, nights=3, held_back_before=12)
 
 
+@only("0.1.0")
 def test_a_wrong_bucket_costs_nothing_a_node_stays_on_its_own_disk_and_an_old_device_is_told(site):
     node, disk = site.folder / "servers/store-3", site.folder / "disk"
     node.symlink_to(node.rename(disk))
@@ -139,7 +137,7 @@ def test_a_wrong_bucket_costs_nothing_a_node_stays_on_its_own_disk_and_an_old_de
     assert node.is_symlink() and (disk / f"format-{FORMAT}").exists()
 
     site.up()
-    site.start("old", "device", "--data", "van-1", command=FROZEN)
+    site.start("old", "device", "--data", "van-1", command=FROZEN["0.1.0"])
     assert site.processes["old"].wait(120) == 1 and "install the servers' release" in site.log("old")
     assert site.json("status")["stages"]["outdated"] == 1
     site.start("van-1", "device", "--data", "van-1")

@@ -99,7 +99,8 @@ def write_fixture(release: str, python: str) -> None:
             run_nights(site, python)
         time.sleep(1)  # the servers die with their supervisor
         left_out = [
-            "--exclude=./*.log",
+            "--exclude=[a-z]*[a-z].log",  # and not the ledger's segments, which are numbered
+            "--exclude=*-[0-9].log",
             "--exclude=*.hold",
             "--exclude=nats.json",
             "--exclude=./stolen/.fleettune/model",

@@ -35,10 +35,11 @@ __all__ = ["StoreNode", "check_place", "run_store_node"]
 
 logger = logging.getLogger(__name__)
 
-_LOCK_WAIT_S = 10.0
-_RELOAD_S = 0.5
 UPGRADING_FROM = "FLEETTUNE_UPGRADING_FROM"
 """The variable by which `fleettune upgrade` reserves the new store's nodes for itself."""
+
+_LOCK_WAIT_S = 10.0
+_RELOAD_S = 0.5
 _ATTEMPT_S = 0.5
 _MAX_STRANGERS = 32
 _PLACE_FILE = "place"

@@ -14,7 +14,7 @@ from fleettune.ledger.versioning import RULES, version_of
 from fleettune.store import backup
 from fleettune.store.labels import SNAPSHOT, Label
 from fleettune.store.snapshots import Snapshot
-from fleettune.upgrade import from_rules_4, frozen
+from fleettune.upgrade.frozen import RELEASES
 
 
 @asynccontextmanager
@@ -28,11 +28,11 @@ async def in_this_format(folder: Path) -> AsyncIterator[Path]:
     if (rules := _rules_of(folder, taken)) == RULES:
         yield folder
         return
-    if rules != frozen.RULES:
+    if not (release := next((each for each in RELEASES.values() if each.rules == rules), None)):
         advice = "install the later release that took it" if rules > RULES else "see docs/upgrading.md"
         raise UserError(f"{folder} follows rules version {rules}, which this release cannot read: {advice}.")
     with tempfile.TemporaryDirectory() as scratch:
-        state = from_rules_4.convert(await frozen.final_state(folder, Path(scratch, "state")))
+        state = release.convert(await release.final_state(folder, Path(scratch, "state")))
         state.origin = state.origin or taken.store
         data = msgspec.msgpack.encode(state)
         key = f"{SNAPSHOT}.{state.sequence}.{state.round.number}.{RULES}.{len(data)}.{hashlib.sha256(data).hexdigest()}"

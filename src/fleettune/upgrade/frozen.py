@@ -1,11 +1,13 @@
-"""Runs release 0.1.0 in a process of its own, from an archive that `scripts/freeze.py` made. It is never imported."""
+"""Runs an earlier release in its own process, from an archive that `scripts/freeze.py` made. It is never imported."""
 
 import asyncio
 import hashlib
 import json
 import os
 import sys
-from functools import cache
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -13,43 +15,56 @@ from typing import Any
 import msgspec
 
 from fleettune.errors import UserError
+from fleettune.ledger.state import State
 from fleettune.orphans import die_with
-
-RELEASE, RULES = "0.1.0", 4
-ARCHIVE = Path(__file__).with_name(f"{RELEASE}.zip")
-SHA256 = "355146a076365b915d8a54df5a2257d3577aed2a93c9bce7c62e97b7063858cf"
+from fleettune.upgrade import from_rules_4, from_rules_5
 
 
-@cache
-def environment() -> dict[str, str]:
-    """Returns the variables under which `python -m` finds the frozen release in place of this one."""
-    if not ARCHIVE.is_file() or hashlib.sha256(ARCHIVE.read_bytes()).hexdigest() != SHA256:
-        raise UserError(f"{ARCHIVE} is missing or damaged: install Fleettune again.")
-    return {"PYTHONPATH": str(ARCHIVE), "PYTHONSAFEPATH": "1"}
+@dataclass(frozen=True)
+class Release:
+    name: str
+    rules: int
+    folder_format: int
+    convert: Callable[[SimpleNamespace], State]
+    sha256: str
+    """Of its archive."""
+
+    @cached_property
+    def environment(self) -> dict[str, str]:
+        """The variables under which `python -m` finds the frozen release in place of this one."""
+        archive = Path(__file__).with_name(f"{self.name}.zip")
+        if not archive.is_file() or hashlib.sha256(archive.read_bytes()).hexdigest() != self.sha256:
+            raise UserError(f"{archive} is missing or damaged: install Fleettune again.")
+        return {"PYTHONPATH": str(archive), "PYTHONSAFEPATH": "1"}
+
+    async def ask(self, *arguments: object) -> Any:
+        """Returns the result of a command of `scripts/frozen/reader.py`, or raises its refusal as a `UserError`."""
+        parent = os.getpid()
+        reader = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "reader", *map(str, arguments)),
+            env=os.environ | self.environment,
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
+            process_group=0,
+            preexec_fn=lambda: die_with(parent),
+        )
+        result, errors = await reader.communicate()
+        if code := reader.returncode:
+            why = errors.decode().strip().rpartition("\n")[2]
+            raise UserError(why if code == os.EX_DATAERR else f"Release {self.name} failed ({why}): try again.")
+        return json.loads(result)
+
+    async def final_state(self, backup_folder: Path, scratch_file: Path) -> SimpleNamespace:
+        """Returns the state at the end of its backup. Each struct is a namespace, and each tuple a list."""
+        await self.ask("replay", backup_folder, scratch_file)
+        return _decoded(scratch_file.read_bytes())
 
 
-async def ask(*arguments: object) -> Any:
-    """Returns the result of a command of `scripts/frozen/reader_0_1_0.py`, or raises its refusal as a `UserError`."""
-    parent = os.getpid()
-    reader = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-m", "reader", *map(str, arguments)),
-        env=os.environ | environment(),
-        stdout=asyncio.subprocess.PIPE,
-        stderr=asyncio.subprocess.PIPE,
-        process_group=0,
-        preexec_fn=lambda: die_with(parent),
-    )
-    result, errors = await reader.communicate()
-    if reader.returncode:
-        why = errors.decode().strip().rpartition("\n")[2]
-        raise UserError(why if reader.returncode == os.EX_DATAERR else f"Release {RELEASE} failed ({why}): try again.")
-    return json.loads(result)
-
-
-async def final_state(backup_folder: Path, scratch_file: Path) -> SimpleNamespace:
-    """Returns the state at the end of that release's backup. Each struct is a namespace, and each tuple a list."""
-    await ask("replay", backup_folder, scratch_file)
-    return _decoded(scratch_file.read_bytes())
+_ALL = (
+    Release("0.1.0", 4, 1, from_rules_4.convert, "6f1c9c693f180d883bb9743d175986bf9828a895f7fa0aad8356fd2751b76788"),
+    Release("0.2.0", 5, 2, from_rules_5.convert, "4656acbbca034a05d4c93a8ca9ddc5b7438d64e19545b4de4f1d8fdb807fd397"),
+)
+RELEASES = {each.name: each for each in _ALL}
 
 
 def _decoded(data: bytes | memoryview) -> Any:

@@ -16,6 +16,7 @@ def prepare(old: SimpleNamespace) -> list[str]:
         cluster.ordered_in = cluster.released.number * cluster.is_chosen_by_hand
         for each, kept in cluster.withheld.items():  # what any other device has is unknown until it says
             old.devices[each].adapters[name] = [kept.weights[-64:], old.devices[each].uses == name]
+        cluster.spares = {old.round.number: cluster.spare} if cluster.spare else {}
         if cluster.stands_in:
             cluster.former_releases.append(cluster.released)
             cluster.released = SimpleNamespace(number=0, generation=0)

@@ -9,6 +9,8 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from fleettune.errors import UserError
+from fleettune.store.blobs.calls import UPGRADING
+from fleettune.store.folder_format import FORMAT
 from fleettune.wire.files import erase_file, replace_file, sync_folder_of
 
 KEPT = "before-upgrade"
@@ -25,7 +27,7 @@ class Staging:
             self._name = self._mark.read_text()
         else:  # by the old store's identity, so that what was staged from it never stands in for one restored since
             identities = [mark.name for folder in self._folders for mark in folder.glob("data/store-*")]
-            self._name = f"{_STAGED}{max(identities, default='store')}.{zlib.crc32(blobs.encode())}"
+            self._name = f"{_STAGED}{max(identities, default='store')}.{FORMAT}-{zlib.crc32(blobs.encode())}"
 
     @property
     def is_swapping(self) -> bool:
@@ -62,4 +64,4 @@ class Staging:
 
 def check_is_not_swapping(data: Path) -> None:
     if (data / _SWAPPING).exists():
-        raise UserError("An upgrade has not finished: run `fleettune upgrade` again.")
+        raise UserError(UPGRADING)

@@ -1,8 +1,9 @@
-"""`fleettune upgrade`: carries a deployment from release 0.1.0's store into a new one.
+"""`fleettune upgrade`: carries a deployment from an earlier release's store into a new one.
 
-The old nodes run from the frozen release, on other ports, and new ones run in staging folders. The operator's machine
-backs up the old store, ends its ledger, and restores the converted backup into the new one. Only then does each machine
-swap the folders. Every step can be repeated, so a killed upgrade is finished by running it again.
+The old nodes run from the frozen release, on other ports. New ones run in staging folders, and serve only the upgrade.
+The operator's machine backs up the old store, ends its ledger, and restores the converted backup into the new one. Each
+machine swaps the folders once it finds its own ledger there. Every step can be repeated, so a killed upgrade is
+finished by running it again.
 """
 
 import asyncio
@@ -10,107 +11,108 @@ import fcntl
 import logging
 import secrets
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import NoReturn
 
 from fleettune.errors import UserError
 from fleettune.ledger import records
+from fleettune.ledger.versioning import OtherRules
 from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import troubles
 from fleettune.ops.launch.supervisor import Supervised, check_ports, supervising
 from fleettune.ops.launch.writing import as_toml
+from fleettune.ops.operator import old_store
 from fleettune.ops.operator.machine import RETRY_S, claimed, prepare
 from fleettune.store import backup, snapshots
 from fleettune.store.blobs.calls import FOLDER
 from fleettune.store.client import Store
 from fleettune.store.context import running
 from fleettune.store.errors import BlobMissing, StoreUnavailable
-from fleettune.store.folder_format import FIRST_FORMAT, check_format, format_of
+from fleettune.store.node import UPGRADING_FROM
 from fleettune.store.server import BLOBS_FOLDER
-from fleettune.upgrade import frozen
 from fleettune.upgrade.backups import in_this_format
+from fleettune.upgrade.frozen import Release
 from fleettune.upgrade.staging import KEPT, Staging
 
 log = logging.getLogger(__name__)
 
-_OLD_PORTS_ABOVE = 15
-"""Half of the ports that a firewall opens for store nodes."""
-_OLD_KEYS: dict[str, Any] = dict.fromkeys(("authority", "keys", "data"), True) | {
-    "store": {"max_gb"},
-    "machines": {"__all__": {"hosts", "port", "store", "coordinator", "aggregator"}},
-}
-"""The settings that the old release's store needs. It would refuse any that has been added since."""
 _LINGER_S = 3.0
 """For the other machines to see that the new store is ready, before this one's nodes leave it."""
+
+
+class OtherLedger(UserError):
+    def __init__(self) -> None:
+        super().__init__(
+            "The new store holds another ledger than this machine's nodes, which are left as they are: "
+            "see docs/upgrading.md to choose between the two."
+        )
 
 
 async def upgrade(deployment: Deployment, host: str | None, archive: Path | None) -> str:
     """Returns what it did. `host` is None on an operator's machine that runs no server."""
     nodes = [server for server in deployment.of_role("store") if server.host == host]
-    shared = [deployment.data / BLOBS_FOLDER] if nodes and deployment.store.blobs == FOLDER else []
-    kept, place = deployment.data / KEPT, deployment.store
     with claimed(deployment, host or "operator", advice="stop it, on every machine"):
-        staging = Staging(
-            deployment.data, [*map(deployment.folder, nodes), *shared], f"{place.blobs} {place.s3_endpoint}"
-        )
-        if not staging.is_swapping:
-            if not _has_work(deployment, nodes):
-                return "Nothing on this machine needs an upgrade."
-            await _fill_new_store(deployment, nodes, staging, archive or kept / "records")
-        staging.swap()
+        if was_swapping := (interrupted := _staging(deployment, nodes)).is_swapping:
+            interrupted.swap()  # an earlier release may have begun it, so there may be more to do
+        if release := await old_store.release_of(deployment, nodes):
+            staging = _staging(deployment, nodes)
+            await _fill_new_store(deployment, nodes, release, staging, archive or deployment.data / KEPT / "records")
+            staging.swap()
+    if not (release or was_swapping):
+        return "Nothing on this machine needs an upgrade."
     return (
         f"The store is upgraded. Next, run `fleettune up` on every machine, and then upgrade the devices.\n"
         f"The folders named {KEPT} under {deployment.data} have the old store: keep them until a night has gone well."
     )
 
 
-def _has_work(deployment: Deployment, nodes: Sequence[Server]) -> bool:
-    """Whether this machine has an old node, or may have to take part for other machines' nodes."""
-    formats = {deployment.folder(node): format_of(deployment.folder(node)) for node in nodes}
-    if FIRST_FORMAT in formats.values():
-        return True
-    for folder in formats:
-        check_format(folder)
-    has_peers = len(nodes) < len(deployment.of_role("store"))
-    return has_peers and not any(formats.values()) and bool(nodes or deployment.operator_keys.is_dir())
+def _staging(deployment: Deployment, nodes: Sequence[Server]) -> Staging:
+    place, shared, folders = deployment.store, deployment.data / BLOBS_FOLDER, [*map(deployment.folder, nodes)]
+    if nodes and (place.blobs == FOLDER or shared.is_dir()):
+        folders.append(shared)
+    return Staging(deployment.data, folders, f"{place.blobs} {place.s3_endpoint}")
 
 
-async def _fill_new_store(deployment: Deployment, nodes: Sequence[Server], staging: Staging, archive: Path) -> None:
+async def _fill_new_store(
+    deployment: Deployment, nodes: Sequence[Server], release: Release, staging: Staging, archive: Path
+) -> None:
     """Returns once the new store holds the ledger, with its nodes on this machine stopped."""
-    old = _on_other_ports(deployment)
+    old, old_settings = old_store.beside_the_new(deployment, nodes, release)
     old_nodes = [old.servers[node.name] for node in nodes]
     prepare(deployment, nodes)
     check_ports(old_nodes)
     with tempfile.TemporaryDirectory() as scratch:
         new = deployment.model_copy(update={"data": Path(scratch)})
-        (old_file := Path(scratch, "old.toml")).write_text(as_toml(old, _OLD_KEYS))
+        (old_file := Path(scratch, "old.toml")).write_text(old_settings)
         (new_file := Path(scratch, "new.toml")).write_text(as_toml(new))
-        servers = [Supervised(old, old_file, node, frozen.environment()) for node in old_nodes]
-        servers += [Supervised(new, new_file, node) for node in nodes]
+        servers = [Supervised(old, old_file, node, release.environment) for node in old_nodes]
+        servers += [Supervised(new, new_file, node, {UPGRADING_FROM: release.name}) for node in nodes]
+        carry_over = partial(_carry_over, release=release, old_file=old_file, data=deployment.data, archive=archive)
         staging.link_into(new.data)
         try:
             async with supervising(servers, drain_s=RETRY_S), running(_say_what_waits(old, nodes)):
-                await _wait_for_ledger(deployment, nodes, old_file, archive)
-        except* UserError:
-            if not any((deployment.data / KEPT).glob("backup-*/manifest.json")):
+                await _wait_for_ledger(deployment, nodes, carry_over)
+        except* UserError as errors:
+            if errors.subgroup(OtherLedger) or not any((deployment.data / KEPT).glob("backup-*/manifest.json")):
                 staging.discard()
             raise
 
 
-async def _wait_for_ledger(deployment: Deployment, nodes: Sequence[Server], old_file: Path, archive: Path) -> None:
-    is_operator = deployment.operator_keys.is_dir()
-    keys = deployment.operator_keys if is_operator else deployment.keys_of(nodes[0])
-    store = await Store.connect(deployment.store_addresses, keys)
-    carrying: asyncio.Task[None] | None = None
+async def _wait_for_ledger(
+    deployment: Deployment, nodes: Sequence[Server], carry_over: Callable[[Store], Awaitable[None]]
+) -> None:
+    store = await Store.connect(deployment.store_addresses, old_store.keys_of(deployment, nodes))
+    carrying: asyncio.Future[None] | None = None
     try:
         while True:  # another machine with the authority may finish first, and this one's failure then means nothing
             ended = carrying if carrying and carrying.done() else None
-            if await _holds_a_ledger(store):
+            if await _holds_the_ledger_of(old_store.identities(deployment, nodes), store):
                 break
-            if is_operator and (carrying is None or (ended and ended.result() is None)):
-                carrying = asyncio.create_task(_carry_over_alone(store, old_file, deployment.data, archive))
+            if deployment.operator_keys.is_dir() and (carrying is None or (ended and ended.result() is None)):
+                carrying = asyncio.ensure_future(carry_over(store))
             await asyncio.sleep(0.2)
     finally:
         if carrying:
@@ -121,36 +123,42 @@ async def _wait_for_ledger(deployment: Deployment, nodes: Sequence[Server], old_
         await asyncio.sleep(_LINGER_S)
 
 
-async def _holds_a_ledger(store: Store) -> bool:
-    with suppress(StoreUnavailable, UserError):
-        if await store.log.last_sequence():
-            await snapshots.check_is_whole(store)
+async def _holds_the_ledger_of(old_stores: set[str], store: Store) -> bool:
+    """Whether a whole backup of those has been restored into it. Raises `OtherLedger` if it holds anything else."""
+    try:
+        await store.blobs.place(is_the_upgrade=True)
+        if not await store.log.last_sequence() or await snapshots.restore_marks(store):
+            return False
+        if (await snapshots.latest_state(store)).origin and old_stores <= await store.history():
             return True
-    return False
+    except StoreUnavailable:
+        return False
+    except OtherRules:
+        pass
+    raise OtherLedger
 
 
-async def _carry_over_alone(store: Store, old_file: Path, data: Path, archive: Path) -> None:
-    """Does nothing while a machine that shares this folder is at it."""
+async def _carry_over(store: Store, *, release: Release, old_file: Path, data: Path, archive: Path) -> None:
+    """Restores nothing if a record landed in the old store after the backup. None can after that, so try again.
+
+    It does nothing while a machine that shares this folder is at it.
+    """
     with (data / "upgrade.pid").open("a") as lock, suppress(BlockingIOError):
         fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        await _carry_over(store, old_file, data / KEPT, archive)
-
-
-async def _carry_over(store: Store, old_file: Path, kept: Path, archive: Path) -> None:
-    """Restores nothing if a record landed in the old store after the backup. None can after that, so try again."""
-    await _try_the_blobs(store)
-    log.info("Backing up the old store into %s.", kept)
-    taken = Path(await frozen.ask("take", old_file, kept, archive.resolve()))
-    async with in_this_format(taken) as converted:
-        if await frozen.ask("close", old_file, backup.manifest_in(taken).last_sequence):
-            log.info("Filling the new store.")
-            tick = records.encode(records.Envelope(records.Tick(), secrets.randbits(63), None))
-            await backup.restore(store, converted, tick)
+        await _try_the_blobs(store)
+        log.info("Backing up the old store into %s.", data / KEPT)
+        folder = Path(await release.ask("take", old_file, data / KEPT, archive.resolve()))
+        async with in_this_format(folder) as converted:
+            if await release.ask("close", old_file, (taken := backup.manifest_in(folder)).last_sequence):
+                log.info("Filling the new store.")
+                tick = records.encode(records.Envelope(records.Tick(), secrets.randbits(63), None))
+                await backup.restore(store, converted, tick, earlier=[taken.store])
 
 
 async def _try_the_blobs(store: Store) -> None:
     """Lists, puts, gets and deletes, so that a wrong bucket or key is found before the old ledger is ended."""
     try:
+        await store.blobs.place(is_the_upgrade=True)
         if mark := await backup.reserve_for_restore(store):
             with suppress(BlobMissing):  # another machine with the authority has deleted it, as this one will
                 await store.blobs.get(mark)
@@ -167,11 +175,3 @@ async def _say_what_waits(old: Deployment, nodes: Sequence[Server]) -> NoReturn:
             log.info("The old %s is not ready (%s). Each store machine must run `fleettune upgrade`.", name, trouble)
         elif not old.operator_keys.is_dir():
             log.info("Waiting for `fleettune upgrade` on the machine that has %s.", old.authority.name)
-
-
-def _on_other_ports(deployment: Deployment) -> Deployment:
-    machines = [
-        group.model_dump() | {"port": group.port + max(_OLD_PORTS_ABOVE, 3 * group.store)}
-        for group in deployment.machines
-    ]
-    return Deployment.model_validate(deployment.model_dump(include=_OLD_KEYS) | {"machines": machines})

@@ -1,4 +1,4 @@
-"""What a later release asks of release 0.1.0. It is packed into that release's archive, and imports only its code.
+"""What a later release asks of an earlier one. It is packed into that release's archive, and imports only its code.
 
     python -m reader take DEPLOYMENT_FILE FOLDER RECORDS   backs up the store under FOLDER, and archives its records
     python -m reader close DEPLOYMENT_FILE SEQUENCE        ends the ledger, and says whether that is its last record
@@ -32,7 +32,7 @@ CLOSING_ENTRY = bytes([RULES + 1])
 """Every reader of these rules stops at it, so nothing that lands later is acknowledged."""
 STRUCT = 1
 TOO_OLD = (
-    "This ledger is from a commit before release 0.1.0, and nothing converts it: with the code that began it, "
+    "This ledger is from a commit that was no release, and nothing converts it: with the code that began it, "
     "`fleettune export` each adapter, and import them into a new deployment with `fleettune task --from`."
 )
 
@@ -48,20 +48,23 @@ async def last_record(store: Store) -> tuple[int, bool]:
                 raise OtherRules(version_of(entry.data))
             rules.apply(state, entry.sequence, entry.time, records.decode(entry.data))
     if await is_amid_rebase(store, state):
-        raise UserError("A rebase has not finished: run it again, with release 0.1.0.")
+        raise UserError("A rebase has not finished: run it again, with the old release.")
     return state.sequence, state.sequence < last
 
 
 def end_log_at(store: Store, last: int) -> None:
-    whole_span = store.log.span
+    """Hides the closing entry. Release 0.1.0 has a `span` of two numbers, and later ones an `extent`."""
+    whole = getattr(store.log, name := "span" if RULES == 4 else "extent")
 
-    async def span() -> tuple[int, int]:
-        return (await whole_span())[0], last
+    async def shortened() -> Any:
+        found = await whole()
+        return (found[0], last) if RULES == 4 else found._replace(last=last)
 
     async def last_sequence() -> int:
         return last
 
-    store.log.span, store.log.last_sequence = span, last_sequence
+    setattr(store.log, name, shortened)
+    store.log.last_sequence = last_sequence
 
 
 async def take(store: Store, folder: str, records_folder: str) -> str:
