@@ -1,7 +1,10 @@
 """Files as people, Windows and spreadsheets save them give the same records, or one message with the cause."""
 
+import csv
 import gzip
+import io
 import json
+import random
 
 import pytest
 
@@ -67,3 +70,40 @@ def test_a_file_that_cannot_be_read_has_one_message(tmp_path, name, text, cause)
 def test_a_tables_columns_may_have_the_users_names(tmp_path):
     found = read(tmp_path, "day.csv", b"Note;Verdict\nWet;soaked\n", text="note", label="Verdict")
     assert found == [(2, {"text": "Wet", "label": "soaked"})]
+
+
+@pytest.mark.parametrize(("name", "delimiter"), [("day.tsv", "\t"), ("day.csv", ","), ("day.csv", ";")])
+def test_a_table_whose_quotes_may_be_text_or_may_join_rows_is_refused(tmp_path, name, delimiter):
+    text = 'text|label\nDry|fine\n"Fragile it said|damage\nWhere is van 4|route\nA pipe of 10"|order\n'
+    with pytest.raises(OSError, match="line 3 can be read in two ways"):
+        read(tmp_path, name, text.replace("|", delimiter).encode())
+    assert len(read(tmp_path, name, text.replace("text", '"text"').replace("|", delimiter).encode())) == 2
+
+
+@pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
+@pytest.mark.parametrize("delimiter", ",;\t")
+def test_a_written_table_gives_its_own_cells_or_says_why_not(tmp_path, delimiter, quoting):
+    draw, pieces, whole = random.Random(0), ["x", "y z", '"', "\n", "    w", "\tv", delimiter + "u"], 0
+    for _ in range(200):
+        rows = [["".join(draw.choices(pieces, k=2)) + "." for _ in range(2)] for _ in range(2)]
+        csv.writer(text := io.StringIO(), delimiter=delimiter, quoting=quoting).writerows([["text", "label"], *rows])
+        try:
+            found = read(tmp_path, "day.csv", text.getvalue().encode())
+        except OSError as error:
+            assert "two ways" in str(error)
+            continue
+        for (_, record), row in zip(found, rows, strict=True):
+            assert "indentation" in record if isinstance(record, str) else [*record.values()] == row
+            whole += isinstance(record, dict)
+    assert whole == 400 if quoting == csv.QUOTE_ALL else whole > 200
+
+
+def test_spaces_around_a_cell_that_is_not_quoted_are_padding(tmp_path):
+    for text in b"text,label\nWet , soaked \n", b"text,   label\nWet,    soaked\n":
+        assert read(tmp_path, "day.csv", text) == [(2, {"text": "Wet", "label": "soaked"})]
+
+
+def test_a_column_that_is_named_as_the_messages_holds_json(tmp_path):
+    assert read(tmp_path, "day.csv", b'chat\n"[{""role"": ""user""}]"\n', messages="chat") == [
+        (2, {"messages": [{"role": "user"}]})
+    ]

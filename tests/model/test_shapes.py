@@ -180,13 +180,80 @@ def test_a_line_keeps_the_digest_that_devices_of_0_1_0_stored(line, digest):
         ({"prompt": "text", "completion": "summary"}, {"text": "Wet?", "summary": "No"}, PAIR),
         ({"prompt": "{a}{b}", "completion": "c.text.0"}, {"a": "Wet", "b": "?", "c": {"text": ["No"]}}, PAIR),
         ({"completion": "chosen"}, {"prompt": "Wet?", "chosen": "No", "rejected": "Yes"}, PAIR),
-        ({"text": "body", "label": "tag"}, {"body": "Wet?", "tag": "No", "messages": say("A?", "B")}, PAIR),
+        ({"text": "body", "label": "tag"}, {"body": "Wet?", "tag": "No"} | CHAT, PAIR),
+        ({"text": "body", "label": "tag", "messages": ""}, {"body": "Wet?", "tag": "No", "messages": say("A?")}, PAIR),
+        ({"text": "sentence"}, {"sentence": "Wet?", "label": 11, "label_text": "No"}, PAIR),
+        ({"output": "reply"}, {"prompt": "Wet?", "reply": "No"}, {"prompt": "Wet?", "output": "No"}),
+        (
+            {"output": "answer"},
+            {"input": "Wet?", "answer": "No", "response": "It is dry."},
+            ALPACA | {"instruction": ""},
+        ),
         ({"label": "", "image": ""}, PAIR | {"label": "damage", "image": "a.jpg"}, PAIR),
         ({"messages": "dialog"}, {"dialog": CHAT["messages"]}, CHAT),
     ],
 )
 def test_users_name_their_own_fields(names, line, same_as):
     assert parse_example(Fields(names).apply(line)) == parse_example(same_as)
+
+
+@pytest.mark.parametrize("line", [PAIR, CHAT, ALPACA, {"text": "Wet?", "label": "No"}])
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("choices", [54, 56]),
+        ("choices", ["No", "Wet"]),
+        ("passage", 17),
+        ("source", "Good morning"),
+        ("B", "drying"),
+        ("article", "Ann signed for the crate."),
+        ("schema", "CREATE TABLE vans (id INT)"),
+        ("anything", {"inner": {"note": "It rained."}}),
+        ("tags", ["urgent"]),
+        ("文章", "安在仓库签收了木箱"),
+    ],
+)
+def test_a_line_with_untrained_sentences_lists_or_choices_is_broken_until_they_are_passed_over(line, name, value):
+    with pytest.raises(Broken, match=f"--field {name}="):
+        parse_example(line | {name: value})
+    assert parse_example(Fields({name: ""}).apply(line | {name: value})) == parse_example(line)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        7,
+        "closed_qa",
+        "नुकसान",
+        "破损",
+        "2027-01-09 08:00",
+        "Sat, 09 Jan 2027 07:42:37 GMT",
+        "May 3, 2027 4:05 PM",
+        {"bay": 4},
+    ],
+)
+def test_ids_dates_and_single_words_are_passed_over_under_any_name(value):
+    assert parse_example(PAIR | {"anything": value}) == PAIR
+
+
+@pytest.mark.parametrize(
+    ("names", "line", "lost"),
+    [
+        ({"output": "reply"}, {"prompt": "In Spanish.", "input": "Hello", "reply": "Hola"}, "input"),
+        ({"instruction": "task"}, {"prompt": "In Spanish.", "task": "Hello", "output": "Hola"}, "prompt"),
+        ({"text": "body", "label": "tag"}, {"body": "Wet?", "tag": "No", "messages": say("A?", "B")}, "messages"),
+        ({"input": "ask", "output": "say"}, {"ask": "Wet?", "say": "No", "text": "It rained.", "label": 1}, "text"),
+    ],
+)
+def test_naming_one_field_drops_no_other_unasked(names, line, lost):
+    with pytest.raises(Broken, match=f"--field {lost}="):
+        parse_example(Fields(names).apply(line))
+
+
+@pytest.mark.parametrize("mark", [{"train": 0}, {"training": 0.0}, {"train": "0"}, {"Train": "No"}])
+def test_a_line_whose_train_is_0_or_no_is_broken(mark):
+    with pytest.raises(Broken, match="should not be learnt"):
+        parse_example(PAIR | mark)
 
 
 def test_a_misnamed_field_is_refused():

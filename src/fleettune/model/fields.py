@@ -6,12 +6,16 @@ from collections.abc import Mapping
 from typing import Any
 
 from fleettune.errors import UserError
-from fleettune.model.shapes import Broken
+from fleettune.model.shapes import REPLY_FIELDS, Broken, Example, Withheld, parse_example
 
 _SHAPES = ({"prompt", "completion"}, {"messages"}, {"text", "label"}, {"instruction", "input", "output"})
 _NAMEABLE = sorted({"system", "tools", "id"}.union(*_SHAPES))
 _DECIDING = {"prompt", "completion", "messages", "conversations", "label_text"}
 """Fields that would win over those of another shape."""
+_OTHER_ANSWERS = {"label": ["label_text"], "output": REPLY_FIELDS}
+"""Naming the answer passes these over."""
+_READING = 3
+"""Rises when a line may give another example than before, so that a device can find the lines that it has saved."""
 _PLACE = re.compile(r"\{([^{}\"]+)\}")
 
 
@@ -21,8 +25,9 @@ class Fields:
     "" passes a field over, whatever its name. A name with dots, such as "answers.text.0", reaches inside a field.
     """
 
-    def __init__(self, names: Mapping[str, str] | None = None) -> None:
-        self.as_json = json.dumps(dict(names or {}), sort_keys=True)
+    def __init__(self, names: Mapping[str, str] | None = None, *, as_in_0_2: bool = False) -> None:
+        self.as_json = json.dumps([_READING, dict(names or {})], sort_keys=True)
+        self._is_as_in_0_2 = as_in_0_2
         self._ignored = {ours for ours, theirs in (names or {}).items() if not theirs}
         self._named = {ours: theirs for ours, theirs in (names or {}).items() if theirs}
         if unknown := [ours for ours in self._named if ours not in _NAMEABLE]:
@@ -36,9 +41,30 @@ class Fields:
             raise UserError(f"The fields {one!r} and {other!r} are of different shapes: name those of one.")
         sources = {name for theirs in self._named.values() for name in _PLACE.findall(theirs) or [theirs]}
         self._dropped = self._ignored | sources | {name.partition(".")[0] for name in sources}
-        self._dropped |= _DECIDING - shapes[0] if shapes else set()
+        self._rivals = _DECIDING - shapes[0] if shapes else set()
+        if as_in_0_2:
+            self._dropped |= self._rivals
+        elif shapes:
+            self._rivals -= {"label_text", *["prompt"] * (shapes[0] & self._named.keys() == {"output"})}
+            self._rivals |= {"text"} - shapes[0]
+            self._dropped.update(*(others for ours, others in _OTHER_ANSWERS.items() if ours in self._named))
         self.sources = frozenset(sources | self._ignored)
         """The user's names."""
+
+    @classmethod
+    def as_stored(cls, as_json: str) -> "Fields":
+        """Those by which a file was read. Release 0.2.0 stored only the names."""
+        stored = json.loads(as_json)
+        return cls(stored, as_in_0_2=True) if isinstance(stored, dict) else cls(stored[1])
+
+    def source_of(self, ours: str) -> str:
+        return self._named.get(ours, ours)
+
+    def example_in(self, record: object) -> Example | None:
+        try:
+            return parse_example(self.apply(record))
+        except Broken as why:
+            return why.example if isinstance(why, Withheld) and self._is_as_in_0_2 else None
 
     def apply(self, record: object) -> object:
         """The record in our names, or a `Broken` if it lacks a field that was named."""
@@ -48,7 +74,9 @@ class Fields:
             named = {ours: _filled(theirs, record) for ours, theirs in self._named.items()}
         except Broken as why:
             return why
-        return {name: value for name, value in record.items() if name not in self._dropped} | named
+        others = ((name, value) for name, value in record.items() if name not in self._dropped)
+        # With a space after its name, a rival makes no shape, and is judged as any field that is not trained.
+        return {f"{name} " if name in self._rivals else name: value for name, value in others} | named
 
 
 def _filled(theirs: str, record: Mapping[str, Any]) -> Any:

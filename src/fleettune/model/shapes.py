@@ -2,10 +2,22 @@
 
 import json
 import math
-import re
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from typing import Any
+
+from fleettune.model.unused import (
+    INPUT_FIELDS,
+    MAX_DEPTH,
+    MEDIA_FIELD,
+    NOTE_FIELD,
+    REQUEST_FIELDS,
+    SYSTEM_FIELDS,
+    is_given,
+    is_repeated,
+    may_matter,
+    strings,
+)
 
 Example = dict[str, Any]
 """A line's trained fields, and its `id`.
@@ -19,7 +31,6 @@ SHAPES = (
     '"messages" with an assistant\'s turn, "prompt" and "completion", "instruction" and "output", '
     'or "text" with or without a "label"'
 )
-MAX_DEPTH = 64
 
 _ROLES = {
     **{role: role for role in ("system", "developer", "user", "assistant", "tool")},
@@ -27,25 +38,11 @@ _ROLES = {
     **dict.fromkeys(("observation", "function", "function_response", "ipython"), "tool"),
     "human": "user",
 }
-_REQUEST_FIELDS = ("instruction", "context", "input", "question", "query")
-_REPLY_FIELDS = ("output", "response", "answer", "target")
-_SYSTEM_FIELDS = ("system", "system_prompt", "system_message")
-_INPUT_FIELDS = {
-    *_REQUEST_FIELDS, *_SYSTEM_FIELDS, "prompt", "instructions", "inputs", "contexts", "passage", "passages",
-    "document", "documents", "history", "choices", "options", "text_pair", "text2", "sentence2", "hypothesis",
-    "premise", "tools", "functions", "completion",
-}  # fmt: skip
-"""An answer depends on these, so a line is refused if one of them has text that its example lacks."""
-_MEDIA_FIELD = re.compile(r"(image|video|audio)s?(_(url|path|file)s?)?|pixel_values", re.IGNORECASE)
-_NOTE_FIELD = re.compile(
-    r"_?id|uuid|idx|index|(doc|document|text|device|user)_id|ur[il]|source|title|author|licen[cs]e|lang(uage)?|"
-    r"meta(data)?|(file_?)?(name|path)|file|split|date(time)?|time(stamp)?|created|updated|\w+_(at|date|time|count)",
-    re.IGNORECASE,
-)
-"""What a corpus says about a text. Any other field beside a lone `text` may be the answer that was meant."""
+REPLY_FIELDS = ("output", "response", "answer", "target")
 _LINE_MARKS = ("label", "kto_tag")
 _TURN_MARKS = ("label", "weight", "train", "training", "loss", "loss_mask", "train_detail", "training_detail")
 """Fields by which trainers are told whether to learn an answer: true or 1 for yes, and false or 0 for no."""
+_SPELLINGS_OF_NO = ("0", "0.0", "false", "no", "n", "off")
 _TURN_FIELDS = ("role", "content", "name", "tool_calls", "tool_call_id", "reasoning_content", "reasoning", "thinking")
 _CALL_FIELDS = ("id", "type", "function", "name", "arguments")
 """The fields of a turn, and of its calls to tools, that templates usually print."""
@@ -58,6 +55,18 @@ class Broken(Exception):
     def __init__(self, why: str, line: bytes = b"") -> None:
         super().__init__(why)
         self.checksum = zlib.crc32(line)
+
+
+class Withheld(Broken):
+    """Refuses a line that release 0.2.0 took, as `example`."""
+
+    def __init__(self, why: str, example: Example) -> None:
+        super().__init__(why)
+        self.example = example
+
+
+class UnusedField(Withheld):
+    """Only the user knows whether the answer depends on it."""
 
 
 class Arguments(dict[str, Any]):
@@ -81,10 +90,12 @@ def parse_example(record: object) -> Example:
             example, used = _trained_fields(record)
             if "messages" in example or "id" in record:
                 _check_depth([example, record.get("id")])
+            with_id = example | ({"id": str(record["id"])} if "id" in record else {})
             if unused := {name: value for name, value in record.items() if name not in used}:
                 _check_marks(record, used)
                 _check_unused(unused, example)
-            return example | ({"id": str(record["id"])} if "id" in record else {})
+                _check_is_not_withheld(unused, with_id)
+            return with_id
     raise Broken("it is neither a mapping nor a pair of a prompt and a completion")
 
 
@@ -101,7 +112,7 @@ def unused_fields(record: object) -> list[str]:
     if not isinstance(record, Mapping):
         return []
     used = {"id", *_trained_fields(record)[1]}
-    return [str(name) for name in record if name not in used]
+    return [str(name).strip() for name in record if name not in used]
 
 
 def identifying(example: Mapping[str, Any]) -> Mapping[str, Any]:
@@ -146,7 +157,7 @@ def texts_of(example: Example) -> tuple[str, str]:
 def _trained_fields(record: Mapping[str, Any]) -> tuple[Example, set[str]]:
     """The example, and the names of the fields that it is made of."""
     example, used = _shape(record)
-    field = next((name for name in _SYSTEM_FIELDS if record.get(name)), None)
+    field = next((name for name in SYSTEM_FIELDS if record.get(name)), None)
     if field is None or "text" in example:
         return example, used
     system = record[field]
@@ -178,8 +189,8 @@ def _shape(record: Mapping[str, Any]) -> tuple[Example, set[str]]:
             if not text.strip():
                 raise Broken('it has a "label" and an empty "text"')
             return _pair(text, _spelt(label, "label")), {"text", "label", "label_text"}
-    asked = [name for name in ("prompt",) if record.get(name)] or [x for x in _REQUEST_FIELDS if x in record]
-    if asked and (replies := [name for name in _REPLY_FIELDS if record.get(name) is not None]):
+    asked = [name for name in ("prompt",) if record.get(name)] or [x for x in REQUEST_FIELDS if x in record]
+    if asked and (replies := [name for name in REPLY_FIELDS if record.get(name) is not None]):
         return _request(record, asked, replies), {*asked, *replies}
     match record:
         case {"text": str(text)}:
@@ -218,46 +229,43 @@ def _spelt(value: object, name: str) -> str:
 
 def _check_unused(unused: Mapping[Any, Any], example: Example) -> None:
     """Other fields are passed over, as TRL passes them over, unless the example means something else without them."""
-    for name, value in ((str(name)[:40], value) for name, value in unused.items() if _is_given(value)):
-        kind = name.strip().casefold()
-        if _MEDIA_FIELD.fullmatch(kind):
+    for name, value in ((str(name).strip()[:40], value) for name, value in unused.items() if is_given(value)):
+        kind = name.casefold()
+        if MEDIA_FIELD.fullmatch(kind):
             raise Broken(f'it has "{name}", and only text is trained (if the answer needs none, give --field {name}=)')
         if kind in ("input_ids", "completion_mask", "assistant_masks"):
             raise Broken(f'it has "{name}", and lines are tokenized here (to use its text, give --field {name}=)')
         if "text" in example:
-            if not _NOTE_FIELD.fullmatch(kind):
+            if not NOTE_FIELD.fullmatch(kind):
                 fix = f"give --field label={name} to learn that, or --field {name}= to pass it over"
                 raise Broken(f'"text" would be trained without its "{name}" ({fix})')
         elif kind == "chosen":
-            if list(_strings(value))[-1:] != [texts_of(example)[1]]:
+            if list(strings(value))[-1:] != [texts_of(example)[1]]:
                 raise Broken(_PREFERENCE)
-        elif kind in _INPUT_FIELDS or (kind in _REPLY_FIELDS and _ends_unanswered(example)):
-            trained = "\n".join(_strings(example))
-            if not all(text.strip() in trained for text in _strings(value)):
+        elif kind in INPUT_FIELDS or (kind in REPLY_FIELDS and _ends_unanswered(example)):
+            trained = "\n".join(strings(example))
+            if not is_repeated(value, trained):
                 raise Broken(_would_be_lost(name))
 
 
+def _check_is_not_withheld(unused: Mapping[Any, Any], example: Example) -> None:
+    for name, value in unused.items():
+        if str(name).casefold() in ("train", "training") and str(value).strip().casefold() in _SPELLINGS_OF_NO:
+            raise Withheld(f'its "{name}" marks an answer that should not be learnt', example)
+    trained = [*strings({**example, "id": None})]
+    for name, value in unused.items() if "text" not in example else ():  # a lone text has only notes beside it
+        if may_matter(str(name), value, trained):
+            raise UnusedField(_would_be_lost(str(name)[:40]), example)
+
+
 def _would_be_lost(name: str) -> str:
+    name = name.strip()
     fix = f"put it in with --field, or pass it over with --field {name}="
     return f'it would be trained without its "{name}" ({fix})'
 
 
-def _is_given(value: object) -> bool:
-    return bool(value) if isinstance(value, str | list | tuple | Mapping) else value is not None
-
-
 def _ends_unanswered(example: Example) -> bool:
     return turns_of(example)[0][-1]["role"] != "assistant"
-
-
-def _strings(value: object, depth: int = MAX_DEPTH) -> Iterator[str]:
-    """The texts in a value, without the roles of any turns."""
-    if isinstance(value, Mapping):
-        value = [each for name, each in value.items() if name not in ("role", "from")]
-    if isinstance(value, str):
-        yield value
-    elif isinstance(value, list | tuple) and depth:
-        yield from (text for each in value for text in _strings(each, depth - 1))
 
 
 def _check_depth(values: list[Any]) -> None:
@@ -343,7 +351,7 @@ def _is_to_be_learnt(turn: Message) -> bool:
 
 def _message(turn: Any) -> Message:
     """A turn in the form by which it is known, with a `role` and any `content` as one text."""
-    if isinstance(turn, Mapping) and any(_is_given(turn[x]) and _MEDIA_FIELD.fullmatch(str(x)) for x in turn):
+    if isinstance(turn, Mapping) and any(is_given(turn[x]) and MEDIA_FIELD.fullmatch(str(x)) for x in turn):
         raise Broken("a turn has a part that is not text")
     match turn:
         case {"role": str(), "content": list(parts)}:

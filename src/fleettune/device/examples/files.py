@@ -1,6 +1,5 @@
 """Reads a user's file, of JSON lines, one JSON array or a table, into records. `docs/formats.md` has the rules."""
 
-import csv
 import gzip
 import io
 import json
@@ -8,13 +7,13 @@ import re
 import stat
 import zlib
 from collections.abc import Iterator
-from contextlib import suppress
 from itertools import count
 from pathlib import Path
-from typing import Any, TextIO
+from typing import TextIO
 
+from fleettune.device.examples.tables import read_table
 from fleettune.model.fields import Fields
-from fleettune.model.shapes import SHAPES, Broken, example_of
+from fleettune.model.shapes import Broken
 
 MAX_LINE_BYTES = 1 << 20
 MAX_DOCUMENT_BYTES = 8 << 20
@@ -27,9 +26,6 @@ _TABLE = re.compile(rf".*\.(csv|tsv){ROTATED}(\.gz)?", re.IGNORECASE)
 _OTHER_FORMAT = re.compile(rf".*\.(parquet|arrow|xlsx?|zip|tar|bz2|xz|zst){ROTATED}(\.gz)?", re.IGNORECASE)
 _UNDECODED = re.compile("[\udc80-\udcff]")
 _NOT_UTF_8 = "it is not UTF-8 (save the file in that encoding)"
-_DELIMITERS = ",;\t|"
-_ROWS_ABOVE_HEADER = 20
-_JSON_COLUMNS = ("messages", "conversations", "tools", "chat_template_kwargs")
 
 Numbered = Iterator[tuple[int, object]]
 
@@ -136,59 +132,6 @@ def _bytes(line: str) -> bytes:
 
 
 def _table(file: TextIO, fields: Fields) -> Numbered:
-    csv.field_size_limit(MAX_LINE_BYTES)
-    header, delimiter, above = _header(file, fields)
-    rows = csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=True)
-    number = above + 1
-    try:
-        for row in rows:
-            if any(cells := [cell.strip() for cell in row]) and _columns(cells, fields) != header:
-                yield number, _row(header, cells)
-            number = above + rows.line_num + 1
-    except csv.Error:
-        raise OSError(f'the row at line {number} has a stray quote: quote its cell, and write each " as ""') from None
-
-
-def _header(file: TextIO, fields: Fields) -> tuple[list[str], str, int]:
-    """The columns, delimiter and line of the first row that names an example's fields. Titles may precede it."""
-    for number in range(1, _ROWS_ABOVE_HEADER + 1):
-        line, headers = file.readline(MAX_LINE_BYTES), []
-        for delimiter in _DELIMITERS:
-            headers.append((_columns(next(csv.reader([line], delimiter=delimiter), []), fields), delimiter))
-        if known := [(header, delimiter) for header, delimiter in headers if _has_a_shape(header, fields)]:
-            header, delimiter = max(known, key=lambda each: len(each[0]))
-            if twice := [name for name in header if name and header.count(name) > 1]:
-                raise OSError(f'two columns are named "{twice[0]}": rename one')
-            return header, delimiter, number
-    if fields.sources:
-        raise OSError(f"no row names the columns of an example, with {', '.join(sorted(fields.sources))}")
-    raise OSError(f"no row names the columns of an example: head them {SHAPES}; or name yours with --field")
-
-
-def _columns(cells: list[str], fields: Fields) -> list[str]:
-    """A column's name is matched whatever its capitals."""
-    spellings = {name.casefold(): name for name in fields.sources}
-    names = (cell.strip().strip('"\ufeff').strip().casefold() for cell in cells)
-    return [spellings.get(name, name) for name in names]
-
-
-def _has_a_shape(header: list[str], fields: Fields) -> bool:
-    record = fields.apply(dict.fromkeys(header, "x"))
-    if not isinstance(record, dict):
-        return False
-    couples = ({one: "x", other: "x"} for one in record for other in record)
-    return bool(record.keys() & {*_JSON_COLUMNS[:2]}) or (len(record) < 100 and any(map(example_of, couples)))
-
-
-def _row(header: list[str], cells: list[str]) -> object:
-    line = _bytes("\0".join(cells))
-    if any(map(_UNDECODED.search, cells)):
-        return Broken(_NOT_UTF_8, line)
-    named = max(at for at, name in enumerate(header, 1) if name)
-    if len(cells) < named or any(cells[named:]):
-        return Broken("it does not have one cell for each column (quote a cell that has the delimiter in it)", line)
-    record: dict[str, Any] = {name: cell for name, cell in zip(header, cells, strict=False) if name}
-    for name in record.keys() & _JSON_COLUMNS:
-        with suppress(ValueError, RecursionError):
-            record[name] = json.loads(record[name] or "null")
-    return record
+    for number, text, record in read_table(file, fields, MAX_LINE_BYTES):
+        why = _NOT_UTF_8 if _UNDECODED.search(text) else record
+        yield number, Broken(why, _bytes(text)) if isinstance(why, str) else record

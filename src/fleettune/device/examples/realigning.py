@@ -4,7 +4,6 @@ The file is read again as it was then. It is the same if it begins with all of t
 other lines only where broken ones were.
 """
 
-import json
 import sqlite3
 import zlib
 from collections.abc import Iterator, Mapping
@@ -19,7 +18,7 @@ from fleettune.device.examples.files import spelt
 from fleettune.device.examples.saving import move_spans
 from fleettune.device.examples.sources import Source
 from fleettune.model.fields import Fields
-from fleettune.model.shapes import Broken, example_of
+from fleettune.model.shapes import Broken
 
 _LINE = np.dtype([("digest", "i8"), ("seq", "i8")])
 _UNKNOWN = 0
@@ -59,9 +58,9 @@ def _lines_by(db: sqlite3.Connection, queue: int, source: Source, fields: str | 
     """The lines that are sound by those fields, or for release 0.1.0, each with its digest then and its row now."""
 
     def read() -> Iterator[tuple[int, int]]:
-        seq, former = 0, Fields(json.loads(fields or "{}"))
+        seq, former = 0, Fields.as_stored(fields or "{}")
         for _, record in source.numbered(Fields()):
-            then, now = example_of(former.apply(record)), example_of(source.fields.apply(record))
+            then, now = former.example_in(record), source.fields.example_in(record)
             if fields is None:  # that release read no `system`, and noted each line that it refused
                 is_refused = one(db, "SELECT 1 FROM refused WHERE checksum = ?", zlib.crc32(spelt(record)))
                 then = then and {name: value for name, value in then.items() if name != "system"}

@@ -9,7 +9,7 @@ from fleettune.device.examples.database import AMONG, Database, Kind, one, signe
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import why_unreadable
 from fleettune.device.examples.sources import Source
-from fleettune.model.shapes import Broken, Example, example_of, parse_example
+from fleettune.model.shapes import Broken, Example, UnusedField, example_of, parse_example
 
 log = logging.getLogger(__name__)
 
@@ -66,6 +66,8 @@ def _example_in(stored: str) -> Example | Broken | None:
     """An earlier release may have stored what this one would refuse."""
     try:
         return parse_example(json.loads(stored))
+    except UnusedField as why:  # it was confirmed as it is, and `--field` cannot reach it any more
+        return why.example
     except Broken as why:
         return why
     except ValueError:

@@ -1,0 +1,69 @@
+"""Lines that release 0.2.0 took, and this one refuses or reads otherwise, are neither lost nor trained again."""
+
+import json
+from contextlib import contextmanager
+
+import pytest
+
+from fleettune.model import shapes
+from fleettune.model.fields import Fields
+from tests.support.examples import Machine, numbered
+
+NOTE = {"remark": "It rained all day."}
+
+
+@pytest.fixture
+def machine(tmp_path):
+    return Machine(tmp_path)
+
+
+@contextmanager
+def as_in_0_2(machine, names):
+    machine.fields = Fields(names, as_in_0_2=True)
+    machine.fields.as_json = json.dumps(names)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(shapes, "_check_is_not_withheld", lambda *_: None)
+        yield
+    machine.fields = Fields(names)
+
+
+def append(machine, name, lines):
+    with (machine.data / name).open("a") as file:
+        file.writelines(json.dumps(each) + "\n" for each in lines)
+
+
+@pytest.mark.parametrize("cure", [{"remark": ""}, {"completion": "{completion} {remark}"}])
+@pytest.mark.parametrize("is_mended_at_once", [False, True])
+@pytest.mark.parametrize(
+    ("files", "name"), [("append", "log.jsonl"), ("append", "log.jsonl.1"), ("replace", "log.jsonl")]
+)
+def test_a_saved_line_that_is_now_broken_has_none_of_its_file_trained_again(
+    machine, files, name, is_mended_at_once, cure
+):
+    machine.files = files
+    append(machine, "log.jsonl", [*numbered([1]), numbered([2])[0] | NOTE, *numbered([3])])
+    with as_in_0_2(machine, {}):
+        assert machine.night() == [1, 2, 3]
+    (machine.data / "log.jsonl").rename(machine.data / name)
+    if not is_mended_at_once:
+        assert (machine.night(), machine.counts["unsure"]) == ([], 0)
+    machine.fields = Fields(cure)
+    assert (machine.night(), machine.counts["unsure"]) == ([], 0)
+    if files == "append":
+        append(machine, name, [numbered([4])[0] | NOTE])
+        assert machine.night() == [4]
+
+
+def test_a_saved_line_whose_label_text_is_now_read_is_not_trained_again(machine):
+    lines = [{"sentence": str(number), "label": 11, "label_text": "late"} for number in (1, 2, 3)]
+    append(machine, "log.jsonl", lines[:2])
+    with as_in_0_2(machine, {"text": "sentence"}):
+        assert machine.night() == [1, 2]
+    append(machine, "log.jsonl", lines[2:])
+    assert machine.night() == [3]
+
+
+def test_a_queued_example_is_trained_as_it_was_confirmed_unless_it_is_marked_as_bad(machine):
+    with as_in_0_2(machine, {}):
+        machine.queue.add([numbered([1])[0] | NOTE, numbered([2])[0] | {"train": 0}])
+    assert machine.night() == [1]
