@@ -55,3 +55,11 @@ def test_a_cluster_founded_during_a_held_night_has_none_of_its_labels(fleet):
     fleet.close()
     assert fleet.judge() == "held released"
     assert fleet.state.clusters["c2"].founded_from.weights == fleet.c1.released.weights and not fleet.breaches()
+
+
+def test_under_epsilon_only_an_evaluation_set_or_the_operator_releases_a_night(fleet):
+    for by_set, outcome in (None, "unmeasured"), (Verdict("released", "the set says so"), "released"):
+        fleet.state.terms = None
+        fleet.work(RIGHT, held=0)
+        fleet.state.terms = r.Terms("model", 1, epsilon=4.0, delta=1e-8)
+        assert fleet.review(by_set=by_set, is_gated=False).outcome == outcome

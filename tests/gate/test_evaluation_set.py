@@ -10,17 +10,20 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from fleettune.coordinator.releases import evaluation_set
 from fleettune.coordinator.releases.evaluation_set import EvaluationSets, by_results
 from fleettune.coordinator.releases.markers import Markers
-from fleettune.coordinator.releases.metrics import Examination, Results, own_metrics
+from fleettune.coordinator.releases.metrics import Examination, Results
+from fleettune.coordinator.releases.own_metrics import own_metrics
 from fleettune.errors import UserError
 from fleettune.ledger.review import Review
 from fleettune.ledger.version import Version
-from fleettune.model.adapter import VERSION_CODEC, pack
-from fleettune.model.base import SMALL_MODEL
-from fleettune.model.marking import Mark
+from fleettune.model.adapter import VERSION_CODEC, initial_adapter, pack
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.marking import Mark, Marker
 from fleettune.model.shapes import parse_example
 from fleettune.model.tokens import Encoder
+from fleettune.ops.operator import heldout
 from fleettune.ops.status.evaluating import awaited_sets
 from fleettune.split.versions import VersionCache
 from fleettune.store.context import running
@@ -89,6 +92,14 @@ def test_text_has_rouge_l_and_f1_in_any_script_and_a_clear_fall_holds_the_night(
     assert found.outcome == "held" and "its ROUGE-L has clearly fallen" in found.why
 
 
+@pytest.mark.parametrize(
+    ("answer", "right"), [("मेल टाटा मोल", "माल टूटा मिला"), ("কুল রীতি", "কাল রাত"), ("புல் வேலை", "பால் விலை")]
+)
+def test_words_that_differ_only_in_their_vowel_signs_do_not_overlap(answer, right):
+    overlaps = Results(np.ones(2), np.ones(2), [(answer, right), (right, right)], False).overlaps
+    assert overlaps["ROUGE-L"].tolist() == overlaps["F1"].tolist() == [0, 1]
+
+
 def is_short(answer: str, _right: str) -> bool:
     return len(answer) < 10
 
@@ -106,8 +117,43 @@ def test_the_operators_own_metric_counts_for_its_task_and_a_faulty_one_is_named(
 @pytest.mark.parametrize(("new", "outcome"), [([30, 30], "unmeasured"), ([0, 40], "held")])
 async def test_a_faulty_metric_releases_nothing_and_hides_no_collapse(new, outcome):
     sets = EvaluationSets(None, None, None, ["missing:metric"])
-    found = await sets._with_own_metrics(lambda own: verdict(labelled(new, 0.4), labelled([20, 20]), own=own), "c1")
+    both = labelled(new, 0.4), labelled([20, 20])
+    found = await sets._with_own_metrics(lambda own: verdict(*both, own=own), both, "c1")
     assert found.outcome == outcome and "Cannot load the metric missing:metric" in found.why
+
+
+@pytest.mark.parametrize(
+    ("body", "outcome", "words"),
+    [
+        ("return print('noise') or len(answer) < 10", "held", "checks:own 0.000 (before: 1.000)"),
+        (r"return re.fullmatch(r'(\w+ ?)+', 'w' * 99 + '.')", "unmeasured", "metrics took over 2 s"),
+        ("os._exit(9)", "unmeasured", "ended with code 9"),
+    ],
+)
+async def test_an_own_metric_runs_apart_so_that_it_cannot_freeze_or_end_the_server(
+    tmp_path, monkeypatch, body, outcome, words
+):
+    (tmp_path / "checks.py").write_text(f"import os, re\ndef own(answer, right):\n    {body}\n")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    if "fullmatch" in body:
+        monkeypatch.setattr(evaluation_set, "METRICS_S", 2)
+    both, sets = (written("The van is late", 0.4), written("The van")), EvaluationSets(None, None, None, ["checks:own"])
+    found = await sets._with_own_metrics(lambda own: verdict(*both, own=own), both, "c1")
+    assert found.outcome == outcome and words in found.why
+
+
+def test_the_base_model_is_not_right_where_it_writes_on_after_the_answer():
+    base, encoder = BaseModel(SMALL_MODEL), Encoder(SMALL_MODEL)
+    marker = Marker(base, initial_adapter(base.config, 4))
+    first, *rest = encoder.decode(marker.answer(encoder.prompt("def f(x):", plain=True), 40)).strip("\n").splitlines()
+    examination = Examination([{"prompt": "def f(x):", "completion": first}], encoder)
+    assert rest and not heldout._results(marker, examination, Version(0, 0)).matches.any()
+
+
+def test_a_set_of_lone_texts_has_no_exact_match():
+    only_text = Examination([{"text": "It rains."}], Encoder(SMALL_MODEL))
+    found = verdict(*(only_text.results([Mark(loss, [])]) for loss in (1.0, 2.0)))
+    assert found.scores.new.exact_match is None and "match" not in found.why and found.why.endswith(")")
 
 
 def test_the_right_answer_is_the_last_scored_turn_and_a_lone_text_has_only_a_loss():

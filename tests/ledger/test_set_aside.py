@@ -4,6 +4,7 @@ import pytest
 
 from fleettune.ledger import records as r
 from fleettune.ledger import retraining
+from fleettune.ledger.review import Review
 from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.explain import explain_update
@@ -57,6 +58,17 @@ def test_an_order_to_retrain_a_held_night_is_kept_under_one_number_however_often
     fleet.state.upgraded_in, fleet.state.retrains = night, {}
     fleet.propose(corrected)
     assert not fleet.state.retrains, "devices of the earlier release did not note their rounds"
+
+
+def test_the_night_in_which_a_cluster_was_found_can_be_trained_again():
+    fleet = Fleet()
+    fleet.open(), fleet.found(), fleet.report_backlog("bob", 20, "c2")
+    leg, second = fleet.leg("bob", "c2", 20), fleet.state.clusters["c2"]
+    fleet.publish("c2"), fleet.close()
+    fleet.propose(r.Reviewed(Review("c2", 2, second.head.number, second.head.weights, "held", "")))
+    assert retraining.last_set_aside(second) == [2]
+    fleet.propose(r.Retrain("c2", 2))
+    assert [leg.number in legs for _, legs in retraining.standing(fleet.state, "bob")] == [True]
 
 
 def test_an_order_to_retrain_covers_only_the_legs_that_are_set_aside():

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import torch
 from peft import LoraConfig, get_peft_model
+from safetensors.numpy import load_file, save_file
 from transformers import AutoModelForCausalLM
 
 from fleettune.errors import UserError
@@ -40,6 +41,32 @@ def test_an_adapter_that_peft_saved_becomes_a_version_with_the_same_effect(tmp_p
         change_OI = module.get_delta_weight("default").detach().numpy() if key[1] in ("q", "down") else 0
         assert np.allclose(b_RO.T @ a_RI, change_OI, atol=1e-4)
         assert np.allclose(a_RI @ a_RI.T, ROW_NORM**2 * np.eye(32), atol=1e-4)
+
+
+@pytest.mark.parametrize("kept", ["nothing", "layers.0.", "q_proj"])
+def test_an_adapter_that_lacks_weights_which_its_settings_name_is_refused(tmp_path, kept):
+    saved(tmp_path)
+    tensors = load_file(path := tmp_path / "adapter_model.safetensors")
+    save_file({name: each.copy() for name, each in tensors.items() if kept in name}, path)
+    with pytest.raises(UserError, match="has no weights for"):
+        import_peft(tmp_path, CONFIG)
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"layers_to_transform": 0},
+        {"layers_to_transform": [1, 2]},
+        {"exclude_modules": ["1.mlp.down_proj"]},
+        {"target_modules": r".*\.1\..*[qv]_proj", "exclude_modules": ".*v_proj"},
+        {"target_modules": "all-linear"},
+    ],
+    ids=str,
+)
+def test_an_adapter_whose_settings_leave_modules_out_is_imported(tmp_path, settings):
+    model = saved(tmp_path, **settings)
+    for key, (_, b_RO) in import_peft(tmp_path, CONFIG).items():
+        assert b_RO.any() == hasattr(model.get_submodule(module_name(*key)), "lora_A")
 
 
 def test_an_adapter_of_a_higher_rank_loses_what_it_is_said_to(tmp_path):

@@ -155,6 +155,8 @@ def test_a_deployment_keeps_its_guarantee_through_the_operators_commands(tmp_pat
         site.device("van")
         site.run("backup", "backup")
         assert site.json("open", "--wait")["examples"] == EXAMPLES
+        assert "No version of c1 has been released" in site.run("export", "c1", "adapter", code=1)
+        site.run("release", "c1")
         site.run("export", "c1", "adapter")
         assert "ε = 4 and δ = 1e-08" in (tmp_path / "adapter/README.md").read_text()
         both = import_peft(tmp_path / "adapter", config), initial_adapter(config, Recipe.version_rank)

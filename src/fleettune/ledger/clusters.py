@@ -58,6 +58,7 @@ def _branch(state: State, parent: str | None) -> Cluster:
 def _found(state: State, start: Version) -> Cluster:
     head = replace(start, number=state.number, generation=0, lineage=0)
     cluster = state.clusters[next_name(state)] = Cluster(head, used_in=state.round.number, founded_at=state.store_time)
+    cluster.stints[0].round = state.round.number
     return cluster
 
 

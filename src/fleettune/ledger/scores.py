@@ -5,16 +5,19 @@ import msgspec
 
 class Score(msgspec.Struct, frozen=True):
     loss: float
-    exact_match: float
-    """The share of the answers that are exactly right, which for labelling is the accuracy."""
+    exact_match: float | None
+    """The share of the answers that are exactly right, which for labelling is the accuracy. Lone texts have none."""
     metrics: dict[str, float] = {}
     """ROUGE-L and F1 unless the set is of labels, and the operator's own."""
 
     def in_words(self, unit: str, is_labelling: bool, before: "Score") -> str:
-        return f"loss {self.loss:.3f} {unit} (before: {before.loss:.3f}), {self.answers_in_words(is_labelling, before)}"
+        loss = f"loss {self.loss:.3f} {unit} (before: {before.loss:.3f})"
+        return ", ".join(filter(None, [loss, self.answers_in_words(is_labelling, before)]))
 
     def answers_in_words(self, is_labelling: bool, before: "Score | None" = None) -> str:
         def figures(score: Score) -> dict[str, str]:
+            if score.exact_match is None:
+                return {}
             exact = {"accuracy" if is_labelling else "exact match": f"{score.exact_match:.1%}"}
             return exact | {name: f"{value:.3f}" for name, value in score.metrics.items()}
 

@@ -70,7 +70,7 @@ def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
     if (folder / "adapter_model.bin").exists() and not (folder / "adapter_model.safetensors").exists():
         fix = "load it with PEFT, and save it as safetensors with `save_pretrained`"
         raise UserError(f"{folder} has its weights in adapter_model.bin, which is a pickle and is not read: {fix}.")
-    scale_at, tensors = _read_scale(folder), read_index(folder / "adapter_model.safetensors")
+    (scale_at, is_target), tensors = _read_settings(folder), read_index(folder / "adapter_model.safetensors")
     unused = set(tensors)
     for layer, projection in product(range(config.layers), PROJECTIONS):
         module, rows, height = config.place(layer, projection)
@@ -78,6 +78,9 @@ def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
         a, b = map(tensors.get, own := [f"{name}.lora_{factor}.weight" for factor in "AB"])
         unused.difference_update(own)
         if a is None and b is None:
+            if is_target(layer, module):
+                fix = "save it again, with all its weights gathered"
+                raise UserError(f"{folder} has no weights for {module}, which its settings name: {fix}.")
             adapter[layer, projection] = Factors(np.zeros((1, inputs), np.float32), np.zeros((1, outputs), np.float32))
             continue
         if a is None or b is None or (a.shape[1:], b.shape) != ((inputs,), (height, *a.shape[:1])):
@@ -86,18 +89,22 @@ def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
         adapter[layer, projection] = Factors(a_RI, np.ascontiguousarray(b_OR.T))
     if unused:
         raise UserError(f"{folder} also changes {min(unused)}: name an adapter of this model's layers' projections.")
+    if not tensors:
+        raise UserError(f"{folder} has no weights for any module: name an adapter that has been trained.")
     if not all(np.isfinite(factor).all() for factors in adapter.values() for factor in factors):
         raise UserError(f"{folder} has weights that are not finite: name an adapter that has not diverged.")
     return adapter
 
 
-def _read_scale(folder: Path) -> Callable[[str, int], float]:
-    """What PEFT multiplies a module's product of some rank by."""
+def _read_settings(folder: Path) -> tuple[Callable[[str, int], float], Callable[[int, str], bool]]:
+    """What PEFT multiplies a module's product of some rank by, and whether it adapts a layer's module."""
     try:
         settings = json.loads((folder / "adapter_config.json").read_bytes())
         kind, alpha = settings["peft_type"], float(settings.get("lora_alpha", 8))
         patterns = dict(settings.get("alpha_pattern") or {}).items()
         alphas = {re.compile(rf"(.*\.)?({pattern})$"): float(value) for pattern, value in patterns}
+        targets, excluded = (_modules_named(settings.get(key)) for key in ("target_modules", "exclude_modules"))
+        layers = np.ravel(given if (given := settings.get("layers_to_transform")) is not None else []).tolist()
     except (OSError, ValueError, KeyError, TypeError, re.error):
         raise UserError(f"{folder} has no sound adapter_config.json: name a folder that PEFT has saved.") from None
     unusual = (
@@ -108,4 +115,18 @@ def _read_scale(folder: Path) -> Callable[[str, int], float]:
     if unusual:
         raise UserError(f"{folder} uses {unusual[0]}: name a plain LoRA adapter.")
     power = 0.5 if settings.get("use_rslora") else 1
-    return lambda module, rank: next((alphas[each] for each in alphas if each.match(module)), alpha) / rank**power
+
+    def scale_at(module: str, rank: int) -> float:
+        return next((alphas[each] for each in alphas if each.match(module)), alpha) / rank**power
+
+    def is_target(layer: int, module: str) -> bool:
+        return bool(targets.fullmatch(module)) and not excluded.fullmatch(module) and (not layers or layer in layers)
+
+    return scale_at, is_target
+
+
+def _modules_named(setting: str | list[str] | None) -> re.Pattern[str]:
+    """PEFT takes a string for a pattern, and a list for the ends of names."""
+    return re.compile(
+        setting if isinstance(setting, str) else "|".join(rf"(.*\.)?{re.escape(x)}" for x in setting or ())
+    )

@@ -9,6 +9,8 @@ from click.testing import CliRunner
 from fleettune.cli import main
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
+from fleettune.ledger.review import Review
+from fleettune.ledger.scores import Score, Scores
 from fleettune.ledger.state import State
 from fleettune.ops.console import watch
 from fleettune.ops.console.overview import explain_round
@@ -223,3 +225,12 @@ def test_it_says_when_no_version_fits_the_store(tmp_path):
         site.device("van")
         site.run("open")
         until(lambda: "no room for the next version" in site.run("status"), 120)
+
+
+def test_status_gives_only_the_present_evaluation_sets_figures(script, console_of):
+    script.close()
+    head, scores = script.state.clusters["c1"].head, Scores("first", *[Score(0.1, 1.0)] * 3)
+    script.propose(r.Reviewed(Review("c1", 1, head.number, head.weights, "released", "", scores=scores)))
+    for name in "first", "second", "":
+        script.propose(r.EvaluationSet("c1", name))
+        assert ("match 100.0%" in str(explain_round(console_of(script).overview()))) == (name == "first")

@@ -9,7 +9,8 @@ from functools import partial
 import numpy as np
 
 from fleettune.coordinator.releases.markers import Markers
-from fleettune.coordinator.releases.metrics import Examination, Metric, Results, collapsed, own_metrics, recalls
+from fleettune.coordinator.releases.metrics import Examination, Results, collapsed, recalls
+from fleettune.coordinator.releases.own_metrics import Metric, computed_apart, named_for
 from fleettune.coordinator.releases.verdict import OUTCOMES, UNCLEAR, Verdict
 from fleettune.errors import UserError
 from fleettune.ledger.review import UNIT, Review
@@ -34,8 +35,8 @@ class EvaluationSets:
 
     def __init__(self, context: Context, state: State, markers: Markers, metrics: Sequence[str]) -> None:
         self._context, self._state, self._markers, self._metrics = context, state, markers, metrics
-        self._results: dict[tuple[str, str, bool], Results] = {}
-        """By the set, the weights, and whether wrong answers were written to their ends."""
+        self._results: dict[tuple[str, str], Results] = {}
+        """By the set and the weights."""
         self._reading = asyncio.Lock()
         """Each reading loads a tokenizer."""
         self.progress: dict[str, tuple[int, int]] = {}
@@ -49,18 +50,24 @@ class EvaluationSets:
         try:
             self.progress[name] = 0, 0
             new, released, base = await self._results_of(name, blob, versions)
+            if not len(new.losses_E):
+                return None
             decide = partial(by_results, blob, new, released, base, trusted)
-            return await self._with_own_metrics(decide, name, cluster.label) if len(new.losses_E) else None
+            return await self._with_own_metrics(decide, (new, released), name, cluster.label)
         finally:
             del self.progress[name]
 
-    async def _with_own_metrics(self, decide: Callable[[Mapping[str, Metric]], Verdict], *task_names: str) -> Verdict:
+    async def _with_own_metrics(
+        self, decide: Callable[[Mapping[str, Metric]], Verdict], results: Sequence[Results], *task_names: str
+    ) -> Verdict:
         """If the operator's metrics fail, the other figures may still hold the night, and cannot release it."""
         verdict = await asyncio.to_thread(decide, {})
+        if not (names := named_for(self._metrics, *task_names)):
+            return verdict
         try:
             async with asyncio.timeout(METRICS_S):
-                own = await asyncio.to_thread(own_metrics, self._metrics, *task_names)
-                return await asyncio.to_thread(decide, own) if own else verdict
+                own = await computed_apart(names, [*{couple for each in results for couple in each.answers}])
+            return await asyncio.to_thread(decide, own)
         except (UserError, TimeoutError) as error:
             cause = str(error).rstrip(".") or f"The operator's metrics took over {METRICS_S:.0f} s"
             return Verdict(
@@ -68,16 +75,14 @@ class EvaluationSets:
             )
 
     async def _results_of(self, name: str, blob: str, versions: Sequence[Version]) -> list[Results]:
-        """The last version is only the floor that any must pass, so its wrong answers are not written out."""
-        in_full = {version.weights for version in versions[:-1]}
-        keys = [(blob, version.weights, version.weights in in_full) for version in versions]
+        keys = [(blob, version.weights) for version in versions]
         found = {key: self._results.pop(key) for key in set(keys) if key in self._results}
         self._results |= found
         if missing := {key: version for key, version in zip(keys, versions, strict=True) if key not in found}:
             async with self._reading:
                 examination = await asyncio.to_thread(self._read, await self._context.store.blobs.get(blob))
             self.progress[name] = 0, len(missing) * len(examination.questions)
-            marks = await self._mark(name, examination, [(version, key[2]) for key, version in missing.items()])
+            marks = await self._mark(name, examination, [*missing.values()])
             found |= zip(missing, await asyncio.to_thread(list, map(examination.results, marks)), strict=True)
         self._results = dict(list((self._results | found).items())[-KEPT_RESULTS:])
         return [found[key] for key in keys]
@@ -86,12 +91,9 @@ class EvaluationSets:
         encoder = Encoder(self._context.base.folder, self._context.token_limit, self._state.bare_pairs)
         return Examination(json.loads(stored), encoder)
 
-    async def _mark(
-        self, name: str, examination: Examination, versions: Sequence[tuple[Version, bool]]
-    ) -> list[list[Mark]]:
-        async def mark(version: Version, writes: bool, group: list[int]) -> dict[int, Mark]:
+    async def _mark(self, name: str, examination: Examination, versions: Sequence[Version]) -> list[list[Mark]]:
+        async def mark(version: Version, group: list[int]) -> dict[int, Mark]:
             questions = [examination.questions[index] for index in group]
-            questions = questions if writes else [each._replace(most_tokens=0) for each in questions]
             marks = await self._markers.mark(version, questions, examination.end_ids)
             self.progress[name] = self.progress[name][0] + len(group), self.progress[name][1]
             return dict(zip(group, marks, strict=True))
@@ -99,7 +101,7 @@ class EvaluationSets:
         groups = list(grouped(examination.questions))
         try:
             async with asyncio.TaskGroup() as tasks:
-                jobs = [[tasks.create_task(mark(*version, group)) for group in groups] for version in versions]
+                jobs = [[tasks.create_task(mark(version, group)) for group in groups] for version in versions]
         except ExceptionGroup as failures:
             raise failures.exceptions[0] from None
         marked = ({index: mark for job in own for index, mark in job.result().items()} for own in jobs)
@@ -146,8 +148,9 @@ def by_results(
         return Verdict("held", f"its {fallen[0]} has clearly fallen, and {why(released is base)}", scores)
     best, tokens = [scores.released, *(each.new for each in earlier)], float(new.tokens_E.mean())
     slipped = float(badness(tokens * scores.released.loss) - badness(tokens * min(each.loss for each in best)))
+    exact = [each.exact_match or 0.0 for each in best]
     worst = max(
         rise([badness(new.losses_E) - badness(released.losses_E)], used=slipped),
-        fall(released.matches, new.matches, max(each.exact_match for each in best) - scores.released.exact_match),
+        fall(released.matches, new.matches, max(exact) - exact[0]),
     )
     return Verdict(OUTCOMES[worst], why(released is base) + UNCLEAR * (worst == Rise.UNCLEAR), scores)

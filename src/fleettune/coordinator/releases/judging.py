@@ -68,11 +68,13 @@ def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_
 def review(
     state: State, name: str, by_set: Verdict | None = None, *, is_gated: bool = True, needs_approval: bool = False
 ) -> Review:
-    """`by_set` is the evaluation set's verdict. Without that or `is_gated`, every version passes."""
+    """`by_set` is the evaluation set's verdict. Without that or `is_gated`, all pass but private versions."""
     cluster, night = state.clusters[name], state.round.number
     polls = _polls(cluster, night)
     by_devices = _by_devices(cluster, polls["tonight"], polls["earlier"], polls["all"])
     ungated = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
+    if state.is_private:
+        ungated = Verdict("unmeasured", "it has no evaluation set, and under privacy.epsilon devices do not vote")
     verdict = by_set or (by_devices if is_gated else ungated)
     if verdict.outcome == "released" and verdict is not ungated and cluster.baseline.weights == cluster.stand_in:
         verdict = verdict._replace(outcome="unmeasured", why="the release to compare it with is lost")

@@ -1,30 +1,28 @@
 """What a version's answers to the operator's examples are worth: accuracy, each label's recall, and metrics of text."""
 
 import math
-import pkgutil
 import re
+import unicodedata
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import count
 
 import numpy as np
 
-from fleettune.errors import UserError
+from fleettune.coordinator.releases.own_metrics import Metric, call
 from fleettune.ledger.scores import Recall, Score
 from fleettune.model.marking import Mark, Question, until_end
 from fleettune.model.shapes import Example
 from fleettune.model.tokens import Encoder
 
-Metric = Callable[[str, str], float]
-"""Given the model's answer and the right one, a number that is higher for a better answer."""
-
 COLLAPSE = 0.25
 """A label has collapsed if it keeps no more than this share of its right answers, and that is no chance."""
 CHANCE = 0.05
 """The most that all of a set's labels together may have of seeming to collapse by chance."""
-_WORD = re.compile(r"[\u0e00-\u0eff\u3040-\u9fff]|[^\W_\u0e00-\u0eff\u3040-\u9fff]+")
+_WITHOUT_SPACES = r"\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u9fff"
+_WORD = re.compile(f"[{_WITHOUT_SPACES}]|[^ {_WITHOUT_SPACES}]+")
 """In scripts without spaces, each character counts as a word."""
 
 
@@ -95,12 +93,12 @@ class Results:
 
     def measured(self, own: Mapping[str, Metric]) -> dict[str, np.ndarray]:
         """Each metric's value for each answer. Raises `UserError` if one of the user's fails."""
-        values = {name: np.array([_call(name, each, *x) for x in self.answers]) for name, each in own.items()}
+        values = {name: np.array([call(name, each, *x) for x in self.answers]) for name, each in own.items()}
         return ({} if self.is_labelling else self.overlaps) | (values if self.answers else {})
 
     def score(self, measured: Mapping[str, np.ndarray]) -> Score:
-        loss, exact = np.mean(self.losses_E / self.tokens_E), self.matches.mean() if self.answers else 0.0
-        return Score(float(loss), float(exact), {name: float(values.mean()) for name, values in measured.items()})
+        loss, exact = np.mean(self.losses_E / self.tokens_E), float(self.matches.mean()) if self.answers else None
+        return Score(float(loss), exact, {name: float(values.mean()) for name, values in measured.items()})
 
     @cached_property
     def by_label(self) -> dict[str, np.ndarray]:
@@ -141,30 +139,10 @@ def collapsed(new: Results, before: Results, best: Mapping[str, int] | None = No
     ]
 
 
-def own_metrics(settings: Iterable[str], *task_names: str) -> dict[str, Metric]:
-    """Loads those of the `MODULE:FUNCTION` and `TASK=MODULE:FUNCTION` that count for a task with these names."""
-    metrics = {}
-    for task, _, name in (each.rpartition("=") for each in settings):
-        if task in ("", *task_names):
-            try:
-                metrics[name] = pkgutil.resolve_name(name)
-            except (Exception, SystemExit) as error:  # importing runs the user's code
-                raise UserError(f"Cannot load the metric {name} ({error}): check its name and PYTHONPATH.") from None
-    return metrics
-
-
-def _call(name: str, metric: Metric, answer: str, right: str) -> float:
-    try:
-        value = float(metric(answer, right))
-    except (Exception, SystemExit) as error:  # the user's code
-        raise UserError(f"The metric {name} raised {error!r}: have it take two texts, and return a number.") from None
-    if not math.isfinite(value):
-        raise UserError(f"The metric {name} returned {value}: have it return a finite number.")
-    return value
-
-
 class _Words:
     """The library's own tokenizer keeps only ASCII."""
 
     def tokenize(self, text: str) -> list[str]:
-        return _WORD.findall(text.casefold())
+        """Of letters, digits and marks. The last are the vowels of many scripts, and `\\w` leaves them out."""
+        spelt = unicodedata.normalize("NFC", text.casefold()).replace("\N{VARIATION SELECTOR-16}", "")
+        return _WORD.findall("".join(each if unicodedata.category(each)[0] in "LNM" else " " for each in spelt))

@@ -91,7 +91,7 @@ def explain_round(view: Overview) -> Explanation:
                 for group, each in review.losses.items()
             )
             sentences.append(f"  The release's held-out loss after round {review.round}, in {review.unit}: {losses}.")
-        if review and review.scores:
+        if review and review.scores and review.scores.evaluation_set == cluster.evaluation_set:
             sentences.append(f"  On the evaluation set: {review.scores.in_words(review.unit)}.")
     if view.refusals:
         when = " lately" if view.counted_from_s else ""

@@ -12,7 +12,8 @@ import msgspec
 import numpy as np
 
 from fleettune.coordinator.clusters.clustering import centres_message
-from fleettune.coordinator.releases.metrics import Examination, Results, collapsed, own_metrics, recalls
+from fleettune.coordinator.releases.metrics import Examination, Results, collapsed, recalls
+from fleettune.coordinator.releases.own_metrics import own_metrics
 from fleettune.device.examples.files import NO_FIELDS, read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
 from fleettune.device.training.choosing import choose
@@ -139,8 +140,8 @@ def is_worse(new_E: np.ndarray, old_E: np.ndarray) -> bool:
 
 
 def _results(marker: Marker, examination: Examination, version: Version) -> Results:
-    """With a group on each usable core. The base model's wrong answers are not written out."""
-    questions = [each if version.number else each._replace(most_tokens=0) for each in examination.questions]
+    """With a group on each usable core."""
+    questions = examination.questions
     label = f"Measuring version {version.number}" if version.weights else "Measuring the base model"
     marks: dict[int, Mark] = {}
 

@@ -39,6 +39,7 @@ class ClusterView(Struct):
     has_notice: bool
     released_review: Review | None
     """The review of the night that made the released version."""
+    evaluation_set: str
     set_aside: dict[str, int]
     """The acknowledged examples of recent rounds that are in its adapter no more, by the reason."""
     passed: Review | None = None
@@ -216,6 +217,7 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
                 review=next(reversed(cluster.reviews), None),
                 has_notice=cluster.has_notice and not cluster.ended,
                 released_review=cluster.review_of(cluster.released),
+                evaluation_set=cluster.evaluation_set,
                 set_aside=_set_aside(state, name),
                 passed=passed if passed not in cluster.reviews[-1:] else None,
                 adoption=taken[0] if cluster.released.number else None,

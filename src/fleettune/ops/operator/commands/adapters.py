@@ -304,7 +304,8 @@ def evaluate(files: tuple[Path, ...], task: str | None, fields: Fields, deployme
         )
         click.echo(f"  {result.base_loss:7.3f}  the base model")
         for number, score in result.scores.items():
-            click.echo(f"  {score.loss:7.3f}  version {number}: {score.answers_in_words(bool(result.labels))}")
+            answers = score.answers_in_words(bool(result.labels))
+            click.echo(f"  {score.loss:7.3f}  version {number}{answers and ': '}{answers}")
         for line in heldout.label_table(result.labels):
             click.echo(line)
     if warnings := [result.warning for result in results if result.warning]:

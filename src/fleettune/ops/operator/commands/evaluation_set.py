@@ -33,7 +33,8 @@ def evaluation_set(task: str, file: Path | None, remove: bool, fields: Fields, d
     A version that is clearly worse on them, or on one of their labels, is held. The examples are kept in the store.
     When the right answers change, give a new file. Without FILE, this prints the latest figures, with every label's.
     """
-    from fleettune.coordinator.releases.metrics import Examination, own_metrics
+    from fleettune.coordinator.releases.metrics import Examination
+    from fleettune.coordinator.releases.own_metrics import own_metrics
     from fleettune.ledger.release_records import EvaluationSet
     from fleettune.model.tokens import Encoder
     from fleettune.ops.operator import heldout, session, versions
