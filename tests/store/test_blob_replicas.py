@@ -15,8 +15,10 @@ from fleettune.store.blobs import folder, quorum, replica
 from fleettune.store.blobs.calls import Reply, Status
 from fleettune.store.blobs.node import blobs_health
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
+from fleettune.store.identity import join_store
 from fleettune.store.server import BLOBS_VOUCHED_FILE
-from tests.support.blob_nodes import running_blob_nodes, until
+from fleettune.store.startup.gate import vouch_for_disk
+from tests.support.blob_nodes import STORE, running_blob_nodes, until
 from tests.support.store import NODES
 
 A, B, C = NODES
@@ -179,6 +181,26 @@ async def test_a_disk_that_is_vouched_for_answers_without_the_lost_peer(nodes):
     await nodes.start(B)
     (word := nodes.nodes[B].folder / BLOBS_VOUCHED_FILE).touch()
     assert await blobs.keys() == [key] and not word.exists()
+
+
+async def test_a_vouch_outlasts_restarts_until_the_log_has_used_it(nodes):
+    await nodes.stop(*NODES)
+    join_store(nodes.nodes[A].data_folder, STORE)
+    vouch_for_disk(disk := nodes.nodes[A].folder)
+    for _ in range(2):
+        await nodes.start(A)
+        await until_sure(nodes, A)
+        await nodes.stop(A)
+    await nodes.start(A)
+    (disk / "vouched").unlink()
+    await until(lambda: not (disk / BLOBS_VOUCHED_FILE).exists())
+
+
+async def test_a_nearly_full_disk_takes_a_snapshot_and_no_other_blob(nodes, monkeypatch):
+    monkeypatch.setattr(folder.shutil, "disk_usage", lambda _: SimpleNamespace(free=100 << 20))
+    await nodes.client().put("state.1", b"frees the log")
+    with pytest.raises(StoreFull):
+        await nodes.client().put("half.1", b"frees nothing")
 
 
 async def test_an_old_disk_does_not_spread_the_blobs_of_a_store_that_was_replaced(nodes):

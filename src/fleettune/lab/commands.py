@@ -32,7 +32,7 @@ def audit(
 
     import msgspec
 
-    from fleettune.lab.audit.verdict import audit_run, describe
+    from fleettune.lab.audit.verdict import audit_run, describe, without_records
 
     gc.disable()  # a large night is millions of records, none in a cycle
     click.get_current_context().call_on_close(gc.enable)
@@ -45,9 +45,10 @@ def audit(
 
         here = Deployment.load(deployment_file).data
         with TemporaryDirectory() as copy:
-            if not on_store(deployment_file, lambda _, store: archive(store, Path(copy))).file:
-                raise UserError("The store holds no records, since it is new or just trimmed: name an archive.")
-            verdicts = audit_run(Path(copy), servers or (here if here.is_dir() else None), devices)
+            if on_store(deployment_file, lambda _, store: archive(store, Path(copy))).file:
+                verdicts = audit_run(Path(copy), servers or (here if here.is_dir() else None), devices)
+            else:
+                verdicts = without_records()
     if as_json:
         click.echo(msgspec.json.encode([msgspec.structs.asdict(each) | {"outcome": each.outcome} for each in verdicts]))
     else:

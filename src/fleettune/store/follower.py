@@ -43,16 +43,16 @@ class Ledger:
 
     @classmethod
     @asynccontextmanager
-    async def following(cls, store: Store) -> AsyncIterator["Ledger"]:
+    async def following(cls, store: Store, patience_s: float = math.inf) -> AsyncIterator["Ledger"]:
         """A ledger that has read everything written before this call, and keeps reading.
 
         The block ends with `OtherRules` at a record that this release cannot judge, and with `Trimmed` if the reader
         falls behind the log's start. A server is then started afresh, from a snapshot.
         """
-        ledger = cls(store, await patiently(lambda: snapshots.starting_state(store)))
+        ledger = cls(store, await patiently(lambda: snapshots.starting_state(store), patience_s))
         async with asyncio.TaskGroup() as tasks:
             follower = tasks.create_task(ledger._follow())
-            await patiently(ledger._catch_up)
+            await patiently(ledger._catch_up, patience_s)
             yield ledger
             follower.cancel()
 
@@ -131,13 +131,16 @@ class Ledger:
             self._changed.clear()
 
 
-async def patiently(attempt: Callable[[], Awaitable[T]]) -> T:
+async def patiently(attempt: Callable[[], Awaitable[T]], patience_s: float = math.inf) -> T:
     """Waits out an outage, and says why. A store that stays full needs the operator, so that error is raised."""
+    give_up_at = time.monotonic() + patience_s
     while True:
         try:
             return await attempt()
         except StoreFull:
             raise
         except StoreUnavailable as error:
+            if time.monotonic() >= give_up_at:
+                raise
             log.warning("Cannot read the ledger yet. %s", error)
             await asyncio.sleep(RETRY_S)

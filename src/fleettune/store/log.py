@@ -132,7 +132,16 @@ class Log:
                     await asyncio.sleep((failures := failures + 1) * _QUIET_S)
             if after < last:
                 findings.append(f"{link.address} cannot supply entry {after + 1} of the log")
+            elif not await self._is_whole_at(link):  # a log that is just trimmed has no entry to ask for
+                findings.append(f"{link.address} does not answer, or has yet to catch up with the log")
         return findings
+
+    async def _is_whole_at(self, link: Link) -> bool:
+        for failures in range(_SCRUB_TRIES + 1):
+            await asyncio.sleep(failures * _QUIET_S)
+            if (batch := await self._ask(link, layout.READ)) and batch.status.is_whole:
+                return True
+        return False
 
     async def _submit(self, data: bytes, word: str, headers: dict[str, str]) -> None:
         """Sends the entry until it is seen in the confirmed log. NATS's own yes only says where to look."""

@@ -21,7 +21,8 @@ from fleettune.store.identity import cluster_name
 from fleettune.store.layout import BUS_PREFIX, ECHO, LARGEST_MESSAGE, NOTE, READ, Address, server_name
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, SERVERS_CA_FILE
 
-DATA_FOLDER, BLOBS_FOLDER, BLOBS_VOUCHED_FILE = "data", "blobs", "blobs-vouched"
+DATA_FOLDER, BLOBS_FOLDER = "data", "blobs"
+LOG_VOUCHED_FILE, BLOBS_VOUCHED_FILE = "vouched", "blobs-vouched"
 
 _STOP_S = 5.0
 _WATCH_S = 0.1

@@ -72,6 +72,8 @@ async def starting_state(store: Store, prefer: Preference = newest_first) -> Sta
         check_rules(max(each.rules for each in kept))
     for snapshot in prefer([each for each in kept if each.sequence >= extent.first - 1]):
         if snapshot is not None:
+            if snapshot.sequence > extent.last:
+                await _check_log_reaches(store, snapshot)
             try:
                 return decode(await store.blobs.get(snapshot.key))
             except (BlobMissing, msgspec.DecodeError) as error:
@@ -113,6 +115,15 @@ async def check_is_whole(store: Store) -> None:
 
 def decode(data: bytes) -> State:
     return msgspec.msgpack.decode(data, type=State)
+
+
+async def _check_log_reaches(store: Store, snapshot: Snapshot) -> None:
+    """It asks again, since a leader that was being deposed may have given too early an end."""
+    if (last := await store.log.last_sequence()) < snapshot.sequence:
+        raise UserError(
+            f"The store's log has gone back from record {snapshot.sequence:,} to {last:,}: run `fleettune up --only "
+            "store` and `fleettune backup`, and restore that into nodes with empty folders."
+        )
 
 
 async def _rules_of_first_record(store: Store) -> int:

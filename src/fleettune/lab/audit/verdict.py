@@ -71,6 +71,11 @@ def audit_run(folder: Path, servers: Path | None = None, devices: Path | None = 
     return list(verdicts.values())
 
 
+def without_records() -> list[Verdict]:
+    unchecked = Counter(["any record, since the store is new or just trimmed: name an archive"])
+    return [Verdict(number, checks.PROMISE, unchecked=unchecked) for number, checks in enumerate(_PROMISES, 1)]
+
+
 def describe(verdicts: Sequence[Verdict]) -> Iterator[str]:
     for verdict in verdicts:
         yield f"Promise {verdict.promise} {verdict.outcome}. {verdict.words}"

@@ -107,7 +107,7 @@ async def _check_against_ledger(deployment: Deployment, servers: Sequence[Server
         if any(server.role == "split" for server in servers):
             pool_for(contexts[0], deployment.split)
         terms = await asyncio.to_thread(lambda: contexts[0].terms)
-        async with Ledger.following(store) as ledger:
+        async with Ledger.following(store, _PATIENCE_S) as ledger:
             check_terms(terms, ledger.state.terms or terms)
     finally:
         await store.close()

@@ -17,17 +17,22 @@ _TRIES = 8
 
 
 async def copy_ledger(draft: Draft) -> None:
-    """Raises `UserError` unless the copy can restore the head and the release of every cluster that is in use."""
+    """Raises `UserError` unless the copy can restore the head and the release of every cluster that is in use.
+
+    A store whose log has gone back is copied as it is, since only a restore can mend it.
+    """
     for _ in range(_TRIES):
         with suppress(Trimmed):
             state = await _copy_start(draft)
             await _copy_needed(draft, state)
-            return _check_adapters(state, draft.wanted - draft.copied)
+            if state.sequence <= await draft.store.log.last_sequence():
+                _check_adapters(state, draft.wanted - draft.copied)
+            return
     raise UserError("No backup was made, since the log is trimmed faster than it is copied: try between rounds.")
 
 
 async def _copy_start(draft: Draft) -> State:
-    """Copies the snapshots, and the log at least as far as the newest. Returns the state there."""
+    """Copies the snapshots, and the log from the oldest on. Returns the latest state that they give."""
     await snapshots.check_is_whole(draft.store)
     kept, (first, last, *_) = await snapshots.listed(draft.store), await draft.store.log.extent()
     usable = [each for each in kept if each.sequence >= first - 1]
@@ -35,12 +40,14 @@ async def _copy_start(draft: Draft) -> State:
     usable = [each for each in usable if each.key in draft.copied]
     if not usable and first > 1:
         raise UserError("No backup was made, since the log is trimmed and no snapshot is read: run `fleettune scrub`.")
+    if usable and usable[-1].sequence > last:  # the log has gone back, and this snapshot has more than all of it
+        usable, first = usable[-1:], usable[-1].sequence + 1
     draft.wanted = {each.key for each in usable}
     if usable:
         check_rules(usable[-1].rules)
     state = snapshots.decode(blob_in(draft.folder, usable[-1].key)) if usable else State()
     draft.begin_log(first)
-    await _follow(draft, state, max(last, state.sequence))
+    await _follow(draft, state, last)
     return state
 
 

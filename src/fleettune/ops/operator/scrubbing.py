@@ -10,12 +10,13 @@ from fleettune.ledger.recovery import lost_updates, needed_blobs
 from fleettune.ledger.state import State
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import recovery
-from fleettune.ops.operator.session import enact
+from fleettune.ops.operator.session import LEDGER_PATIENCE_S, enact
 from fleettune.store import backup, snapshots
 from fleettune.store.client import Store
 from fleettune.store.errors import BlobMissing
 from fleettune.store.follower import Ledger
 from fleettune.store.layout import NODES_PER_GROUP
+from fleettune.store.versions import lower_key
 
 
 async def scrub(_: Deployment, store: Store) -> list[str]:
@@ -28,7 +29,7 @@ async def scrub(_: Deployment, store: Store) -> list[str]:
 
     async def needed() -> set[str]:
         await snapshots.catch_up(store, state)
-        return needed_blobs(state) | {each.key for each in await snapshots.listed(store)}
+        return needed_blobs(state) | await _derived_blobs(store, state)
 
     return [*findings, *await store.blobs.scrub(needed)]
 
@@ -41,7 +42,7 @@ async def mend(deployment: Deployment, store: Store, backups: Sequence[Path], gi
     for _ in range(2):  # the ledger may be readable only once a snapshot is back
         with suppress(BlobMissing):
             state = state or await snapshots.latest_state(store)
-        wanted = {each.key for each in await snapshots.listed(store)} | (needed_blobs(state) if state else set())
+        wanted = await _derived_blobs(store, state or State()) | (needed_blobs(state) if state else set())
         for key in await _lost_among(store, wanted & kept.keys()):
             await store.blobs.put(key.rpartition(".")[0], backup.blob_in(kept[key], key))
             done.append(f"{key} is back, from {kept.pop(key)}.")
@@ -49,7 +50,7 @@ async def mend(deployment: Deployment, store: Store, backups: Sequence[Path], gi
         return done
     if running := await recovery.running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and run `fleettune up --only store` first.")
-    async with Ledger.following(store) as ledger:
+    async with Ledger.following(store, LEDGER_PATIENCE_S) as ledger:
         if lost := await _lost_among(store, needed_blobs(ledger.state)):
             updates = [each for cluster in ledger.state.clusters.values() for each in lost_updates(cluster, set(lost))]
             bereft = [name for name, each in ledger.state.clusters.items() if each.released.weights in lost]
@@ -58,8 +59,14 @@ async def mend(deployment: Deployment, store: Store, backups: Sequence[Path], gi
             done += [f"The acknowledged update {each.leg.update_id}, from {each.device}, is lost." for each in updates]
             done += [_what_is_released(ledger.state, name) for name in bereft]
         await ledger.save_snapshot()
-    await store.blobs.delete(*await _lost_among(store, {each.key for each in await snapshots.listed(store)}))
+    await store.blobs.delete(*await _lost_among(store, await _derived_blobs(store, ledger.state)))
     return done
+
+
+async def _derived_blobs(store: Store, state: State) -> set[str]:
+    """Snapshots, and versions' lower layers. The ledger names none, but servers read those that are there."""
+    lower = set(map(lower_key, needed := needed_blobs(state))) - needed
+    return lower.intersection(await store.blobs.keys()) | {each.key for each in await snapshots.listed(store)}
 
 
 def _what_is_released(state: State, name: str) -> str:

@@ -24,6 +24,7 @@ T = TypeVar("T")
 
 PATIENCE_S = 14.0
 """Longer than the store takes to elect a leader."""
+LEDGER_PATIENCE_S = 30.0
 _ASK_EVERY_S = 0.5
 
 
@@ -66,7 +67,7 @@ async def _why_no_store(deployment: Deployment) -> str:
 async def connected(deployment: Deployment) -> AsyncIterator[tuple[Store, Ledger]]:
     async with AsyncExitStack() as stack:
         store = await stack.enter_async_context(store_of(deployment))
-        ledger = await stack.enter_async_context(Ledger.following(store))
+        ledger = await stack.enter_async_context(Ledger.following(store, LEDGER_PATIENCE_S))
         drop_void_advances(deployment.authority, ledger.state)
         yield store, ledger
 

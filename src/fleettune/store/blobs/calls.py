@@ -16,6 +16,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from fleettune.store.labels import SNAPSHOT
 from fleettune.store.layout import Address
 from fleettune.store.tls import STORE_NAME, tls_context
 
@@ -41,6 +42,8 @@ KEY = re.compile(LABEL.pattern + r"\.[0-9a-f]{64}", re.ASCII)
 is_store = re.compile(r"[\w-]+", re.ASCII).fullmatch
 is_blob = re.compile(rf"[\w-]+/{KEY.pattern}", re.ASCII).fullmatch
 is_copy = re.compile(rf"[\w-]+/{KEY.pattern}@[0-9a-f]{{16}}", re.ASCII).fullmatch
+is_snapshot = re.compile(rf"[\w-]+/{SNAPSHOT}\.", re.ASCII).match
+"""Only a snapshot lets the log be trimmed, so some room is kept for those alone."""
 is_place = re.compile(rf"{NODES}|{FOLDER}|s3://[a-z0-9][a-z0-9.-]+(/[\w-][\w.-]*)*", re.ASCII).fullmatch
 
 _LENGTH = struct.Struct("<I")

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, BinaryIO, TypeVar
 
 from fleettune.errors import UserError
-from fleettune.store.blobs.calls import PIECE_BYTES, is_store
+from fleettune.store.blobs.calls import PIECE_BYTES, is_snapshot, is_store
 from fleettune.store.disk_probe import LEAST_ROOM
 from fleettune.wire.files import sync_folder_of
 
@@ -20,7 +20,7 @@ T = TypeVar("T")
 
 _FORMAT, _FORMAT_PREFIX = "1", "format-"
 _DRAFTS = "drafts"
-_KEPT_FREE = 2 * LEAST_ROOM
+_KEPT_FREE, _KEPT_FREE_BY_A_SNAPSHOT = 2 * LEAST_ROOM, LEAST_ROOM + (4 << 20)
 """The ledger may share the disk, and its node stops at `LEAST_ROOM`."""
 
 
@@ -53,7 +53,8 @@ class Folder:
 
     async def put(self, name: str, size: int, pieces: AsyncIterator[bytes]) -> None:
         draft = self._drafts / secrets.token_hex(8)
-        file = await self.write(self._begin, draft, size)
+        kept_free = _KEPT_FREE_BY_A_SNAPSHOT if is_snapshot(name) else _KEPT_FREE
+        file = await self.write(self._begin, draft, size + kept_free)
         try:
             batch: list[bytes] = []
             async for piece in pieces:
@@ -97,9 +98,9 @@ class Folder:
         if not self.is_marked:
             raise OSError(f"{self.root} is gone")
 
-    def _begin(self, draft: Path, size: int) -> BinaryIO:
+    def _begin(self, draft: Path, room: int) -> BinaryIO:
         self._check_is_there()
-        if shutil.disk_usage(self.root).free - size < _KEPT_FREE:
+        if shutil.disk_usage(self.root).free < room:
             raise OSError(errno.ENOSPC, f"the disk of {self.root} is full")
         self._drafts.mkdir(parents=True, exist_ok=True)
         return draft.open("xb")

@@ -20,7 +20,7 @@ from fleettune.store.blobs.folder import Folder, holds_blobs
 from fleettune.store.blobs.quorum import PATIENCE_S
 from fleettune.store.blobs.replica import Replica, has_hash
 from fleettune.store.identity import identity_of
-from fleettune.store.server import BLOBS_FOLDER, BLOBS_VOUCHED_FILE, StoreNode
+from fleettune.store.server import BLOBS_FOLDER, BLOBS_VOUCHED_FILE, LOG_VOUCHED_FILE, StoreNode
 from fleettune.wire.files import replace_file
 
 logger = logging.getLogger(__name__)
@@ -28,6 +28,8 @@ logger = logging.getLogger(__name__)
 _PLACE_FILE = "blobs-place"
 _SHARE_OF_QUOTA = 0.75
 """The rest of a node's quota is the ledger's."""
+_SNAPSHOTS_SHARE = 0.25
+"""Snapshots may take this much of the blobs' quota, however much the other blobs have taken."""
 _BEAT_S, _HEALTH_S, _RECOUNT_S = 0.4, 2.0, 5.0
 _IDLE_S = 600.0
 """For a caller's next call, for its reading one piece, and for hashing a blob."""
@@ -210,7 +212,9 @@ class BlobNode:
                 sizes = await self._shelf.sizes(f"{store}/")
                 usage.bytes = sum(each for other, each in sizes.items() if each != OWED and other != name)
                 usage.counted_at = time.monotonic()
-                if size and usage.bytes + self._arriving[store] > quota:
+                snapshots = size + sum(each for other, each in sizes.items() if calls.is_snapshot(other))
+                is_exempt = not size or (calls.is_snapshot(name) and snapshots <= _SNAPSHOTS_SHARE * quota)
+                if not is_exempt and usage.bytes + self._arriving[store] > quota:
                     raise OSError(errno.EDQUOT, "the quota is used up; raise store.max_gb")
             await self._shelf.put(name, size, pieces)
             usage.bytes += size
@@ -231,7 +235,7 @@ async def running_blob_node(node: StoreNode) -> AsyncIterator[BlobNode]:
     folder, peers = Folder(node.folder / BLOBS_FOLDER, node.name), [Peer(address, tls) for address in node.peers]
     with suppress(OSError):  # the node reports a disk that takes no writes, and waits
         folder.create()
-    await (replica := Replica(folder, peers, node.folder / BLOBS_VOUCHED_FILE)).load()
+    await (replica := Replica(folder, peers, lambda: _is_vouched(node))).load()
     _note_place(node)
     try:
         async with asyncio.TaskGroup() as tasks:
@@ -286,6 +290,16 @@ async def _shared_shelf(node: StoreNode) -> Shelf:
     from fleettune.store.blobs.bucket import Bucket
 
     return Bucket.at(node.blobs, node.s3_endpoint, node.s3_region, node.s3_credentials_file)
+
+
+def _is_vouched(node: StoreNode) -> bool:
+    """The operator's word is for one start, so on a node that keeps the log it lasts until the log has started too."""
+    is_given = False
+    with suppress(OSError):
+        is_given = (word := node.folder / BLOBS_VOUCHED_FILE).exists()
+        if is_given and (node.group or not (node.folder / LOG_VOUCHED_FILE).exists()):
+            word.unlink()
+    return is_given
 
 
 def _note_place(node: StoreNode) -> None:

@@ -8,7 +8,7 @@ import asyncio
 import hashlib
 import logging
 import os
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Sequence
 from contextlib import aclosing, suppress
 from itertools import islice
 from pathlib import Path
@@ -29,16 +29,16 @@ _ALL = "*"
 
 
 class Replica:
-    def __init__(self, folder: Folder, peers: Sequence[Peer], vouched: Path) -> None:
+    def __init__(self, folder: Folder, peers: Sequence[Peer], is_vouched: Callable[[], bool]) -> None:
         self.is_sure = False
         """Whether it knows of all that it has ever confirmed. A node cannot tell that its disk is old, so at each start
-        it must first hear both peers' lists, unless the operator has left the file `vouched`."""
+        it must first hear both peers' lists, unless the operator has vouched for it."""
         self.is_behind = False
         """Whether it has lacked a peer's copy since it started, or at two comparisons in a row."""
         self.stores_in_use: set[str] = set()
         """Those that clients have named, here or to a peer. It fetches no other's blobs, or an old disk would bring
         back a store that has been replaced."""
-        self._folder, self._peers, self._vouched = folder, peers, vouched
+        self._folder, self._peers, self._is_vouched = folder, peers, is_vouched
         self._copies: dict[str, dict[str, int]] = {}
         """The size of each copy of each blob, or `OWED`."""
         self._arriving: set[str] = set()
@@ -126,10 +126,7 @@ class Replica:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._keep_fetching())
             while True:
-                if self._vouched.exists():
-                    self.is_sure = True
-                    with suppress(OSError):
-                        self._vouched.unlink()
+                self.is_sure |= self._is_vouched()
                 await self._compare()
                 await asyncio.sleep(_COMPARE_S if self.is_sure else _FIRST_COMPARE_S)
 

@@ -21,7 +21,7 @@ from fleettune.store.identity import identity_of, new_stamp
 from fleettune.store.log import status_of_node
 from fleettune.store.replica import Disk
 from fleettune.store.segments import Marks
-from fleettune.store.server import BLOBS_VOUCHED_FILE, DATA_FOLDER, StoreNode
+from fleettune.store.server import BLOBS_VOUCHED_FILE, DATA_FOLDER, LOG_VOUCHED_FILE, StoreNode
 from fleettune.store.startup.routes import Routes
 from fleettune.store.startup.rules import Decision, Report, decide, entering, has_stalled, must_stop, started
 from fleettune.store.stream import open_stream
@@ -29,7 +29,6 @@ from fleettune.store.tls import tls_context
 
 logger = logging.getLogger(__name__)
 
-_VOUCHED_FILE = "vouched"
 _QUICKEST_POLL_S, _SLOWEST_POLL_S = 0.1, 1.0
 _LEAST_PATIENCE_S, _MOST_PATIENCE_S = 2.0, 6.0
 _decode_report: Callable[[str], Report | None] = msgspec.json.Decoder(Report | None).decode
@@ -39,14 +38,14 @@ def vouch_for_disk(folder: Path) -> None:
     """Records the operator's word that this node's disk has lost nothing. It holds for one start."""
     if not identity_of(folder / DATA_FOLDER):
         raise UserError(f"{folder} holds no store: vouch only for a node that still has its own disk.")
+    (folder / LOG_VOUCHED_FILE).touch()
     (folder / BLOBS_VOUCHED_FILE).touch()
-    (folder / _VOUCHED_FILE).touch()
 
 
 class Gate:
     def __init__(self, node: StoreNode, disk: Disk) -> None:
         self.routes = Routes(node.credentials_folder)
-        self._node, self._disk, self._vouched = node, disk, node.folder / _VOUCHED_FILE
+        self._node, self._disk, self._vouched = node, disk, node.folder / LOG_VOUCHED_FILE
         self._peers = [Peer(address, tls_for(node.credentials_folder)) for address in node.peers]
         self._me: Report | None = None
         self._patience_s = _LEAST_PATIENCE_S  # for a peer's answer; it grows, since the peer may only be busy

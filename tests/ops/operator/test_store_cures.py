@@ -1,0 +1,100 @@
+"""The manual's cures for a store that is full, lacks a node or has gone back, on a store with no other server."""
+
+import asyncio
+import os
+from contextlib import nullcontext
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from click.testing import CliRunner
+
+from fleettune.errors import UserError
+from fleettune.lab.commands import audit
+from fleettune.ledger import records as r
+from fleettune.ledger import rules
+from fleettune.ops.console.archive import Archived
+from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.operator import recovery, session, trimming
+from fleettune.ops.operator.scrubbing import mend, scrub
+from fleettune.store import snapshots
+from fleettune.store.errors import BlobMissing
+from fleettune.store.follower import Ledger
+from fleettune.store.labels import Label
+from fleettune.store.versions import lower_key, write_version
+from tests.support.backups import Night
+from tests.support.store import running_trio
+
+
+async def test_a_store_whose_blobs_fill_their_quota_is_trimmed(tmp_path):
+    async with running_trio(tmp_path, max_bytes=4 << 20) as trio:
+        async with Ledger.following(store := await trio.connect()) as ledger:
+            await ledger.propose(r.Enroll(["a"]))
+        await store.blobs.put("other.1", os.urandom(3 << 20))
+        assert await trimming.free_store(None, store) == (await store.log.extent()).first - 1 == 2
+        assert list((await snapshots.latest_state(store)).devices) == ["a"]
+
+
+async def test_a_scrub_of_an_empty_log_names_a_node_that_is_down(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        await trio.wait_until_level()
+        assert await scrub(None, store) == []
+        trio.kill(2)
+        (finding,) = await scrub(None, store)
+        assert str(trio.nodes[2].address.port) in finding
+
+
+async def test_a_scrub_names_a_versions_damaged_lower_layers_and_a_backup_mends_them(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        weights = await write_version(store := await trio.connect(), Label("version-c1", 1), b"lower", b"upper")
+        await Night(SimpleNamespace(log=store.log, blobs=Mock(put=AsyncMock(return_value=weights)))).new_version()
+        await recovery.back_up(store, tmp_path / "backup")
+        assert await scrub(None, store) == []
+        for path in tmp_path.rglob(f"{lower_key(weights)}@*"):
+            path.write_bytes(b"LOWER")
+        assert (await scrub(None, store))[0].endswith(lower_key(weights))
+        await mend(None, store, [tmp_path / "backup"], gives_up=False)
+        assert await scrub(None, store) == []
+
+
+async def test_a_log_that_is_behind_a_snapshot_takes_no_record_and_is_cured_by_backup_and_restore(
+    tmp_path_factory, monkeypatch
+):
+    monkeypatch.setattr(recovery, "LOST_AFTER_S", 0)
+    async with running_trio(folder := tmp_path_factory.mktemp("old")) as trio:
+        async with Ledger.following(store := await trio.connect()) as ledger:
+            await ledger.propose(r.Enroll(["a"]))
+            await ledger.save_snapshot()
+        state = ledger.state
+        rules.apply(state, state.sequence + 1, state.store_time, r.Envelope(r.Enroll(["lost"]), 1, None))
+        await snapshots.save(store, state)
+        await asyncio.wait_for(recovery.back_up(store, folder / "backup"), 60)
+        with pytest.raises(UserError, match="has gone back"):
+            async with Ledger.following(store):
+                pass
+        assert await store.log.last_sequence() == state.sequence - 1
+    async with running_trio(tmp_path_factory.mktemp("new")) as trio:
+        await recovery.restore(SimpleNamespace(authority=folder), store := await trio.connect(), folder / "backup")
+        async with Ledger.following(store) as ledger:
+            assert list(ledger.state.devices) == ["a", "lost"] and ledger.state.epoch > state.epoch
+
+
+def test_a_command_that_cannot_read_the_ledger_ends_with_the_cause(monkeypatch):
+    monkeypatch.setattr(session, "store_of", lambda _: nullcontext(Mock()))
+    monkeypatch.setattr(session, "LEDGER_PATIENCE_S", 0)
+    monkeypatch.setattr(snapshots, "starting_state", AsyncMock(side_effect=BlobMissing("No snapshot can be read.")))
+
+    async def command():
+        async with asyncio.timeout(30), session.connected(Mock()):
+            pass
+
+    with pytest.raises(UserError, match="No snapshot can be read"):
+        session.run(command())
+
+
+def test_an_audit_just_after_a_trim_says_that_nothing_is_checked(tmp_path, monkeypatch):
+    monkeypatch.setattr(Deployment, "load", lambda _: SimpleNamespace(data=tmp_path))
+    monkeypatch.setattr(session, "on_store", lambda *_: Archived(None, 0, gap=True))
+    result = CliRunner().invoke(audit)
+    assert result.exit_code == 0 and result.output.count("NOT CHECKED") == 5
