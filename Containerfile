@@ -5,12 +5,12 @@ ARG BASE=docker.io/library/debian:bookworm-slim
 
 FROM ${BASE} AS runtime
 RUN apt-get update \
-    && apt-get install --yes --no-install-recommends python3 tini \
+    && apt-get install --yes --no-install-recommends ca-certificates python3 tini \
     && rm -rf /var/lib/apt/lists/*
 
 FROM runtime AS build
 ARG EXTRAS=server
-RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates gcc libc6-dev python3-dev python3-venv
+RUN apt-get update && apt-get install --yes --no-install-recommends gcc libc6-dev python3-dev python3-venv
 COPY pyproject.toml setup.py README.md LICENSE /source/
 COPY src /source/src
 # The install goes on if the kernels fail to compile, and the image must not.

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+from gguf import GGUFReader
 from peft import PeftModel
 from tokenizers import AddedToken, Tokenizer, models, pre_tokenizers, processors, trainers
 from transformers import AutoModelForCausalLM, AutoTokenizer
@@ -136,3 +137,18 @@ def test_llama_cpp_is_given_the_tokens_of_training_for_a_conversation_and_for_a_
 def test_a_tokenizer_that_drops_white_space_which_llama_cpp_would_keep_is_refused(tmp_path):
     with pytest.raises(UserError, match="drops spaces"):
         export_base(chat_model(tmp_path, _TURNS, ("<|user|>",)), tmp_path / "base.gguf")
+
+
+def test_a_long_rope_models_context_is_the_one_whose_factors_were_trained(tmp_path):
+    """llama.cpp runs at the file's context unless told otherwise, and picks the factors by that."""
+    export_base(base := model_with_a_tokenizer(tmp_path / "base", **PHI_3_5), tmp_path / "base.gguf")
+    fields = GGUFReader(tmp_path / "base.gguf").fields
+    assert fields["phi3.context_length"].contents() == base.config.most_tokens
+
+
+def test_a_template_for_tools_is_exported_beside_the_default_one(tmp_path):
+    templates = [{"name": "default", "template": _TURNS}, {"name": "tool_use", "template": "{{ tools }}" + _TURNS}]
+    export_base(chat_model(tmp_path, templates), tmp_path / "base.gguf")
+    fields = GGUFReader(tmp_path / "base.gguf").fields
+    assert fields["tokenizer.chat_template.tool_use"].contents().endswith("{{ tools }}" + _TURNS)
+    assert "tools" not in fields["tokenizer.chat_template"].contents()

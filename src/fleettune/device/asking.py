@@ -26,4 +26,4 @@ def ask(state: Path | str, question: str, task: str = "", most_tokens: int = 100
         with calling(state) as (servers, _, disk, _):
             base = Download(servers, base.folder).complete(base.config.layers, disk.notes.model)
     encoder, model = Encoder(base.folder), Marker.for_sets(base, import_peft(links[0].resolve(), base.config))
-    return encoder.decode(model.answer(encoder.prompt(question, plain), most_tokens, encoder.end_ids()))
+    return encoder.answer_in(model.answer(encoder.prompt(question, plain), most_tokens, encoder.end_ids()))

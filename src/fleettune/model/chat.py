@@ -33,7 +33,8 @@ class ChatTemplate:
         )
         environment.filters["tojson"] = partial(json.dumps, ensure_ascii=False)
         environment.globals |= {"raise_exception": _raise, "strftime_now": lambda form: datetime.now().strftime(form)}
-        names = {"documents": None} | {name: token for name, token in settings.items() if name.endswith("_token")}
+        names: dict[str, str | None] = {"documents": None, "tools": None}
+        names |= {name: token for name, token in settings.items() if name.endswith("_token")}
         sources = settings["chat_template"], settings.get("tool_use_template", settings["chat_template"])
         try:
             if "eos_token" not in names and "eos_token" in find_undeclared_variables(environment.parse(sources[0])):

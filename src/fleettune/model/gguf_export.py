@@ -54,7 +54,7 @@ def export_base(base: BaseModel, path: Path, bare_pairs: bool = False) -> str:
     opening = add_tokenizer(writer, base.folder, config, bare_pairs)
     writer.add_file_type(gguf.LlamaFileType.MOSTLY_F16)
     writer.add_block_count(config.layers)
-    writer.add_context_length(settings.get("max_position_embeddings", 2048))
+    writer.add_context_length(config.most_tokens or settings.get("max_position_embeddings", 2048))
     writer.add_embedding_length(config.width)
     writer.add_feed_forward_length(config.mlp_width)
     writer.add_head_count(config.heads)

@@ -15,6 +15,7 @@ from fleettune.model.tokens import Encoder
 
 KINDS = {("gpt2", "smollm"), ("gpt2", "gpt-2"), ("gpt2", "llama-bpe"), ("llama", "default")}
 """The pairs of `tokenizer.ggml.model` and `tokenizer.ggml.pre` that are known."""
+_TEMPLATE_KEYS = {"chat_template": "tokenizer.chat_template", "tool_use_template": "tokenizer.chat_template.tool_use"}
 _FIRST_CUTS: dict[str, list[pre_tokenizers.PreTokenizer]] = {
     "gpt-2": [],
     "smollm": [pre_tokenizers.Digits(individual_digits=True)],
@@ -35,8 +36,7 @@ def save_tokenizer(fields: dict[str, Any], folder: Path) -> None:
     names = {"bos_token": "bos_token_id", "eos_token": "eos_token_id", "pad_token": "padding_token_id"}
     settings = {"tokenizer_class": "PreTrainedTokenizerFast"}
     settings |= {name: tokens[own[field]] for name, field in names.items() if field in own}
-    if template := fields.get("tokenizer.chat_template"):
-        settings["chat_template"] = template
+    settings |= {name: fields[key] for name, key in _TEMPLATE_KEYS.items() if fields.get(key)}
     (folder / "tokenizer_config.json").write_text(json.dumps(settings, indent=2))
 
 
@@ -83,7 +83,9 @@ def add_tokenizer(writer: GGUFWriter, folder: Path, config: ModelConfig, bare_pa
     writer.add_eom_token_id(min(encoder.end_ids()))
     if encoder.chat:
         is_spaced = bool(space) and encoder.prompt("a")[0] not in added
-        writer.add_chat_template("{{ ' ' }}" * is_spaced + settings["chat_template"])
+        for name, key in _TEMPLATE_KEYS.items():
+            if name in settings:
+                writer.add_string(key, "{{ ' ' }}" * is_spaced + settings[name])
     return encoder.decode([] if adds_start else encoder.pair_start_ids, special=True) + space
 
 

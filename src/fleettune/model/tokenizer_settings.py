@@ -20,6 +20,10 @@ SETTINGS_FILE = "tokenizer_config.json"
 BARE_PAIRS = "bare_pairs"
 """Among a device's settings if its deployment trains plain pairs without a start token."""
 SPACE = "▁"
+_TEMPLATE_FILES = {
+    "chat_template": "chat_template.jinja",
+    "tool_use_template": "additional_chat_templates/tool_use.jinja",
+}
 _CHANGES = "changes_to_tokenizer_file"
 _AS_STORED = "TokenizersBackend"
 _USUAL_TOKENS: dict[str, dict[str, str]] = {
@@ -69,8 +73,16 @@ def _stored(path: Path) -> dict[str, Any]:
 
 
 def _templates(folder: Path) -> dict[str, str]:
-    files = {"chat_template": "chat_template.jinja", "tool_use_template": "additional_chat_templates/tool_use.jinja"}
-    return {name: (folder / file).read_text("utf-8") for name, file in files.items() if (folder / file).exists()}
+    paths = {name: folder / file for name, file in _TEMPLATE_FILES.items()}
+    return {name: path.read_text("utf-8") for name, path in paths.items() if path.exists()}
+
+
+def copy_templates(model: Path, folder: Path) -> None:
+    """As files, wherever the model keeps them."""
+    for name, template in open_tokenizer(model)[1].items():
+        if name in _TEMPLATE_FILES:
+            (path := folder / _TEMPLATE_FILES[name]).parent.mkdir(exist_ok=True)
+            path.write_text(template, "utf-8")
 
 
 def _boiled_down(folder: Path, stored: dict[str, Any], tokenizer: Tokenizer) -> dict[str, str]:

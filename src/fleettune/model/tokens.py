@@ -1,6 +1,7 @@
 """Turns an example into tokens, and says which of them are scored. `docs/formats.md` has the rules for each shape."""
 
 from contextlib import suppress
+from functools import cached_property
 from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
@@ -101,7 +102,7 @@ class Encoder:
             raise Unusable("the model has no chat template (put a chat_template.jinja in the servers' model folder)")
         messages, scored = turns_of(example)
         try:
-            text, spans = self.chat.render(messages, scored, example.get("options", {"tools": None}))
+            text, spans = self.chat.render(messages, scored, example.get("options", {}))
         except LostTurn:
             raise Unusable("the model's chat template leaves out a turn, or a call to a tool") from None
         except Exception as error:  # a template is a program, and may raise anything
@@ -151,12 +152,22 @@ class Encoder:
 
     def end_ids(self) -> set[int]:
         """The tokens that end an answer: the eos, and the one with which the template closes a turn."""
-        turns = [{"role": "user", "content": "?"}, {"role": "assistant", "content": "!"}]
-        text = ""
-        with suppress(Exception):  # a template is a program, and one that refuses this has trained no such turn
-            text = self.chat.render(turns, [1], {"tools": None})[0] if self.chat else ""
         added = self._tokenizer.get_added_tokens_decoder()
-        return {self._eos_id, *[each for each in self._ids(text.rpartition("!")[2]) if each in added][:1]}
+        return {self._eos_id, *[each for each in self._ids(self._around_an_answer[1]) if each in added][:1]}
+
+    def answer_in(self, written: list[int], special: bool = False) -> str:
+        """Without what the template has the model write before any answer, such as an empty reasoning block."""
+        return self.decode(written, special).removeprefix(self._around_an_answer[0])
+
+    @cached_property
+    def _around_an_answer(self) -> tuple[str, str]:
+        turns = [{"role": "user", "content": "?"}, {"role": "assistant", "content": "!"}]
+        with suppress(Exception):  # a template is a program, and one that refuses this has trained no such turn
+            if self.chat:
+                text, [(start, _), *_] = self.chat.render(turns, [1], {})
+                before, _, after = text.rpartition("!")
+                return before[start:], after
+        return "", ""
 
     def decode(self, ids: list[int], special: bool = False) -> str:
         return self._tokenizer.decode(ids, skip_special_tokens=not special)

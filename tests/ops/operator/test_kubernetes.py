@@ -52,3 +52,8 @@ def test_the_pods_fit_the_deployment_that_the_page_makes(tmp_path):
     assert list(lending["store"]) == deployment.store_addresses[0]
     first = deployment.pool_machine("10.244.0.1", lending["servers"]).servers("split")[0]
     assert first.monitor_port == pool["readinessProbe"]["httpGet"]["port"]
+
+
+def test_every_stage_of_the_image_has_the_root_certificates_that_buckets_and_the_hub_need():
+    _, first, *later = (Path(__file__).parents[3] / "Containerfile").read_text().split("\nFROM ")
+    assert "ca-certificates" in first.split() and all(each.startswith("runtime") for each in later)

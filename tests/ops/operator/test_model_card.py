@@ -11,6 +11,7 @@ import torch
 from fleettune.coordinator.model_downloads import ModelDownloads
 from fleettune.device.download import Download
 from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.tokenizer_settings import copy_templates
 from fleettune.model.tokens import Encoder
 from fleettune.ops.operator.versions import _how_to_ask
 from fleettune.wire import fleet_pb2 as pb
@@ -21,10 +22,12 @@ from tests.support.chats import HEADERS, model
 @pytest.mark.parametrize("template", [HEADERS.replace("eos_token", "bos_token"), None], ids=["template", "none"])
 def test_the_cards_code_asks_and_stops_as_ask_does(tmp_path, monkeypatch, template, bare_pairs):
     encoder = Encoder(folder := model(tmp_path / "model", template), bare_pairs=bare_pairs)
-    net = Mock(name_or_path=folder, generate=Mock(return_value=torch.zeros((1, 99), dtype=torch.long)))
+    published = model(tmp_path / "published", None)  # a template may be only in the servers' copy
+    net = Mock(name_or_path=published, generate=Mock(return_value=torch.zeros((1, 99), dtype=torch.long)))
     net.active_peft_config.revision = None
     monkeypatch.setattr("peft.AutoPeftModelForCausalLM.from_pretrained", lambda _: net)
-    card, names = _how_to_ask(encoder), {"adapter_folder": "", "prompt": "Wet?"}
+    copy_templates(folder, tmp_path)
+    card, names = _how_to_ask(encoder), {"adapter_folder": tmp_path, "prompt": "Wet?"}
     exec(re.search(r"```python\n(.*)```", card, re.DOTALL)[1], names)
     asked = net.generate.call_args.kwargs
     assert asked["input_ids"].tolist() == [encoder.prompt("Wet?")]

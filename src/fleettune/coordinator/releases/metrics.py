@@ -63,7 +63,7 @@ class Examination:
         return Results(losses_E, np.array(tokens_E), couples, self.is_labelling)
 
     def _text(self, ids: list[int]) -> str:
-        return self._encoder.decode(ids, special=True).strip()
+        return self._encoder.answer_in(ids, special=True).strip()
 
 
 @dataclass(frozen=True)

@@ -17,6 +17,7 @@ from fleettune.model.export import export_peft
 from fleettune.model.gguf_export import export_gguf
 from fleettune.model.marking import Marker
 from fleettune.model.parts import identity_of
+from fleettune.model.tokenizer_settings import copy_templates
 from fleettune.model.tokens import Encoder
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.status.adoption import adoptions
@@ -149,6 +150,7 @@ async def export(
         export_peft(adapter, base.config, folder, base_name or hub.name_of(base.folder) or str(base.folder.resolve()))
         if with_gguf:
             export_gguf(folder, base.config, folder / "adapter.gguf")
+        copy_templates(base.folder, folder)
         (folder / "generation_config.json").write_text(json.dumps({"eos_token_id": end_ids}) + "\n")
         (folder / "README.md").write_text(_model_card(deployment, state, base, kept))
     except OSError as error:
@@ -161,7 +163,7 @@ async def ask(
     base = base_of(deployment, state)
     model = Marker.for_sets(base, await read(deployment, store, base, kept.version))
     encoder = Encoder(base.folder, bare_pairs=state.bare_pairs)
-    return encoder.decode(
+    return encoder.answer_in(
         await asyncio.to_thread(model.answer, encoder.prompt(question, plain), most_tokens, encoder.end_ids())
     )
 
@@ -219,6 +221,7 @@ def _how_to_ask(encoder: Encoder) -> str:
     opening = f"{encoder.pair_start_ids} + " * bool(encoder.pair_start_ids)
     as_pair = f'ids = {opening}tokenizer.encode(prompt + "\\n", add_special_tokens=False)'
     as_chat = (
+        'tokenizer.chat_template = Path(adapter_folder, "chat_template.jinja").read_text("utf-8")\n'
         'messages = [{"role": "user", "content": prompt}]\n'
         "ids = tokenizer.apply_chat_template(messages, add_generation_prompt=True).input_ids"
     )
@@ -230,6 +233,8 @@ def _how_to_ask(encoder: Encoder) -> str:
 {advice if encoder.chat else "The model has no chat template, so a prompt is followed by a new line, as in training."}
 
 ```python
+from pathlib import Path
+
 import torch
 from peft import AutoPeftModelForCausalLM
 from transformers import AutoTokenizer
