@@ -7,4 +7,4 @@
 
 **Cause.** `_begin_trial` in `ledger/releases.py` draws lots only among devices whose one `cluster` is that one.
 
-**State.** Open, with no test. Release such a task to all.
+**State.** Mended as [bug 763](763-a-trial-misses-a-second-task.md).

@@ -9,11 +9,11 @@ from fleettune.coordinator.releases import adapter_downloads
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.disk import Disk
 from fleettune.device.limits import _SMALL_CALLS_BYTES, Limits
-from fleettune.device.releases import FOLLOWED_NIGHTS
 from fleettune.errors import UserError
 from fleettune.ledger.state import Version
 from fleettune.model.export import import_peft
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import FOLLOWED_NIGHTS
 from tests.support.downloads import CONFIG, Coordinator, in_use, subscribed
 
 

@@ -9,7 +9,7 @@ from fleettune.ledger import records as r
 from fleettune.ops.operator.versions import find, in_words
 from fleettune.ops.status.adoption import adoptions
 from fleettune.ops.transcript import lines
-from tests.support.gate import BAD, GOOD, RIGHT, WRONG
+from tests.support.gate import BAD, GOOD, OTHER, RIGHT, WRONG
 
 EVERYONE = ["d0", "d1", "d2", "d3", "d4"]
 
@@ -136,6 +136,15 @@ def test_a_share_of_the_devices_gets_a_version_first_and_shows_how_it_measures(n
     fleet.release(number=version.number), fleet.morning()
     assert len(holders(fleet, version)) == 20 and not fleet.c1.trial and fleet.c1.candidate
     assert not fleet.breaches()
+
+
+@pytest.mark.parametrize("nights_since", [1, 3])
+def test_a_trial_reaches_its_share_of_a_tasks_devices_though_they_are_in_another_cluster(new_fleet, nights_since):
+    fleet = new_fleet(devices=6, approval=True)
+    fleet.night(), [fleet.night(OTHER, cluster="c2") for _ in range(nights_since)]
+    fleet.release(share=0.5), fleet.morning()
+    assert sum(bool(device.has("c1")) for device in fleet.devices.values()) == 3
+    assert adoptions(fleet.state, "c1")[-1].offered == 3
 
 
 @pytest.mark.parametrize("goes_on", [False, True])

@@ -14,13 +14,10 @@ from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.calls import short_hash
+from fleettune.wire.calls import FOLLOWED_NIGHTS, short_hash
 from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
-
-FOLLOWED_NIGHTS = 7
-"""A device follows a cluster that has no name until it has trained for so many nights without it."""
 
 
 @dataclass

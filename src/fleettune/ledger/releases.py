@@ -17,6 +17,7 @@ from fleettune.ledger.release_state import Trial, lot
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import Cluster, State
 from fleettune.ledger.version import Version
+from fleettune.wire.calls import FOLLOWED_NIGHTS
 
 KEPT_REVIEWS = 30
 KEPT_FORMER_RELEASES = 16
@@ -55,6 +56,18 @@ def latest_command(state: State) -> int:
 def is_withdrawn(state: State, sha256: str) -> bool:
     """In any cluster, since a retired one's devices have its heir's weights."""
     return any(weights[-64:] == sha256 for cluster in state.clusters.values() for weights in cluster.withdrawn)
+
+
+def followers(state: State, name: str) -> list[str]:
+    """The devices that fetch this cluster's releases, though they may be in another."""
+    cluster = state.clusters[name]
+    recent = {each for each, night in cluster.voters.items() if night > state.round.number - FOLLOWED_NIGHTS}
+    return [
+        each
+        for each, device in state.devices.items()
+        if not device.revoked
+        if each in recent or name in (device.cluster, *device.adapters, *device.pulls, *device.earlier_clusters)
+    ]
 
 
 def begin_round(state: State, secret: int) -> None:
@@ -202,8 +215,7 @@ def _begin_trial(state: State, record: r.Release, version: Version) -> str | Non
     if cluster.trial and record.share < cluster.trial.share:
         return f"{cluster.trial.share:.1%} of the devices are offered a version already, and only a rollback ends that"
     secret, highest = (cluster.trial.secret, cluster.trial.highest_lot) if cluster.trial else (state.number, 0.0)
-    members = (name for name, each in state.devices.items() if each.cluster == record.cluster and not each.revoked)
-    lots = sorted(lot(secret, name) for name in members)
+    lots = sorted(lot(secret, name) for name in followers(state, record.cluster))
     highest = max([highest, *lots[: math.ceil(round(record.share * len(lots), 6))]])
     trial = Trial(_above_the_offers(state, cluster, version), record.share, secret, highest)
     cluster.end_trial()

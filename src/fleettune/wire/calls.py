@@ -21,6 +21,8 @@ KEPT_PASSED, KEPT_WAITING = 3, 2
 """Of each cluster, a device keeps the examples of so many nights that have passed, and so many that may yet."""
 KEPT_ROUNDS = 30
 """It keeps none for longer."""
+FOLLOWED_NIGHTS = 7
+"""A device follows a cluster that has no name until it has trained for so many nights without it."""
 MOST_MEASURED = 128
 """The most examples in one device's measurement."""
 

@@ -67,7 +67,7 @@ def devices_keep_the_better(run: Run) -> Cases:
 def nothing_comes_unapproved(run: Run) -> Cases:
     """R21, by the operator's own commands. One that failed may have taken effect.
 
-    A share is of the devices that were in the cluster when it was given.
+    A share is of the devices that were in the cluster, or had trained there, when it was given.
     """
     weights, given, reached = _weights(run), defaultdict(list), defaultdict(set)
     for each in run.commands["release"]:
@@ -128,11 +128,11 @@ def _weights(run: Run) -> dict[tuple[str, int], str]:
 
 
 def _members(run: Run, cluster: str, t: float) -> set[str]:
-    """As the devices had last been told."""
     told = {
         call["device"]: call["got"].get("cluster") for call in run.every("Hello") if "got" in call and call["t"] < t
     }
-    return {device for device, its in told.items() if its == cluster}
+    trained = {each["device"] for each in run.updates() if each["cluster"] == cluster and each["t"] < t}
+    return trained | {device for device, its in told.items() if its == cluster}
 
 
 def _reports(run: Run) -> Iterator[tuple[Line, Line]]:

@@ -6,6 +6,7 @@ from statistics import fmean
 from msgspec import Struct
 
 from fleettune.ledger.release_records import Holding
+from fleettune.ledger.releases import followers
 from fleettune.ledger.review import UNIT, Loss
 from fleettune.ledger.state import State
 from fleettune.ledger.version import Version
@@ -55,9 +56,8 @@ def adoptions(state: State, name: str) -> list[Adoption]:
 def _adoption(state: State, name: str, version: Version, share: float) -> Adoption:
     cluster, devices = state.clusters[name], state.devices
     holdings = {
-        each: device.adapters.get(name, Holding())
-        for each, device in devices.items()
-        if (device.cluster == name or name in device.adapters) and not device.revoked
+        each: devices[each].adapters.get(name, Holding())
+        for each in followers(state, name)
         if cluster.offered_to(each) is version
     }
     findings = {each: own for each, own in holdings.items() if own.offered_sha256 == version.sha256 != ""}
@@ -128,7 +128,7 @@ def warnings(adoption: Adoption, task: str) -> list[str]:
 def holding_in_words(state: State, device: str) -> list[str]:
     sentences = []
     for name, own in state.devices[device].adapters.items():
-        cluster, offered = state.clusters[name], state.clusters[name].offered_to(device)
+        cluster, offered = state.clusters[name], state.clusters[state.serving(name)].offered_to(device)
         has = (
             f"version {offered.number}"
             if own.sha256 == offered.sha256

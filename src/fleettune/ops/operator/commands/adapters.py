@@ -4,7 +4,6 @@ import json
 import logging
 import math
 import os
-from collections import Counter
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -40,13 +39,14 @@ def versions(deployment_file: Path, as_json: bool) -> None:
     """
     import msgspec
 
+    from fleettune.ledger.releases import followers
     from fleettune.ledger.review import UNIT
     from fleettune.ops.operator import session
     from fleettune.ops.operator.versions import kept_versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> list[dict[str, Any]]:
         state = ledger.state
-        members = Counter(device.cluster for device in state.devices.values() if not device.revoked)
+        members = {name: 0 if each.ended else len(followers(state, name)) for name, each in state.clusters.items()}
         return [
             {"cluster": name, "name": state.title(name), "devices": members[name], "ended": state.clusters[name].ended}
             | {"version": kept.version.number, "round": kept.round, "newest": kept.is_newest}
@@ -109,8 +109,9 @@ def name(task: str, label: str, deployment_file: Path) -> None:
 def release(task: str, number: int | None, share: float, deployment_file: Path, as_json: bool) -> None:
     """Release a version that awaits approval, is on trial, was held or was not measured. If several wait, say which.
 
-    Releasing one that was held or not measured says that the right answers have changed: every device takes it, and
-    earlier nights' examples count no more. If none waits, the devices that have kept another adapter get the release.
+    Each device still keeps its adapter if that measures better, unless the version was held. Releasing that one says
+    that the right answers have changed: every device takes it, and earlier nights' examples count no more. If none
+    waits, the devices that have kept another adapter get the release.
     """
     from fleettune.ledger.release_records import Release
     from fleettune.ops.operator import session, versions
@@ -136,6 +137,7 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
     words = f"Version {result['version']} of {task} is {trial if share < 1 else 'released'}."
     if result["was"] != "passed":
         words += f" It is version {result['weights_of']}, which was {result['was']}."
+    if result["was"] not in ("passed", "unmeasured"):
         words += " Devices take it whatever they measure."
     click.echo(json.dumps(result) if as_json else words)
 
