@@ -11,7 +11,7 @@ from fleettune.device.comparing import Comparer
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
 from fleettune.device.releases import Subscription
-from fleettune.device.servers import Servers
+from fleettune.device.servers import KEEP_LINE_S, Servers
 from fleettune.device.training.measuring import Measurer, vote
 from fleettune.model.base import BaseModel
 from fleettune.wire import fleet_pb2 as pb
@@ -73,6 +73,9 @@ class Adopting:
         if not (is_due and self._fetches and base):
             return 0
         if (hello := self._servers.hello()).era == self._servers.era:  # or its night is about to begin again
+            if 0 < hello.fetch_in_s < KEEP_LINE_S:  # its next call may be a whole leg away
+                self._servers.rest(hello.fetch_in_s)
+                hello.fetch_in_s = 0
             self._fetch(hello, base)
         return self._disk.notes.highest_version
 

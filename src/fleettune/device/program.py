@@ -124,7 +124,7 @@ class Device:
 
     def _obey_without_room(self) -> None:
         try:
-            with suppress(OSError, UserError):
+            with suppress(OSError, UserError), self._disk.erasing_if_revoked():
                 self._adopting.obey_without_room(self._given_base or BaseModel(self._disk.model))
         finally:
             self._link.hang_up()

@@ -231,8 +231,10 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
     if (verdict := cluster.review_of(target)) and verdict.outcome == "held":
         return f"version {record.version} was held, and a rollback does not release it"
     why = f"{record.cluster} was rolled back to version {target.number}"
-    made_in, offered = cluster.made_in(target), [*cluster.offers, *cluster.former_releases]
+    shed = (Version(number, 0, weights) for number, weights in cluster.former_numbers.items())
+    made_in, offered = cluster.made_in(target), [*cluster.offers, *cluster.former_releases, *shed]
     later = {each.weights for each in offered if cluster.made_in(each) > made_in}
+    later -= {each.weights for each in offered if cluster.made_in(each) <= made_in}  # only renumbered since
     lineage.begin(state, record.cluster, target, why, is_muted=lambda _: True)
     for place, each in enumerate(cluster.reviews):
         if each is verdict:
