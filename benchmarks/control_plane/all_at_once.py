@@ -29,16 +29,19 @@ DEEDS = {"opening": "report", "end": "hand_in", "morning": "fetch"}
 IN_A_RECORD = 5000
 
 
-async def train_one_leg(rig: Rig) -> None:
+async def train_one_leg(rig: Rig) -> pb.Ticket:
     leg = await rig.light("first").get_ticket(check_in(total=16, cluster="c1"))
     await leg.hand_in(leg.update(await leg.train()))
     await rig.until(lambda: not rig.ledger.state.clusters["c1"].pending)
+    return leg.ticket
 
 
-async def make_up_legs(rig: Rig, devices: list[str]) -> None:
+async def make_up_legs(rig: Rig, devices: list[str], like: pb.Ticket) -> None:
     """Gives each device a leg with one stored step, and writes the receipts where the crowd finds them."""
     state, plan = rig.ledger.state, records.Plan(1, 4, 8, 768, Codec.INT8.value, "by hand")
-    terms = records.Assignment("", 1, "c1", 0, 0, plan, "nobody", 0, "rig", 0, examples=8, allowance=8.0)
+    terms = records.Assignment(
+        "", 1, "c1", 0, 0, plan, like.server, like.server_boot, "rig", 0, examples=8, allowance=8.0
+    )
     await propose_all(rig.ledger, [msgspec.structs.replace(terms, device=name) for name in devices])
     cluster, legs = state.clusters["c1"], {name: state.devices[name].leg for name in devices}
     for first in range(0, len(devices), IN_A_RECORD):
@@ -60,9 +63,9 @@ async def measure(folder: Path, moment: str, devices: int, enrolled: int, aggreg
         )
         await rig.create_cluster()
         await rig.ledger.propose(records.RollCall("c1", await rig.open_round(["first"])))
-        await train_one_leg(rig)
+        ticket = await train_one_leg(rig)
         if moment == "end":
-            await make_up_legs(rig, names(devices))
+            await make_up_legs(rig, names(devices), ticket)
         if moment == "morning":
             await rig.ledger.propose(records.CloseRound(1, "by hand"))
             await rig.until(lambda: state.reviewed)

@@ -111,12 +111,18 @@ def _receipts(folder: Path) -> dict[str, bytes]:
     return msgspec.msgpack.decode((folder / RECEIPTS).read_bytes())
 
 
-async def hand_in(device: Light, deployment: Deployment, tally: Counter, delay_s: float) -> None:
+@cache
+def _turns(at_once: int) -> asyncio.Semaphore:
+    return asyncio.Semaphore(at_once)
+
+
+async def hand_in(device: Light, deployment: Deployment, tally: Counter, delay_s: float, at_once: int = 10**6) -> None:
     receipt = pb.Sealed.FromString(_receipts(deployment.data)[device.name])
     request = pb.HandInRequest(receipt=receipt, factors=made_up_half(range(1), 8, Codec.INT8, 0.01))
     aggregators = [each.address for each in deployment.of_role("aggregator")]
     await asyncio.sleep(delay_s)
-    await device.insist(random.sample(aggregators, len(aggregators)), calls.HAND_IN, request)
+    async with _turns(at_once):
+        await device.insist(random.sample(aggregators, len(aggregators)), calls.HAND_IN, request)
     tally["acknowledged"] += 1
     device.hang_up()
 

@@ -4,6 +4,6 @@
 
 **Found by.** [The night of 100,000 devices](../hundred-thousand.md#the-night).
 
-**Open.** Admission looks only at the split servers. [A patch](../../benchmarks/results/hundred-thousand/backpressure.patch) has it wait for the aggregators. It is not applied.
+**Fix.** That of [bug 810](810-a-backlog-of-updates-jammed-an-aggregator.md). The large night has not been run again.
 
-**Test.** None but the patch's. 6,000 hand-ins at once on one machine do not jam.
+**Test.** `tests/aggregator/test_backlog.py`.

@@ -56,6 +56,10 @@ class Intake:
         """The devices whose update is being read or is waiting to be."""
         self._unsummed = 0
 
+    def free(self) -> int:
+        """How many more updates it would take. None while any wait for a slot, however few that is a second."""
+        return 0 if self._slots.locked() else MAX_WAITING - len(self.arriving) - self._unsummed
+
     @contextmanager
     def giving_way(self, unsummed: int) -> Iterator[None]:
         """Intake yields to merging: only a cluster's owner can sum its updates, while any aggregator can take one

@@ -29,6 +29,7 @@ from fleettune.store.reach import StoreReach
 from fleettune.store.receipts import waiting_legs
 from fleettune.store.settling import Settling, Unfinished, answer_coordinators
 from fleettune.wire import calls
+from fleettune.wire.door import Door
 from fleettune.wire.serving import Handlers, Limits, serving
 from fleettune.wire.tree import Tree
 
@@ -54,7 +55,7 @@ async def run(context: Context, settings: Settings) -> None:
     tree = Tree(context.credentials, context.route)
     workers = Workers(await Roster.of(context.store, "split"), tree, lambda: context.store.is_in_reach, peers)
 
-    def describe() -> Member:
+    def describe(door: Door) -> Member:
         is_full = time.monotonic() < context.vitals.found_store_full_at + FULL_LATELY_S
         is_cut_off = tree.is_cut_off or not context.store.is_in_reach
         return context.member(
@@ -63,6 +64,7 @@ async def run(context: Context, settings: Settings) -> None:
             broken_links=workers.broken_links(),
             failed_holders=workers.failed_holders(),
             finds_store_full=is_full,
+            waiting=door.backlog,
         )
 
     async with context.following_ledger() as ledger:
@@ -73,11 +75,17 @@ async def run(context: Context, settings: Settings) -> None:
         reach = StoreReach(context.store, intake.admit)
         async with (
             serving(
-                context.listen, context.credentials, handlers, limits, reach.admit, may_be_proxied=context.is_proxied
-            ),
+                context.listen,
+                context.credentials,
+                handlers,
+                limits,
+                reach.admit,
+                may_be_proxied=context.is_proxied,
+                free=intake.free,
+            ) as door,
             running(reach.watch(), workers.keep_probing(), updates_thread.fail_if_stuck(context.longest_piece_s)),
             running(
-                announce(context.store, describe),
+                announce(context.store, partial(describe, door)),
                 _own_clusters(context, ledger, peers, cache, intake, workers, settings),
                 _sweep_if_first(context, ledger, peers),
                 _compact_if_first(context, ledger, peers, settings),

@@ -129,6 +129,8 @@ class Stepper:
         self._stepped = asyncio.Event()
         self._dismissed: set[SteppingLeg] = set()
         """Legs that found no company. They end once their earlier passes are stored."""
+        self._numbers: dict[str, list[int]] = defaultdict(list)
+        """Those of each device's legs."""
         self._settled = Counter[str]()
         """For each device, the number through which it has given up its legs."""
         self._to_tell: asyncio.Queue[Container[int]] = asyncio.Queue()
@@ -170,7 +172,7 @@ class Stepper:
     def settle(self, device: str, through: int) -> bool:
         """Takes no more passes of its legs up to that number. Returns whether the ledger has all that were taken."""
         self._settled[device] = max(self._settled[device], through)
-        legs = (each for lane in self._lanes for each in lane.legs.values() if each.leg.assignment.device == device)
+        legs = (lane.legs[each] for lane in self._lanes for each in self._numbers[device] if each in lane.legs)
         if through > self._state.number or any(map(self._is_given_up, legs)):
             return False
         stored = self._state.devices[device].pulls.get(self._cluster, 0.0)
@@ -392,6 +394,7 @@ class Stepper:
         new = [*itertools.takewhile(lambda number: number > self._latest_leg, reversed(legs))]
         self._latest_leg = max([self._latest_leg, *new])
         for leg in (legs[number] for number in new if legs[number].assignment.cluster == self._cluster):
+            self._numbers[leg.assignment.device].append(leg.number)
             self._expect(leg.assignment.device, leg.assignment.plan)
             self._place(SteppingLeg(leg, leg.stored_steps, leg.stored_examples))
             if self.holders.is_exact is None:
@@ -443,6 +446,9 @@ class Stepper:
         )
         total = steps.combined(await self._workers.tree.gather(step, callees if self.holders.probes else []))
         self.holders.doubt(lane.number, workers.difference(total.done))
+        for number in {*total.absent} - {counted.leg for counted in total.passes}:
+            if legs[number].counted:  # so it has ended, and costs no more steps anything while its update waits
+                lane.legs.pop(number, None)
         for counted in total.passes:
             legs[counted.leg].counted += 1
             if legs[counted.leg].leg.assignment.is_replay:  # it adds nothing, so it is no company and waits for none

@@ -81,7 +81,10 @@ class Orders:
         passes = [replace(each, worker=outcome.done[0]) for each in own.passes]
         slots = filter(None, (self._pool.by_leg.get(each.leg) for each in step.callees[0].legs))
         turnarounds_s = {slot.ticket.leg: slot.turnaround_s for slot in slots if slot.turnaround_s}
-        return replace(outcome, passes=passes, turnarounds_s=turnarounds_s, seconds=time.monotonic() - started)
+        absent = [each.leg for each in step.callees[0].legs if each.leg not in self._pool.by_leg]
+        return replace(
+            outcome, passes=passes, absent=absent, turnarounds_s=turnarounds_s, seconds=time.monotonic() - started
+        )
 
 
 def _drop_traceback(task: asyncio.Task[Outcome]) -> None:

@@ -46,6 +46,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     revocations: int = 0
     """Likewise. A ticket that knows of fewer may be a revoked device's."""
     waiting: int = 0
+    """The devices that a coordinator holds for a slot, or that queue at an aggregator because it is behind."""
 
     unreached: list[str] = []
     """From a coordinator: some split servers at which the devices that were sent there have not arrived."""

@@ -55,10 +55,22 @@ class Settling:
 
 
 async def answer_coordinators(bus: Bus, settle: Callable[[Unfinished], int | None]) -> NoReturn:
-    """The aggregator's side. `settle` ends those legs, and returns what `Settling.settle` does."""
-    asked = asyncio.Queue[bytes]()
-    await bus.subscribe(_ASKED, asked.put_nowait)
+    """The aggregator's side. `settle` ends those legs, and returns what `Settling.settle` does.
+
+    A question that is repeated while it waits is answered once, and other work has its turn after each.
+    """
+    asked, has_news = dict[bytes, None](), asyncio.Event()
+
+    def hear(question: bytes) -> None:
+        asked[question] = None
+        has_news.set()
+
+    await bus.subscribe(_ASKED, hear)
     while True:
-        legs = msgpack.decode(await asked.get(), type=Unfinished)
-        if sequence := settle(legs):
-            await bus.publish(_ANSWERED, msgpack.encode((legs, sequence)))
+        await has_news.wait()
+        has_news.clear()
+        for question in list(asked):
+            del asked[question]
+            if sequence := settle(legs := msgpack.decode(question, type=Unfinished)):
+                await bus.publish(_ANSWERED, msgpack.encode((legs, sequence)))
+            await asyncio.sleep(0)

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from fleettune.errors import UserError
-from fleettune.wire.lobby import ROOM, Arrival, Lobby
+from fleettune.wire.lobby import QUEUE_S, ROOM, Arrival, Lobby
 from fleettune.wire.splice import Splice
 
 FIRST_CALL_S = 3.0
@@ -25,6 +25,9 @@ FIRST_CALL_S = 3.0
 LOOK_EVERY_S = 0.1
 _ACCEPTS_AT_ONCE = 64
 """A flood must leave the event loop time for its other work."""
+_KERNEL_QUEUE = 4096
+_FEW_AT_ONCE, _SHORT_KERNEL_QUEUE, _SHORT_OF_TIME_S = 4, 32, 1.0
+"""For a server that paces its callers: see journal/standing-backlog.md."""
 _UNACKNOWLEDGED_MS = 120_000
 
 
@@ -56,11 +59,16 @@ class Door:
         may_be_proxied: bool = False,
         knock: str = "",
         diverted_to: Callable[[bytes], tuple[str, int] | None] = lambda hello: None,
+        free: Callable[[], int] | None = None,
     ) -> None:
         """A device that `has_business` here keeps its latest connection between calls, however long.
 
         That takes up no place, so the server must bound such devices itself. Nor does a caller that is `diverted_to`
         another server.
+
+        `free` says how many more calls the server would take now. No more than that are given a handshake, which
+        costs nearly as much as the call's work: the rest wait in the lobby. If such a server is short of processor
+        time too, it leaves most of them to the kernel, so that no number of them can take its time.
         """
         self.inside = f"fleettune-{secrets.token_hex(8)}"
         """The abstract name on which the server is to listen."""
@@ -75,11 +83,19 @@ class Door:
         self._latest: dict[str, Guest] = {}
         """Each device's. Its other connections have no claim to a place."""
         self._on_business = 0
+        self._free, self._held_back_at, self._late_at, self._looked_at = free, -math.inf, -math.inf, math.inf
+        self._yet_to_call: dict[str, Splice] = {}
+
+    @property
+    def backlog(self) -> int:
+        """How many of the fleet wait in the lobby, if the server's work has lately kept any there."""
+        return self._lobby.knocking if time.monotonic() < self._held_back_at + QUEUE_S else 0
 
     def guest(self, peer: str, name: str) -> Guest:
         """The connection on which a device has called. `peer` is the other end of the server's own socket."""
-        if (guest := self._guests.get(_number_of(peer))) is None:
+        if (guest := self._guests.get(number := _number_of(peer))) is None:
             return Guest()
+        self._yet_to_call.pop(number, None)
         if name:
             guest.name, self._latest[name] = name, guest
         return guest
@@ -111,6 +127,8 @@ class Door:
         self._timer = self._loop.call_later(LOOK_EVERY_S, self._look, listener)
         self._loop.add_reader(listener.fileno(), self._accept, listener)
         self._lobby.send_away(now := time.monotonic())
+        if self._free:
+            self._pace(listener, now)
         self._on_business = sum(map(self._has_business, self._latest))
         self._let_in()
         if wanted := self._lobby.queued:
@@ -119,6 +137,25 @@ class Door:
                 if guest.splice:
                     guest.splice.close()
 
+    def _pace(self, listener: socket.socket, now: float) -> None:
+        if now > self._looked_at + 1.5 * LOOK_EVERY_S:
+            self._late_at = self._held_back_at = now
+        self._looked_at = now
+        listener.listen(_SHORT_KERNEL_QUEUE if self._is_short_of_time else _KERNEL_QUEUE)
+
+    @property
+    def _is_short_of_time(self) -> bool:
+        return time.monotonic() < self._late_at + _SHORT_OF_TIME_S
+
+    def _would_serve_another(self) -> bool:
+        if self._free is None:
+            return True
+        if (free := self._free()) <= 0:
+            self._held_back_at = time.monotonic()
+        most = min(free, _FEW_AT_ONCE) if self._is_short_of_time else free
+        unanswered = (each.answered_at == math.inf for each in self._yet_to_call.values())
+        return len(self._yet_to_call) < most and sum(unanswered) < _FEW_AT_ONCE
+
     def _has_claim(self, guest: Guest, now: float) -> bool:
         if guest.name and self._latest.get(guest.name) is not guest:
             return False
@@ -126,7 +163,9 @@ class Door:
         return is_new or guest.calls > 0 or now < guest.kept_until or self._has_business(guest.name)
 
     def _accept(self, listener: socket.socket) -> None:
-        for _ in range(_ACCEPTS_AT_ONCE):
+        if is_sparing := self._is_short_of_time and self._lobby.knocking:
+            self._loop.remove_reader(listener.fileno())  # until the next look
+        for _ in range(_FEW_AT_ONCE if is_sparing else _ACCEPTS_AT_ONCE):
             try:
                 outer, (host, *_) = listener.accept()
             except (BlockingIOError, ConnectionError):
@@ -139,7 +178,12 @@ class Door:
 
     def _let_in(self) -> None:
         while self._lobby.queued and len(self._guests) < self._places + self._on_business:
-            caller, number = self._lobby.take(), str(next(self._numbers))
+            if not self._would_serve_another():
+                return
+            caller, number = self._lobby.take(newest=self._is_short_of_time), str(next(self._numbers))
+            if caller.has_hung_up():
+                caller.socket.close()
+                continue
             other = self._diverted_to(caller.hello)
             try:
                 inner = _dial(other) if other else self._dial_inside(number)
@@ -147,7 +191,10 @@ class Door:
                 caller.socket.close()
             else:
                 guests = self._trusted if other else self._guests
-                guests[number] = Guest(Splice(caller.socket, inner, caller.hello, partial(self._left, number)))
+                guests[number] = Guest(
+                    splice := Splice(caller.socket, inner, caller.hello, partial(self._left, number))
+                )
+                self._yet_to_call[number] = splice
 
     def _dial_inside(self, number: str) -> socket.socket:
         inner = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
@@ -161,6 +208,7 @@ class Door:
 
     def _left(self, number: str) -> None:
         guest = self._guests.pop(number, None) or self._trusted.pop(number)
+        self._yet_to_call.pop(number, None)
         if self._latest.get(guest.name) is guest:
             del self._latest[guest.name]
         self._let_in()
@@ -185,7 +233,7 @@ def _listener(listen: str) -> socket.socket:
     host = "::" if is_dual else host.strip("[]")
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        listener = socket.create_server((host, int(port)), family=family, backlog=4096, dualstack_ipv6=is_dual)
+        listener = socket.create_server((host, int(port)), family=family, backlog=_KERNEL_QUEUE, dualstack_ipv6=is_dual)
     except OSError:
         raise UserError(f"cannot listen on {listen}: stop what is using that port, or choose another") from None
     listener.setblocking(False)

@@ -28,6 +28,12 @@ class Arrival:
     hello: bytes = b""
     since: float = field(default_factory=time.monotonic)
 
+    def has_hung_up(self) -> bool:
+        try:
+            return not self.socket.recv(1, socket.MSG_PEEK)
+        except OSError as error:
+            return not isinstance(error, BlockingIOError)
+
 
 class _Turns:
     """Callers who have said hello."""
@@ -44,8 +50,9 @@ class _Turns:
         self._queues.setdefault(address, []).append(caller)
         self.queued += 1
 
-    def take(self) -> Arrival:
-        caller, *rest = self._queues.pop(address := next(iter(self._queues)))
+    def take(self, newest: bool) -> Arrival:
+        rest = self._queues.pop(address := next(iter(self._queues)))
+        caller = rest.pop(-1 if newest else 0)
         if rest:
             self._queues[address] = rest
         self.queued -= 1
@@ -82,14 +89,19 @@ class Lobby:
     def queued(self) -> int:
         return self._fleet.queued + self._others.queued
 
+    @property
+    def knocking(self) -> int:
+        return self._fleet.queued
+
     def enter(self, caller: Arrival) -> None:
         if len(self._silent) >= self._room:
             self._stop_hearing(next(iter(self._silent))).socket.close()
         self._silent[caller] = None
         self._loop.add_reader(caller.socket.fileno(), self._hear, caller)
 
-    def take(self) -> Arrival:
-        return (self._fleet if self._fleet.queued else self._others).take()
+    def take(self, newest: bool = False) -> Arrival:
+        """Of the address whose turn it is. Its `newest` has the most patience left for a slow handshake."""
+        return (self._fleet if self._fleet.queued else self._others).take(newest)
 
     def send_away(self, now: float) -> None:
         """Closes those that have waited too long."""

@@ -60,7 +60,8 @@ async def serving(
     admit: Admission = lambda device, call: nullcontext(),
     has_business: Callable[[str], bool] = lambda device: False,
     may_be_proxied: bool = True,
-) -> AsyncIterator[None]:
+    free: Callable[[], int] | None = None,
+) -> AsyncIterator[Door]:
     server = grpc.aio.server(
         options=[
             ("grpc.max_receive_message_length", limits.request_bytes),
@@ -95,9 +96,9 @@ async def serving(
         if not calling[device]:
             del calling[device]
 
-    door = Door(limits.connections, has_business, limits.lobby, may_be_proxied, credentials.knock)
+    door = Door(limits.connections, has_business, limits.lobby, may_be_proxied, credentials.knock, free=free)
     async with _started(server, listen, tls, handlers, admit_few, limits, door):
-        yield
+        yield door
 
 
 @asynccontextmanager

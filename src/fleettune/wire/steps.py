@@ -145,6 +145,8 @@ class Outcome(Struct, omit_defaults=True):
     unreached: list[str] = []
     """Those that were called, and did not answer."""
     passes: list[CountedPass] = []
+    absent: list[int] = []
+    """The legs of a `Step` that have no slot: they have ended, or have yet to begin."""
     turnarounds_s: dict[int, float] = {}
     """Each leg's recent time from a prediction to its gradient."""
     seconds: float = 0.0
@@ -168,6 +170,7 @@ def combined(outcomes: list[Outcome]) -> Outcome:
         total.done += each.done
         total.unreached += each.unreached
         total.passes += each.passes
+        total.absent += each.absent
         total.turnarounds_s |= each.turnarounds_s
         total.seconds = max(total.seconds, each.seconds)
     return total
