@@ -1,6 +1,7 @@
 """All that a coordinator knows of the fleet: the ledger and the heartbeats."""
 
 import asyncio
+import math
 import random
 import time
 from collections import deque
@@ -14,7 +15,7 @@ from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.rounds.usual import UNKNOWN, Usual
 from fleettune.model.recipe import Recipe
 from fleettune.store.follower import Ledger
-from fleettune.store.presence import Member, Roster, Sizes
+from fleettune.store.presence import LOST_AFTER_S, Member, Roster, Sizes
 
 TICKETS_OUTLAST_S = 10.0
 """How long after a revocation earlier tickets still serve, so that other devices seldom need a new one."""
@@ -31,8 +32,14 @@ class FleetView:
     fingerprints: FingerprintCache = field(default_factory=FingerprintCache)
     servers: list[Member] = field(default_factory=list)
     """The split servers that take new legs."""
+    trouble: str = ""
+    """Why the servers can begin no leg, whoever asks."""
+    troubled_at: float = -math.inf
+    full_at: float = -math.inf
+    """When no split server last wanted a leg."""
     revocations: int = 0
     _revocations_due: deque[tuple[float, int]] = field(default_factory=lambda: deque([(0.0, 0)]))
+    _looked_at: float = -math.inf
     _counted: int = 0
     _count_again_at: float = 0.0
 
@@ -53,8 +60,28 @@ class FleetView:
 
     async def refresh(self) -> NoReturn:
         while True:
-            self.servers = self.fit_servers()
+            self.look_at_servers()
             await asyncio.sleep(0.1)
+
+    def look_at_servers(self) -> None:
+        """A time in which this coordinator did not run counts as trouble too."""
+        now, self.servers = self.ledger.now(), self.fit_servers()
+        if not self.slots:
+            self.trouble = "no split server is serving"
+        elif not self.aggregators.serving():
+            self.trouble = "no aggregator is serving"
+        else:
+            self.trouble = "the aggregators have a backlog of updates" if self.is_intake_behind() else ""
+        if self.trouble or now > self._looked_at + LOST_AFTER_S:
+            self.troubled_at = now
+        if not any(server.wants for server in self.servers):
+            self.full_at = now
+        self._looked_at = now
+
+    def is_intake_behind(self) -> bool:
+        """Any aggregator takes any update, so it is only when devices queue at all of them."""
+        aggregators = self.aggregators.serving()
+        return bool(aggregators) and all(each.waiting for each in aggregators)
 
     async def keep_census(self) -> NoReturn:
         while True:

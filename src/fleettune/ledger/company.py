@@ -56,8 +56,8 @@ def note_assignment(state: State, device: Device, record: Assignment) -> None:
 
 def may_rehearse(state: State, cluster: Cluster) -> bool:
     """False once a rollback has set any of this round's work aside, since rehearsal would bring it back."""
-    is_undone = any(each.why_set_aside and each.round == state.round.number for each in cluster.stints)
-    return not (is_undone or state.is_private)
+    undone = (each for each in cluster.stints if each.why_set_aside and each.round == state.round.number)
+    return not (any(each.examples for each in undone) or state.is_private)
 
 
 def why_not_rehearse(state: State, record: Assignment) -> str | None:

@@ -257,6 +257,8 @@ class Assignment(Record, frozen=True):
     """In its cluster, and at its server. Coordinators that summon at once could otherwise take every slot."""
     mark: list[int] | None = None
     """Under `privacy.epsilon`: its device's when that was told of its stored passes. See `privacy.py`."""
+    lost_leg: int = 0
+    """The leg that its device said it had just lost."""
 
     @property
     def replica_weight(self) -> float:

@@ -185,6 +185,9 @@ class CheckInService:
             return await self._refuse(name, device, request, refusal)
         if 0 < request.layers < plan.cut:
             return pb.CheckInReply(fetch_layers=plan.cut)
+        if device.excuse:  # one of its own limits, which has been raised. The ledger gives no leg until it hears so.
+            request.is_stray = False
+            await self._reporter.record(name, request, None)
         if not self._reporter.may_cause_record(name):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         is_first = not has_had_its_turns(device.legs, self._view.census.legs.get(due.cluster, 0))
@@ -211,13 +214,13 @@ class CheckInService:
         if waiting.cluster:
             started = self._ledger.now()
             try:
-                admission = await self._companions.admit(waiting.name, waiting.cluster)
+                admission = await self._companions.admit(waiting.name, waiting.cluster, waiting.request.can_put_off)
             except Refused as refusal:
                 if waiting.request.can_put_off:
                     return pb.CheckInReply(put_off=True)
                 return await self._refuse(waiting.name, device, waiting.request, refusal)
             if admission is None:
-                return pb.CheckInReply(call_again_s=0.0, why=WAITS_FOR_COMPANY)
+                return pb.CheckInReply(call_again_s=0.0, why=self._view.trouble or WAITS_FOR_COMPANY)
             waiting = self._waiting(waiting.name, device, waiting.cluster, waiting.request)  # by the latest count
             waiting.admission = admission
             return await self._hold(waiting, CHECK_IN_HOLD_S - (self._ledger.now() - started))
@@ -251,9 +254,14 @@ class CheckInService:
         return clustering.wait(state, why, now)
 
     def _is_a_clone_training(self, device: Device, request: pb.CheckInRequest) -> bool:
-        """A new ticket would end its leg, and the two would undo each other's until both were refused."""
+        """A new ticket would end its leg, and the two would undo each other's until both were refused.
+
+        Only one machine can have lost a given leg. So one that was assigned in its place is the caller's own.
+        """
         leg = self._ledger.state.legs.get(device.leg or 0)
-        return bool(leg and 0 < request.lost_leg < leg.number and self._ledger.now() < leg.heard_at + CLONE_SILENT_S)
+        if leg is None or leg.assignment.is_rehearsal or leg.assignment.lost_leg == request.lost_leg:
+            return False
+        return 0 < request.lost_leg < leg.number and self._ledger.now() < leg.heard_at + CLONE_SILENT_S
 
     def _share(self, device: Device, cluster: str, left: int) -> Share:
         allowance, company = self._view.allowance(cluster), self._view.company(cluster) or Company()
@@ -303,6 +311,6 @@ class CheckInService:
         finally:
             still_queued = self._queue.leave(waiting)
         if still_queued:
-            return pb.CheckInReply(call_again_s=0.0)
+            return pb.CheckInReply(call_again_s=0.0, why=self._view.trouble)
         reply = await waiting.reply
-        return reply or pb.CheckInReply(call_again_s=self._scheduler.retry_after_s(waiting))
+        return reply or pb.CheckInReply(call_again_s=self._scheduler.retry_after_s(waiting), why=self._view.trouble)

@@ -18,6 +18,7 @@ from fleettune.ledger.state import Device
 from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Refused
 
 HOLD_S, LOOK_EVERY_S = 3.0, 0.05
 """A call is held for so long, so that its device starts as soon as there is company, or a need for it."""
@@ -29,24 +30,36 @@ class Companions:
         self._view, self._ledger, self._planner, self._settings = view, view.ledger, planner, settings
         self._limiter = RateLimiter(burst=8, every_s=HOLD_S)
 
-    async def admit(self, name: str, cluster: str) -> company.Admission | None:
+    async def admit(self, name: str, cluster: str, can_put_off: bool = False) -> company.Admission | None:
         """None if the device is to call again. Raises `Refused` if it will have no company tonight."""
         state, device = self._ledger.state, self._ledger.state.devices[name]
         for _ in range(round(HOLD_S / LOOK_EVERY_S)):
             if not state.round.open:
                 break
             if counted := self._view.company(cluster):
-                now, longest_s = self._ledger.now(), LONGEST_WAIT_SHARE * state.round.window_s
-                waited_s = company.waited_s(device, now)
-                most = min(self._settings.quorum, self._view.slots or self._settings.quorum)
-                if admission := company.admit(
-                    counted, device, most=most, waited_s=waited_s, longest_s=longest_s, slots=self._view.slots
-                ):
+                if admission := self._decide(counted, device, now := self._ledger.now(), can_put_off):
                     return admission
                 if device.waiting_since is None or now > device.heard_at + SAY_EVERY_S:
                     await self._record_waiting(name, cluster, bool(counted.elsewhere) and not device.was_left_out)
             await asyncio.sleep(LOOK_EVERY_S)
         return None
+
+    def _decide(
+        self, counted: company.Company, device: Device, now: float, can_put_off: bool
+    ) -> company.Admission | None:
+        """No wait runs out until the servers have been able to bring company for a whole summons.
+
+        While they are merely full, a device may go on without company or in another cluster, but not be sent away.
+        """
+        view, longest_s = self._view, LONGEST_WAIT_SHARE * self._ledger.state.round.window_s
+        waited_s = company.waited_s(device, now) if now >= view.troubled_at + company.SUMMONS_S else 0.0
+        most = min(self._settings.quorum, view.slots or self._settings.quorum)
+        try:
+            return company.admit(counted, device, most=most, waited_s=waited_s, longest_s=longest_s, slots=view.slots)
+        except Refused:
+            if can_put_off or now >= view.full_at + company.SUMMONS_S:
+                raise
+            return None
 
     async def stand_by(self, name: str, request: pb.CheckInRequest) -> WaitingDevice | pb.CheckInReply:
         """A finished device's place in the queue for a leg of rehearsal, or else what it is to do.

@@ -78,11 +78,16 @@ class Scheduler:
             servers = {server.name: server for server in self._view.fit_servers()}
             room = self.vacancies.count(state, list(servers.values()), now)
             workers = {name: server.worker for name, server in servers.items()}
-            placements = list(place(self._queue.in_order, room, workers, self.vacancies.unreached))
+            placements = list(place(self._admissible(), room, workers, self.vacancies.unreached))
             for waiting, _ in placements:
                 self._queue.leave(waiting)
             resting = asyncio.sleep(max(EVERY_S, 30 * (time.perf_counter() - started)))
             await asyncio.gather(resting, *(self._assign(waiting, servers[name]) for waiting, name in placements))
+
+    def _admissible(self) -> Sequence[WaitingDevice]:
+        """Legs begin only as fast as their updates are taken in. A rehearsal has none, and other legs may need it."""
+        queued = self._queue.in_order
+        return [each for each in queued if each.request.rehearses] if self._view.is_intake_behind() else queued
 
     def retry_after_s(self, waiting: WaitingDevice) -> float:
         """How long a device that finds the queue full should stay away."""
@@ -142,6 +147,7 @@ class Scheduler:
             is_replay=request.replays,
             is_late=waiting.is_late,
             most_rehearsals=most_rehearsals if request.rehearses else None,
+            lost_leg=request.lost_leg,
         )
         if state.is_private:
             assignment = replace(privacy.fitted(assignment), mark=[*request.mark])

@@ -1,0 +1,63 @@
+"""Updates that wait take nothing from an aggregator's capacity, and no legs are added to them."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+from msgspec import msgpack
+
+from benchmarks.control_plane.crowd import crowd, names
+from benchmarks.control_plane.jam import give_each_an_update, starve
+from fleettune.store.context import running
+from fleettune.store.settling import Unfinished, answer_coordinators
+from fleettune.wire import calls
+from tests.support.light import CONFIG, check_in
+from tests.support.rig import running_rig
+from tests.support.states import Script
+from tests.support.workers import PlainWorkers
+
+DEVICES = 600
+
+
+async def test_a_starved_aggregator_works_off_a_standing_backlog_and_no_leg_begins_until_it_has(tmp_path):
+    async with running_rig(tmp_path, {"aggregator": 1}) as rig, crowd(rig, DEVICES, "hand_in", within_s=1) as go:
+        await give_each_an_update(rig, names(DEVICES))
+        first, position = rig.light("first"), rig.ledger.state.devices["first"].position
+        request = check_in(position=position, total=position + 16, cluster="c1")
+        async with running(starve(rig, share=0.05)):
+            handing_in = asyncio.ensure_future(go())
+            await rig.until(lambda: len(rig.ledger.state.legs) < DEVICES - 40, 120)
+            reply = await first.insist([first.coordinator], calls.CHECK_IN, request)
+            assert reply.HasField("call_again_s") and "aggregator" in reply.why
+        assert (await handing_in)["acknowledged"] == DEVICES
+        assert await first.get_ticket(request)
+
+
+async def test_an_owner_answers_a_repeated_question_once_and_does_other_work_between_answers():
+    bus, turns = Mock(subscribe=AsyncMock()), []
+    async with running(answer_coordinators(bus, lambda legs: turns.append(legs.device))):
+        while not bus.subscribe.called:
+            await asyncio.sleep(0)
+        for device in "abc" * 12:
+            bus.subscribe.call_args.args[1](msgpack.encode(Unfinished("c1", 1, device, 9)))
+        while "c" not in turns:
+            turns.append(await asyncio.sleep(0, " "))
+    assert "".join(turns).split() == ["a", "b", "c"]
+
+
+async def test_steps_stop_naming_a_leg_that_has_ended_and_go_on_naming_one_that_has_yet_to_begin():
+    script, workers, named = Script(*"abc"), PlainWorkers(CONFIG), []
+    ended, coming, working = (script.assign(name, answer_tokens=4).number for name in "abc")
+
+    def take_passes(step, callee, take=workers.take_passes):
+        named.append(legs := {each.leg for each in callee.legs})
+        absent = legs & ({coming} if len(named) == 1 else {coming, ended})
+        callee.legs = [each for each in callee.legs if each.leg not in absent]
+        outcome = take(step, callee)
+        outcome.absent = [*absent]
+        return outcome
+
+    workers.take_passes = take_passes
+    async with running(workers.new_stepper(script.state).run()):
+        while len(named) < 10:
+            await asyncio.sleep(0.01)
+    assert set().union(*named[-4:]) == {coming, working} and ended in script.state.legs
