@@ -92,6 +92,17 @@ def test_an_order_to_retrain_lapses_when_its_night_is_released_after_all():
     assert not list(retraining.standing(fleet.state, "ann"))
 
 
+def test_an_order_to_retrain_is_not_for_what_is_set_aside_after_it():
+    fleet = Fleet()
+    fleet.night(20)
+    held, order = fleet.judge("held"), r.Retrain("c1", fleet.state.round.number)
+    fleet.propose(order), fleet.propose(r.Release("c1", held.version))
+    fleet.propose(r.Rollback("c1", fleet.good.number))
+    assert fleet.cluster.set_aside and not list(retraining.standing(fleet.state, "ann"))
+    fleet.propose(order)
+    assert list(retraining.standing(fleet.state, "ann"))
+
+
 def test_the_operators_release_brings_a_held_night_back():
     fleet = Fleet()
     leg, _ = fleet.night(20)

@@ -47,6 +47,8 @@ class Stint(Struct):
     why_set_aside: str = ""
     set_aside_in: int = 0
     """The round in which that last happened."""
+    awaits_order: bool = False
+    """Whether the operator has not run `retrain` since. An order from before then was not about it."""
 
 
 class Trial(Struct):

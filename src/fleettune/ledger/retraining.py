@@ -19,7 +19,7 @@ def order(state: State, record: Retrain, kept_rounds: int) -> str | None:
     if record.round <= state.upgraded_in:
         how = "give its files to `fleettune add` on each device"
         return f"devices did not note which examples a round had until the upgrade, so for round {record.round}, {how}"
-    stints_then = (each for each in state.clusters[record.cluster].stints if each.round == record.round)
+    stints_then = [each for each in state.clusters[record.cluster].stints if each.round == record.round]
     if not any(each.examples and each.why_set_aside for each in stints_then):
         return f"no example that {record.cluster} saved in round {record.round} has been set aside"
     if unknown := set(record.except_devices) - state.devices.keys():
@@ -27,6 +27,8 @@ def order(state: State, record: Retrain, kept_rounds: int) -> str | None:
     kept = {number: order for number, order in state.retrains.items() if order.round >= oldest}
     same = (number for number, order in kept.items() if (order.cluster, order.round) == (record.cluster, record.round))
     state.retrains = kept | {next(same, state.number): record}
+    for stint in stints_then:
+        stint.awaits_order = False
     return None
 
 
@@ -34,7 +36,7 @@ def standing(state: State, device: str) -> Iterator[tuple[Retrain, range]]:
     """The device's orders, once for each stint that is still set aside, with the numbers that its legs may have."""
     for each in (each for each in state.retrains.values() if device not in each.except_devices):
         for stint, following in pairwise(state.clusters[each.cluster].stints):
-            if stint.round == each.round and stint.examples and stint.why_set_aside:
+            if stint.round == each.round and stint.examples and stint.why_set_aside and not stint.awaits_order:
                 yield each, range(stint.began_in, following.began_in)
 
 

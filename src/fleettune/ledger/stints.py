@@ -23,7 +23,7 @@ def begin(state: State, cluster: Cluster, weights: str, why: str = "") -> int:
         if stint.began_in in behind:
             stint.why_set_aside = ""
         elif why and not stint.why_set_aside:
-            stint.why_set_aside, stint.set_aside_in = why, state.round.number
+            stint.why_set_aside, stint.set_aside_in, stint.awaits_order = why, state.round.number, True
             set_aside += stint.examples
     cluster.stints.append(Stint(state.number, state.round.number, weights))
     return set_aside

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import msgspec
 
-from fleettune.ledger.state import State
+from fleettune.ledger.state import Cluster, State
 
 NOT_COPIED: dict[str, set[str]] = {}
 """By the struct that took their place: the old fields that `convert` moves elsewhere, or that nothing needs."""
@@ -16,4 +16,20 @@ NOT_COPIED: dict[str, set[str]] = {}
 
 def convert(old: SimpleNamespace) -> State:
     """Returns the same ledger under this release's rules. A state from `from_rules_4` lacks the fields of version 5."""
-    return msgspec.convert(old, State, from_attributes=True)
+    state = msgspec.convert(old, State, from_attributes=True)
+    for cluster in state.clusters.values():
+        _name_weights_of_orders(cluster)
+    return state
+
+
+def _name_weights_of_orders(cluster: Cluster) -> None:
+    """The old rules kept only the latest order's number, and took withdrawn weights off the list of releases."""
+    released, number = cluster.released, cluster.ordered_in
+    if number and (number == released.number or cluster.former_numbers.get(number) == released.weights):
+        cluster.imposed = released.weights
+    replaced = {weights for former, weights in cluster.former_numbers.items() if former < number}
+    replaced -= {each.weights for each in cluster.sound_releases}
+    replaced -= {each.weights for each in cluster.reviews if each.has_passed}
+    withdrawn = replaced | {each.weights for each in cluster.reviews if each.outcome == "withdrawn"}
+    cluster.withdrawn = sorted(withdrawn - {"", *(each.weights for each in cluster.offers)})
+    cluster.commanded_in = number
