@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from fleettune.aggregator import takeover
+from fleettune.ledger.records import ServerTerm
 from fleettune.ledger.state import Cluster, State, Version
 from fleettune.ledger.versioning import with_version
 from fleettune.store import presence
@@ -38,7 +39,7 @@ class Scene:
             monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: self.now))
         self.ledger = Mock(state=State(clusters={"c1": Cluster(Version(0, 0), owner="a")}), propose=AsyncMock())
         self.store = Mock(log=Mock(last_sequence=self.commit), is_in_reach=True, is_heard_since=lambda _: False)
-        context = SimpleNamespace(name="b", store=self.store)
+        context = SimpleNamespace(name="b", term=ServerTerm(), store=self.store)
         self.standby = takeover.Standby(context, self.ledger, self.roster)
 
     async def takes_over_within(self, seconds: float, **heard: dict) -> bool:

@@ -122,7 +122,8 @@ async def _own_clusters(
             terms = {
                 (name, cluster.term)
                 for name, cluster in ledger.state.clusters.items()
-                if cluster.owner == context.name and (cluster.pending or not cluster.ended)
+                if (cluster.owner, cluster.owner_term) == (context.name, context.term)
+                and (cluster.pending or not cluster.ended)
             }
             for lost in owning.keys() - terms:
                 owning.pop(lost)[1].cancel()

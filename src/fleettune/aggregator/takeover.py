@@ -14,6 +14,7 @@ from fleettune.ledger.records import Takeover
 from fleettune.store.context import Context
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import LATE_AFTER_S, LOST_AFTER_S, Roster
+from fleettune.store.succession import Replaced
 
 log = logging.getLogger(__name__)
 
@@ -43,7 +44,15 @@ class Standby:
             self._lost_at |= dict.fromkeys(unproven, since + LOST_AFTER_S - LATE_AFTER_S)
             return
         for name, heir in heirs.items():
-            owner, term = clusters[name].owner, clusters[name].term
+            owner = clusters[name].owner
             if heir == me != owner and (owner in given_up or time.monotonic() > self._lost_at.get(owner, math.inf)):
-                log.info("taking cluster %s over from %s", name, owner or "nobody")
-                await self._ledger.propose(Takeover(name, me, term + 1))
+                await self._take(name, owner or "nobody")
+            elif heir == me == owner and clusters[name].owner_term != self._context.term:
+                if self._context.term.is_replaced_by(clusters[name].owner_term):
+                    raise Replaced(me)
+                await self._take(name, "an earlier process of this name")
+
+    async def _take(self, name: str, former: str) -> None:
+        log.info("taking cluster %s over from %s", name, former)
+        context, term = self._context, self._ledger.state.clusters[name].term + 1
+        await self._ledger.propose(Takeover(name, context.name, term, aggregator_term=context.term))

@@ -369,10 +369,24 @@ class Refusal(Record, frozen=True):
     why: str
 
 
+class ServerTerm(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """Orders the processes that have had one server's name: see `store/succession.py`."""
+
+    machine: int = 0
+    """Where the log stood when the server first started on that machine."""
+    process: int = 0
+    """Where it stood when this process started."""
+
+    def is_replaced_by(self, other: "ServerTerm") -> bool:
+        """One that has started since is not: the operator may have gone back to its machine."""
+        return other > self and other.process > self.process
+
+
 class Takeover(Record, frozen=True):
     cluster: str
     aggregator: str
     term: int
+    aggregator_term: ServerTerm = ServerTerm()
 
 
 class Arithmetic(msgspec.Struct, frozen=True, array_like=True):

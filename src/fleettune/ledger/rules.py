@@ -290,7 +290,9 @@ def _take_over(state: State, record: r.Takeover) -> Verdict:
     cluster = state.clusters.get(record.cluster)
     if cluster is None or record.term != cluster.term + 1:
         return Rejected("another aggregator took the cluster first")
-    cluster.owner, cluster.term = record.aggregator, record.term
+    if record.aggregator == cluster.owner and record.aggregator_term.is_replaced_by(cluster.owner_term):
+        return Rejected("another process has taken the aggregator's name")
+    cluster.owner, cluster.term, cluster.owner_term = record.aggregator, record.term, record.aggregator_term
     return None
 
 

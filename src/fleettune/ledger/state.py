@@ -8,7 +8,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from fleettune.ledger.answers import Answers
-from fleettune.ledger.records import Assignment, BacklogReport, Retrain, Terms, Update
+from fleettune.ledger.records import Assignment, BacklogReport, Retrain, ServerTerm, Terms, Update
 from fleettune.ledger.release_records import Holding
 from fleettune.ledger.release_state import Versions
 from fleettune.ledger.version import Version
@@ -117,6 +117,8 @@ class Cluster(Versions):
     """The cluster that the operator has retired it into, as being the same task."""
     ended_in: int = 0
     """The latest round when it was retired."""
+    owner_term: ServerTerm = ServerTerm()
+    """Which process of that name owns it."""
 
 
 class Taught(Struct, frozen=True, array_like=True, gc=False):

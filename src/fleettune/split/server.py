@@ -38,6 +38,7 @@ from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, beat
 from fleettune.store.reach import StoreReach
 from fleettune.store.receipts import ask_for_version
+from fleettune.store.succession import mark_start
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.caller import refuse_replaced
@@ -72,6 +73,7 @@ async def _serve(context: Context, server: "SplitServer", coordinators: Roster) 
         if context.stopping.is_set():
             return
         await asyncio.sleep(0.05)
+    await mark_start(context.store)
     largest = encoded_size((server.max_positions, context.base.config.width), Codec.EXACT) + 1024
     limits = Limits(largest, read_s=600, connections=SPARE_CONNECTIONS, idle_s=IDLE_S)
     handlers: Handlers = {

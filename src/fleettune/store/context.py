@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from fleettune.errors import UserError
-from fleettune.ledger.records import Terms
+from fleettune.ledger.records import ServerTerm, Terms
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
 from fleettune.model.base import BaseModel
@@ -77,6 +77,7 @@ class Context:
     routes: Mapping[str, str] = field(default_factory=dict)
     vitals: Vitals = field(default_factory=Vitals)
     boot: int = field(default_factory=lambda: secrets.randbits(63))
+    term: ServerTerm = field(default_factory=ServerTerm)
 
     @property
     def name(self) -> str:
@@ -100,7 +101,7 @@ class Context:
         return self.routes.get(peer_address, peer_address)
 
     def member(self, **details: Any) -> Member:
-        details |= {"peer_address": self.peer_address, "sizes": self.sizes}
+        details |= {"peer_address": self.peer_address, "sizes": self.sizes, "term": self.term}
         if (ledger := self.vitals.ledger) and (missed := self.store.blobs.missed):
             details["lost_blobs"] = sorted(needed_blobs(ledger.state).intersection(missed))
         role, draining = self.credentials.role, self.stopping.is_set()

@@ -8,9 +8,10 @@ from typing import NoReturn
 
 import msgspec
 
-from fleettune.ledger.records import Terms
+from fleettune.ledger.records import ServerTerm, Terms
 from fleettune.ledger.versioning import RULES, check_rules, version_of, with_version
 from fleettune.store.client import Store
+from fleettune.store.succession import replaced_subject
 
 BEAT_S = 1.0
 LATE_AFTER_S = 1.2
@@ -38,6 +39,7 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     peer_address: str = ""
     """Where other servers reach a split server."""
     sizes: Sizes | None = None
+    term: ServerTerm = ServerTerm()
 
     ledger_time: float = 0.0
     """From a coordinator, for split servers, which do not read the ledger."""
@@ -101,7 +103,10 @@ async def beat(store: Store, member: Member) -> None:
 
 
 class Roster:
-    """The members of one role that have been heard lately, and that follow the same rules."""
+    """The members of one role that have been heard lately, and that follow the same rules.
+
+    Of two processes under one name, only the one with the later term is heard.
+    """
 
     def __init__(self, terms: Terms | None = None) -> None:
         """With `terms`, a member that has others is not heard: it has missed a rebase."""
@@ -110,11 +115,21 @@ class Roster:
         self._heard_at: dict[str, float] = {}
         """By address, of every member that there has been."""
         self._latest_rules = 0
+        self._claims: dict[str, dict[int, ServerTerm]] = {}
+        """For each name, the term of each boot that has had it and is not known to be replaced."""
+        self._replaced: set[int] = set()
 
     @classmethod
     async def of(cls, store: Store, role: str, terms: Terms | None = None) -> "Roster":
-        roster = cls(terms)
-        await store.bus.subscribe(f"members.{role}", roster._hear)
+        """It answers a replaced process's beats by telling it so, since that may never hear its successor."""
+        roster, telling = cls(terms), set[asyncio.Task[None]]()
+
+        def hear(data: bytes) -> None:
+            if (boot := roster._hear(data)) is not None:
+                telling.add(task := asyncio.create_task(store.bus.publish(replaced_subject(boot), b"")))
+                task.add_done_callback(telling.discard)
+
+        await store.bus.subscribe(f"members.{role}", hear)
         return roster
 
     def alive(self) -> list[Member]:
@@ -150,10 +165,23 @@ class Roster:
             self.check_rules()
             await asyncio.sleep(BEAT_S)
 
-    def _hear(self, data: bytes) -> None:
+    def _hear(self, data: bytes) -> int | None:
+        """Returns the member's boot if that has been replaced."""
         self._latest_rules = max(self._latest_rules, rules := version_of(data))
-        if rules == RULES:
-            member = _decode(data[1:])
-            if self._terms is None or member.terms in (None, self._terms):
-                self._heard[member.name] = time.monotonic(), member
-                self._heard_at[member.address] = time.monotonic()
+        if rules != RULES:
+            return None
+        member, now = _decode(data[1:]), time.monotonic()
+        if member.boot in self._replaced:
+            return member.boot
+        if self._terms is None or member.terms in (None, self._terms):
+            self._note_claim(member)
+            heard_at, known = self._heard.get(member.name, (now, member))
+            if member.term >= known.term or heard_at < now - LOST_AFTER_S:
+                self._heard[member.name], self._heard_at[member.address] = (now, member), now
+        return None
+
+    def _note_claim(self, member: Member) -> None:
+        """Only a beat that follows its own replaces a process. One with a later term may have stopped for it."""
+        claims = self._claims.get(member.name, {}) | {member.boot: member.term}
+        self._replaced.update(boot for boot, term in claims.items() if term < member.term)
+        self._claims[member.name] = {boot: term for boot, term in claims.items() if term >= member.term}

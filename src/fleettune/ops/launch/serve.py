@@ -33,6 +33,7 @@ from fleettune.store.link import Link
 from fleettune.store.node import StoreNode, run_store_node
 from fleettune.store.presence import BEAT_S
 from fleettune.store.snapshots import check_is_whole
+from fleettune.store.succession import stop_when_replaced, take_term
 from fleettune.store.tls import tls_context
 from fleettune.threads import WatchedThreads, exit_if_the_loop_hangs
 from fleettune.wire.identity import Credentials, Signer, load_seal_key
@@ -101,10 +102,12 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
 async def _run_role(deployment: Deployment, server: Server, wiring: Wiring, monitor: Monitor) -> None:
     role = import_module(f"fleettune.{server.role}.server")
     context = context_of(deployment, server, wiring, await Store.connect(wiring.store, deployment.keys_of(server)))
+    context = replace(context, term=await take_term(context.store, deployment.folder(server)))
     monitor.examine = partial(examine_server, context)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, context.stopping.set)
     try:
         duties = _coordinators_duties(context, deployment, server) if server.role == "coordinator" else []
+        duties.append(stop_when_replaced(context.store, server.name, context.boot))
         if server.role == "aggregator":
             asyncio.get_running_loop().set_default_executor(threads := WatchedThreads())
             duties.append(threads.fail_if_stuck(context.longest_piece_s))
