@@ -203,6 +203,13 @@ def test_a_device_that_has_an_adapter_asks_for_no_new_number_in_mid_round(fleet)
     assert fleet["d4"].has() == released.sha256 and not fleet.breaches()
 
 
+def test_a_device_that_calls_only_in_rounds_gets_a_release_that_was_approved_late(fleet):
+    fleet.needs_approval = True
+    fleet.night(), fleet.open(), fleet.train_on("d1", RIGHT), fleet.train_on("d0", RIGHT), fleet.close(), fleet.judge()
+    fleet.release(number=fleet.c1.kept[2].number), fleet.open(), fleet["d0"].wake()
+    assert fleet["d0"].has() == fleet.c1.kept[2].sha256
+
+
 def test_an_application_gets_the_latest_release_of_the_cluster_that_its_link_points_at(fleet):
     fleet.work(RIGHT, {"d0": f"{WRONG}@c2"}), fleet.judge(off=["d0"])
     assert fleet["d0"].fetch().cluster == "c1" and fleet["d0"].has() == fleet.c1.released.sha256

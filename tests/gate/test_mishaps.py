@@ -123,6 +123,19 @@ def test_a_stand_in_for_withdrawn_weights_lets_no_spoilt_cluster_take_the_link(f
     assert d0.serves == fleet.c1.released.sha256
 
 
+@pytest.mark.parametrize("loss", ["damage", "a restore"])
+def test_the_loss_of_the_adapter_in_use_does_not_move_the_link_to_another_task(fleet, d0, loss):
+    fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
+    backup = back_up(fleet)
+    fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
+    if loss == "damage":
+        (d0.device.folder.in_use / "adapter_model.safetensors").write_bytes(b"")
+    else:
+        restore(fleet, backup)
+    d0.restart(), d0.wake()
+    assert d0.serves == d0.device.has() == fleet.c1.released.sha256
+
+
 def test_a_rollback_reaches_the_devices_of_a_task_that_was_retired_into_its_cluster(fleet):
     fleet.night(RIGHT, {"d0": f"{OTHER}@c2"}), fleet.propose(r.Retire("c2", "by hand", "c1"))
     good = fleet.c1.released

@@ -74,6 +74,14 @@ def test_a_rollback_reaches_every_device_whatever_it_measures_and_undoes_a_chang
     assert fleet.who_knows(RIGHT) == EVERYONE and not fleet.breaches()
 
 
+def test_undoing_a_rollback_brings_the_change_of_answers_back(fleet):
+    first = fleet.c1.released
+    fleet.night(WRONG), fleet.release(), fleet.morning(), fleet.night(WRONG)
+    newest = fleet.c1.released
+    fleet.propose(r.Rollback("c1", first.number)), fleet.propose(r.Rollback("c1", newest.number))
+    assert fleet.night(WRONG) == "released" and fleet.c1.reviews[-1].losses["all"].loss == pytest.approx(GOOD)
+
+
 def test_a_rollback_never_releases_a_held_version(fleet):
     fleet.night(WRONG), fleet.night()
     assert isinstance(fleet.propose(r.Rollback("c1", fleet.c1.kept[2].number))[0], lines.Rejected)

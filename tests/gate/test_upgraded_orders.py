@@ -16,10 +16,10 @@ def upgrade(fleet) -> None:
     fleet.state.clusters = from_rules_5.convert(SimpleNamespace(**asdict(fleet.state))).clusters
 
 
-def test_weights_that_were_rolled_back_before_the_upgrade_leave_though_they_measure_better(fleet):
+def test_weights_that_were_rolled_back_before_the_upgrade_leave_though_nothing_can_be_measured(fleet):
     good = fleet.c1.released
     fleet.night(RIGHT, {"d0": RARE}), fleet.propose(r.Rollback("c1", good.number)), fleet.night(RIGHT, {"d0": None})
-    upgrade(fleet), fleet.morning()
+    upgrade(fleet), fleet.set_split_servers(False), fleet.morning()
     assert fleet["d0"].has() == fleet.c1.released.sha256 and fleet.c1.imposed is None
 
 

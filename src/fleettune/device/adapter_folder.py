@@ -130,11 +130,11 @@ class AdapterFolder:
         return self.is_empty(cluster) or self.link_of(cluster).with_suffix(".wanted").exists()
 
     def is_empty(self, cluster: str) -> bool:
-        """Whether its link leads nowhere, since withdrawn weights were deleted to make room."""
+        """Whether its link leads nowhere, since its weights were damaged, or withdrawn with no room for others."""
         return (link := self.link_of(cluster)).is_symlink() and not Facts.read(link)
 
     def awaits_successor(self, cluster: str) -> bool:
-        """Whether its adapter was withdrawn, and it has neither taken a release since nor turned one down."""
+        """Whether its adapter was withdrawn or lost, and it has neither taken a release since nor turned one down."""
         return self.link_of(cluster).is_symlink() and not self.version_of(cluster) and self._is_wanted(cluster)
 
     def end_waiting(self, cluster: str) -> None:
@@ -257,7 +257,7 @@ class AdapterFolder:
     def drop_undone(self, servers: Servers, era: int) -> None:
         """After a restore or a rebase, deletes the weights of the history that it has undone.
 
-        The links of a named task that has a release await that. Any other cluster's name may be another task's now.
+        The links of a task that still has a release stay, and await that.
         """
         for cluster in self._own():
             if (facts := Facts.read(link := self.link_of(cluster))) and facts.era < era:
@@ -270,7 +270,8 @@ class AdapterFolder:
                         with suppress(OSError):  # a full disk: it asks again
                             facts._replace(era=era).write(link)
                         continue
-                    if fits and offer.is_released and offer.label == facts.cluster and link.is_symlink():
+                    is_same_task = offer.label in ("", facts.cluster)
+                    if fits and offer.is_released and is_same_task and link.is_symlink():
                         self.empty(cluster)
                     else:
                         self._drop(cluster)
@@ -286,13 +287,13 @@ class AdapterFolder:
                 with self.alone():
                     if not _is_damaged(path):  # another process was replacing it
                         continue
-                    if path.resolve() == self.link_of(cluster).resolve():
+                    if path == self.link_of(cluster) and not path.is_symlink():  # a copy has no link to leave
                         is_named = self.is_named(cluster)
                         self._drop(cluster)
                         if is_named:
                             replace_file(self.link_of(cluster).with_suffix(".wanted"), b"")
                     else:
-                        remove(path)
+                        remove(path.resolve())
                 log.warning("The adapter in %s was damaged, and is deleted. Check this disk.", path)
             if not self.in_use.is_symlink() and Facts.read(self.in_use) == Facts.read(self.link_of(cluster)):
                 self.prefer(cluster)

@@ -74,6 +74,8 @@ class Subscription:
             self._period, self._goals, self._reported = period, {}, None
             with suppress(OSError):  # which must not stop its training
                 folder.drop_damaged()
+                for cluster in filter(folder.is_empty, folder.clusters().difference(hello.weights)):
+                    folder.discard(cluster)  # no release is coming
                 if offered:
                     folder.keep_only(followed)
         folder.save_memo()

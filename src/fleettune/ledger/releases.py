@@ -241,6 +241,7 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
             cluster.reviews[place] = each if each.outcome == "released" else replace(each, outcome="overruled")
         elif each.version > made_in and each.outcome != "held":
             cluster.reviews[place] = replace(each, outcome="withdrawn")
+    _keep_changes(cluster, target)
     cluster.unreviewed, cluster.measuring, cluster.is_chosen_by_hand = {}, None, True
     _order(state, cluster, cluster.head)
     unsound = (later | {each.weights for each in cluster.reviews if not each.has_passed}) - {"", target.weights}
@@ -249,6 +250,14 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
     cluster.commanded_in = state.number
     cluster.ordered_weights = None  # a rollback brings no device from another cluster
     return None
+
+
+def _keep_changes(cluster: Cluster, target: Version) -> None:
+    """A rollback that undoes another brings back any change of the answers that is behind its target."""
+    behind = {each.last_weights for each in cluster.stints if not each.why_set_aside}
+    is_back = any(each.is_change and each.outcome == "withdrawn" and each.weights in behind for each in cluster.reviews)
+    if is_back and (review := cluster.review_of(target)):
+        cluster.reviews[cluster.reviews.index(review)] = replace(review, is_change=True)
 
 
 def _reissue(state: State, cluster: Cluster, number: int) -> str | None:
