@@ -1,11 +1,25 @@
 """Text that is erased is in no file, and is never used again."""
 
+import asyncio
 import random
 import re
+import shutil
 
+import pytest
+
+from fleettune.device.adapter import fetch_adapter
 from fleettune.device.disk import forget_examples
 from fleettune.device.examples import database, retention
-from tests.support.examples import Machine, Numbers, numbered
+from fleettune.device.queue import Queue
+from fleettune.ledger.records import CloseRound
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.link import GrpcLink
+from tests.support.examples import Machine, Numbers, held_back_in, numbered
+from tests.support.nights import Meddler, history
+from tests.support.servers import running_servers, sums
+
+PASSES = calls.FORWARD, calls.BACKWARD, calls.PREDICT
 
 
 def test_forgetting_leaves_no_trace_of_saved_examples_that_lay_among_unsaved_ones(tmp_path):
@@ -34,3 +48,78 @@ def test_erasing_takes_little_room_however_much_text_there_is(tmp_path, monkeypa
         machine.night()
         machine.ledger.night += retention.TEXT_ROUNDS
     assert forget_examples(machine.state) == 30 and 0 < max(sizes) < 2 << 20
+
+
+class Forgetter:
+    """Runs `forget --all` once, and notes the passes that the device makes afterwards."""
+
+    def __init__(self, state, is_due):
+        self.state, self.is_due, self.erased, self.passes = state, is_due, 0, []
+
+    def forget(self):
+        self.erased = self.erased or forget_examples(self.state, waiting_too=True)
+
+    def __call__(self, call, reply):
+        self.passes += [call.name] * bool(self.erased and call in PASSES)
+        if self.is_due(call, reply):
+            self.forget()
+        return reply
+
+
+@pytest.mark.parametrize("moment", ["CheckIn", "Forward", "Backward", "Evaluate"])
+async def test_no_pass_is_made_over_examples_that_are_forgotten_in_mid_night(tmp_path, moment):
+    Queue(state := tmp_path / "a").add(sums(100))
+    forgetter = Forgetter(state, lambda call, reply: call.name == moment and getattr(reply, "ticket", reply).ByteSize())
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=4)
+        await servers.open_round(["a"])
+        device = servers.device("a", [], Meddler(servers.link("a"), forgetter))
+        await asyncio.to_thread(device.night)
+        assert (forgetter.erased, forgetter.passes, held_back_in(state)) == (100, [], [])
+        assert Queue(state).counts()[""]["saved"] == servers.ledger.state.devices["a"].position
+        await servers.until(lambda: not servers.ledger.state.round.open)
+
+
+async def test_examples_that_are_forgotten_are_not_rehearsed(tmp_path):
+    def is_told_to_rehearse(call, reply):
+        return call is calls.CHECK_IN and pb.Ticket.FromString(reply.ticket.body).is_rehearsal
+
+    Queue(tmp_path / "a").add(sums(16))
+    forgetter = Forgetter(tmp_path / "a", is_told_to_rehearse)
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=4, quorum=2, discover_tasks=False)
+        await servers.open_round(["a", "b"])
+        small = servers.device("a", [], Meddler(servers.link("a"), forgetter))
+        nights = asyncio.gather(*(asyncio.to_thread(each.night) for each in (small, servers.device("b", sums(600)))))
+        await servers.until(lambda: forgetter.erased and history(servers, "a", "rehearsed"))
+        await servers.ledger.propose(CloseRound(1, "a test"))
+        await nights
+        assert (forgetter.erased, forgetter.passes) == (16, [])
+
+
+async def test_examples_that_were_held_back_under_fewer_rules_measure_no_release(tmp_path, monkeypatch):
+    def call(link, address, call, *rest):
+        reply = usual(link, address, call, *rest)
+        made.append(call)
+        if call is calls.HELLO:
+            reply.replace.extend(rules)
+        return reply
+
+    state, usual, made, rules = tmp_path / "a", GrpcLink.call, [], []
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=4)
+        await servers.open_round(["a"])
+        await asyncio.to_thread((device := servers.device("a", sums(200))).night)
+        await servers.until(lambda: servers.ledger.state.reviewed)
+        servers.trio.authority.issue("device", "a").save(state / "keys")
+        (state / "coordinators").write_text(servers.contexts["coordinator"].address)
+        shutil.copytree(servers.base.folder, state / "model")
+        monkeypatch.setattr(GrpcLink, "call", call)
+        for rules[:] in [], ["phone"]:
+            for fetch in lambda: fetch_adapter(state), lambda: device.morning(in_turn=False):
+                shutil.rmtree(state / "adapters")
+                (state / "adapter").unlink(missing_ok=True)
+                device._adopting.subscription._period = None
+                made.clear()
+                await asyncio.to_thread(fetch)
+                assert (state / "adapter").exists() and (calls.PREDICT in made) == (not rules)

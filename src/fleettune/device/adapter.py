@@ -82,6 +82,7 @@ def calling(state: Path) -> Iterator[tuple[Servers, GrpcLink, Disk, Limits]]:
     try:
         disk = Disk(state)
         servers = Servers(link, (state / "coordinators").read_text().split(), credentials.name)
+        servers.on_rules = disk.hear_of_rules
         try:
             with disk.erasing_if_revoked():
                 yield servers, link, disk, limits

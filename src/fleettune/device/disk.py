@@ -8,7 +8,8 @@ import os
 import secrets
 import sqlite3
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -22,9 +23,11 @@ from fleettune.device.examples import catching_up, forerunners, from_0_1, saving
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
+from fleettune.device.examples.erasing import erasing
 from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.realigning import pass_on
+from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.queue import Queue
 from fleettune.device.state_folder import require_room
 from fleettune.errors import UserError
@@ -199,6 +202,23 @@ class Disk:
             self.held_back.erase()
         if self.notes.model != identity:
             self.notes.model = identity
+            self.save_notes()
+
+    def hear_of_rules(self, rules: Sequence[Rule]) -> None:
+        """Takes the kinds of secret that must now be replaced. No example that was read under fewer is used again."""
+        was_known = self.held_back.may_have_secrets
+        self.held_back.may_have_secrets = bool(Counter(Replacer(rules).names) - Counter(self.notes.replacing))
+        if self.held_back.may_have_secrets and not was_known:
+            with suppress(OSError), erasing(self.database) as db:  # a full disk must not keep a rollback from it
+                db.execute("DELETE FROM held_back")
+
+    def start_replacing(self, rules: Sequence[Rule]) -> None:
+        """Call before a night's examples are read. What was held back under fewer rules is erased."""
+        self.hear_of_rules(rules)
+        if self.held_back.may_have_secrets:
+            self.held_back.erase()
+        if (names := Replacer(rules).names) != self.notes.replacing:
+            self.notes.replacing, self.held_back.may_have_secrets = names, False
             self.save_notes()
 
     def train_in(self, era: int, era_positions: Mapping[int, int], is_private: bool = False) -> None:

@@ -7,6 +7,7 @@ from itertools import chain, takewhile
 
 from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.examples.backlog import Backlog
+from fleettune.device.examples.erasing import Permit
 from fleettune.device.limits import Limits, closing_bytes, opening_bytes, step_bytes
 from fleettune.device.recounting import recount
 from fleettune.device.rehearsal import MOST_KEPT, Repertoire, all_epochs
@@ -26,6 +27,9 @@ StopIn = Callable[[int, str], int]
 
 
 class Legs:
+    _permit: Permit
+    """For the repertoire."""
+
     def __init__(self, servers: Servers, link: Link, disk: Disk, limits: Limits, subscription: Subscription) -> None:
         self._servers, self._link, self._disk, self._limits = servers, link, disk, limits
         self._subscription = subscription
@@ -38,18 +42,19 @@ class Legs:
         self._repertoire = Repertoire()
 
     def begin_night(self) -> None:
-        self._repertoire = Repertoire()
+        self._repertoire, self._servers.before_check_in = Repertoire(), lambda: None
 
     def recall(self, backlog: Backlog) -> None:
         """Lets a device that was restarted in mid-round rehearse what it had saved before."""
-        self._repertoire = Repertoire()
+        self._repertoire, self._permit = Repertoire(), backlog.permit
+        self._servers.before_check_in = self._permit.check
         for cluster, examples in backlog.saved_tonight(MOST_KEPT):
             self._repertoire.add(cluster, examples)
 
     def run(
         self, night: int, base: BaseModel, reply: pb.CheckInReply, backlog: Backlog, stop_in: StopIn, waited_s: float
     ) -> None:
-        leg, position = Leg(self._link, base, reply.ticket), self._disk.position
+        leg, position = Leg(backlog.permit.over(self._link), base, reply.ticket), self._disk.position
         ticket = leg.ticket
         self._link.hang_up()
         first = position - backlog.first
@@ -111,7 +116,7 @@ class Legs:
                 break
 
     def _rehearse(self, night: int, base: BaseModel, reply: pb.CheckInReply, waited_s: float) -> None:
-        leg, limits = Leg(self._link, base, reply.ticket), self._limits
+        leg, limits = Leg(self._permit.over(self._link), base, reply.ticket), self._limits
         self._link.hang_up()
         if self._accept(night, leg.ticket, reply.why, waited_s):
             batches = self._repertoire.batches(leg.ticket)

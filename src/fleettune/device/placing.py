@@ -8,6 +8,7 @@ from typing import NamedTuple
 from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.encoding import Examples
+from fleettune.device.examples.erasing import Permit
 from fleettune.device.limits import Limits, measuring_bytes
 from fleettune.device.servers import Servers
 from fleettune.device.training.choosing import Chooser
@@ -45,7 +46,9 @@ class Placing:
     def __init__(
         self, servers: Servers, link: Link, base: BaseModel, disk: Disk, limits: Limits, hello: pb.HelloReply
     ) -> None:
-        self._servers, self._link, self._base, self._disk, self._limits = servers, link, base, disk, limits
+        """Make it before the examples are read."""
+        self._servers, self._base, self._disk, self._limits = servers, base, disk, limits
+        self._link = Permit(disk.database).over(link)
         self._night, self._token_limit = hello.round, hello.token_limit
         self._sketcher = Sketcher(base, hello.old_sketches)
         self._fingerprints = Fingerprints(self._sketcher, disk.fingerprint)

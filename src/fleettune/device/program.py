@@ -2,7 +2,6 @@
 
 import logging
 import time
-from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -17,6 +16,7 @@ from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog, Progress
 from fleettune.device.examples.database import Files
 from fleettune.device.examples.encoding import encoder
+from fleettune.device.examples.erasing import Erased
 from fleettune.device.examples.following import MOST_READINGS, follow
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.replacing import Replacer, Rule
@@ -99,6 +99,7 @@ class Device:
         self._legs = Legs(self._servers, link, self._disk, self._limits, self._adopting.subscription)
         self._servers.keep_up = lambda number: self._adopting.keep_up(number, getattr(self, "_base", None))
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
+        self._servers.on_rules = lambda rules: self._disk.hear_of_rules([*rules, *replace])
         self._replacer: Replacer | None = None
         self._night = self._token_limit = self._missing = 0
         self.progress: dict[str, Progress] | None = None
@@ -110,6 +111,8 @@ class Device:
             try:
                 with self._disk.erasing_if_revoked():
                     return self._take_part(after)
+            except Erased:
+                log.info("Round %d: reading its examples again, since some may no longer be used.", self._night)
             except Stopped:
                 self._settle()
                 raise
@@ -206,13 +209,8 @@ class Device:
         self._adopting.fetch_if_due(hello, getattr(self, "_base", None))
 
     def _start_replacing(self, rules: Sequence[Rule]) -> None:
-        """What was held back under fewer rules may have secrets, which a server could learn from it."""
         self._replacer = Replacer(rules, self._replacing_key) if rules else None
-        if (names := self._replacer.names if self._replacer else []) != self._notes.replacing:
-            if Counter(names) - Counter(self._notes.replacing):
-                self._disk.held_back.erase()
-            self._notes.replacing = names
-            self._disk.save_notes()
+        self._disk.start_replacing(rules)
 
     def _wait_for_round(self, after: int) -> pb.HelloReply:
         """Waits for a later round. After a restore any counts, since what was finished may have been lost."""
@@ -369,6 +367,7 @@ class Device:
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 waited_s, ticket = time.monotonic() - started, pb.Ticket.FromString(reply.ticket.body)
+                backlog.permit.check()
                 rows = backlog.commit_leg(position, ticket)
                 self._disk.record(self._night, "chosen", leg=ticket.leg, position=position, rows=rows)
                 self._legs.run(self._night, self._base, reply, backlog, self._placing.leg_stop, waited_s)

@@ -31,6 +31,7 @@ from fleettune.device.examples.database import (
 from fleettune.device.examples.erasing import erasing
 from fleettune.device.examples.files import NO_FIELDS, Numbered, read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
+from fleettune.device.examples.held_back import IS_CONFIRMED
 from fleettune.device.examples.retention import erase_oldest_texts, erase_texts
 from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.device.state_folder import adopt, give_to_the_device, require_room
@@ -170,7 +171,8 @@ class Queue:
                     forgotten = f"state = {Row.DROPPED}, position = iif(state IN {UNSURE}, 0, {FORGOTTEN})"
                     db.execute(f"UPDATE rows SET {forgotten} WHERE state < {Row.DROPPED} AND {chosen}")
                     both = f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK} AND cluster != '' AND {has_text}"
-                    count += max(0, db.execute("DELETE FROM held_back").rowcount - one(db, both))
+                    count += max(0, one(db, f"SELECT count(*) FROM held_back WHERE {IS_CONFIRMED}") - one(db, both))
+                    db.execute("DELETE FROM held_back")
                 count += erase_texts(self._database)
             try:
                 with self._database.reading() as db:

@@ -42,17 +42,22 @@ class Servers:
         """Is given the reason, before the device pauses in place of a call."""
         self.keep_up: Callable[[int], int] = lambda _: 0
         """Is given the `commanded_in` of each reply in a round. Returns a number that no ticket may be below."""
+        self.before_check_in: Callable[[], None] = lambda: None
+        """Is called before each try, and raises if the request no longer holds, as it may not after a pause."""
+        self.on_rules: Callable[[Sequence[str]], None] = lambda _: None
+        """Is given `privacy.replace` whenever a coordinator says what it is."""
 
     def hello(self) -> pb.HelloReply:
         if (hello := self._ask_coordinator(calls.HELLO, pb.HelloRequest(), 0.0)).protocol != calls.PROTOCOL:
             raise UserError("The servers run an earlier release of Fleettune than this device: upgrade them first.")
         self._until_round_s = hello.next_round_s
+        self.on_rules(hello.replace)
         return hello
 
     def check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
         request.MergeFrom(pb.CheckInRequest(era=self.era, nonce=self.nonce))
         while True:
-            reply = self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S)
+            reply = self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S, self.before_check_in)
             fetched = self.keep_up(reply.commanded_in)
             request.highest_version = max(request.highest_version, fetched)
             if not reply.HasField("ticket") or pb.Ticket.FromString(reply.ticket.body).version >= fetched:  # promise 2
@@ -149,12 +154,15 @@ class Servers:
             self._told.add(str(error))
             log.warning("%s Still trying.", error)
 
-    def _ask_coordinator(self, call: Call[Request, Reply], request: Request, hold_s: float) -> Reply:
+    def _ask_coordinator(
+        self, call: Call[Request, Reply], request: Request, hold_s: float, before_try: Callable[[], None] = lambda: None
+    ) -> Reply:
         failures = crowds = 0
         while True:
             earlier_crowds = crowds
             for _ in self._coordinators:
                 self._limits.wait(self._link.hang_up, self.on_pause)
+                before_try()
                 try:
                     return self._link.call(
                         self._coordinator, call, request, hold_s + min(_timeout_s(failures), 4 * TIMEOUT_S)

@@ -41,10 +41,14 @@ class Night(NamedTuple):
 class HeldBack:
     def __init__(self, database: Database) -> None:
         self._database = database
+        self.may_have_secrets = False
+        """While that is so, none of them is given out."""
 
     @property
     def nights(self) -> list[Night]:
         """The oldest first. Read each time, since another process may have erased them."""
+        if self.may_have_secrets:
+            return []
         with self._database.reading() as db:
             rows = db.execute(f"SELECT night, cluster, tokens FROM held_back WHERE {IS_CONFIRMED} ORDER BY 1, 2, rowid")
             groups = groupby(rows.fetchall(), key=lambda row: row[:2])

@@ -8,6 +8,7 @@ from statistics import fmean
 
 import numpy as np
 
+from fleettune.device.examples.erasing import Erased
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack, widened
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
@@ -158,6 +159,8 @@ class Leg:
                 taken.append(batch)
             try:
                 self.step(half, taken[self.steps], before_try)
+            except Erased:
+                break
             except Refused as refusal:
                 if refusal.reason != Reason.OVER_TICKET or not self.steps:
                     raise

@@ -9,6 +9,7 @@ import numpy as np
 
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.disk import Disk
+from fleettune.device.examples.erasing import Erased, Permit
 from fleettune.device.limits import Limits, measuring_bytes
 from fleettune.device.servers import Servers
 from fleettune.device.training.evaluation import Known, losses_under
@@ -31,6 +32,7 @@ class Example(NamedTuple):
     scored: int
     """How many of its tokens are."""
     key: str
+    permit: Permit
 
 
 class Measurer:
@@ -54,8 +56,9 @@ class Measurer:
 
     def examples(self, groups: Iterable[pb.HeldBack]) -> list[Example]:
         """The newest first."""
+        permit = Permit(self._disk.database)
         return [
-            Example(night, group.cluster, tokens, int(Batch.of([tokens]).scored_A.sum()), self._key(tokens))
+            Example(night, group.cluster, tokens, int(Batch.of([tokens]).scored_A.sum()), self._key(tokens), permit)
             for group in sorted(groups, key=lambda each: -each.night)
             for night, tokens in self._disk.held_back.within(self._token_limit, [(group.night, group.cluster)])
         ]
@@ -75,9 +78,13 @@ class Measurer:
             one = pb.EvaluationTicket(codec=ticket.codec, versions=[version])
             self._limits.require(measuring_bytes(self._base.config, one, tokens))
             counts = [len(tokens) * (at == index) for at in range(len(ticket.versions))]
-            means = losses_under(
-                self._link, self._base, sealed, tokens, self._token_limit - 1, counts, self._unfinished
-            )
+            link = self._link
+            for permit in {each.permit for each in missing}:
+                link = permit.over(link)
+            try:
+                means = losses_under(link, self._base, sealed, tokens, self._token_limit - 1, counts, self._unfinished)
+            except Erased:
+                raise TryAgain("its examples have been erased") from None
             for each, mean in zip(missing, np.nan_to_num(means[index], nan=1e3, posinf=1e3), strict=True):
                 losses[each.key] = float(mean * each.scored)
             self._remember(sha256, losses)

@@ -1,0 +1,37 @@
+"""The `examples.db` that release 0.2.0 wrote opens whole."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from fleettune.device.disk import Disk
+from fleettune.device.examples.database import FORMAT
+from fleettune.device.examples.following import follow
+from fleettune.device.examples.sources import folder_sources
+from fleettune.device.queue import Queue
+from tests.upgrade.fixture import DEVICES, EXAMPLES_A_NIGHT, unpack
+
+
+def stored(state) -> tuple[int, dict[str, list[tuple]]]:
+    with closing(sqlite3.connect(state / "examples.db")) as db:
+        tables = db.execute("SELECT name FROM sqlite_schema WHERE type = 'table'").fetchall()
+        rows = {name: db.execute(f"SELECT * FROM {name}").fetchall() for (name,) in tables}
+        return db.execute("PRAGMA user_version").fetchone()[0], rows
+
+
+@pytest.mark.parametrize("device", DEVICES)
+def test_a_device_of_release_0_2_keeps_every_row_and_accounts_for_every_line(tmp_path, device):
+    data = unpack("0.2.0", tmp_path) / device
+    old_format, before = stored(state := data / ".fleettune")
+    (disk := Disk(state)).prepare()
+    new_format, after = stored(state)
+    assert (old_format, new_format) == (3, FORMAT) and disk.held_back.nights
+    for table, rows in before.items():
+        assert [new[: len(old)] for old, new in zip(rows, after[table], strict=True)] == rows
+    follow(disk.database, lambda: folder_sources(data), "append")
+    counts = Queue(state).counts()
+    assert {name: each.total() for name, each in counts.items()} == {
+        path.name: EXAMPLES_A_NIGHT for path in data.glob("*.jsonl")
+    }
+    assert sum(each["saved"] for each in counts.values()) == disk.position
