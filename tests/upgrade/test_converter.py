@@ -115,3 +115,12 @@ async def test_a_damaged_backup_is_refused_with_the_name_of_the_file(folder, tmp
 
 def test_the_frozen_release_is_the_pinned_one(release):
     assert hashlib.sha256(Path(release.environment["PYTHONPATH"]).read_bytes()).hexdigest() == release.sha256
+
+
+def test_each_key_gets_its_name_and_each_token_a_date_on_which_it_ends(release, old_state):
+    state = release.convert(old_state())
+    assert state.names == {key: name for name, device in state.devices.items() for key in device.keys}
+    assert "stolen" in state.names.values() or not state.devices["stolen"].keys
+    assert state.invitations
+    for each in state.invitations.values():
+        assert each.ends_on - state.store_time == pytest.approx(each.expires_at - state.time)

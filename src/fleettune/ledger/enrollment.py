@@ -70,7 +70,7 @@ def replace_key(state: State, device: Device, key: str) -> None:
 
 
 def name_keys(state: State, revoked_keys: dict[str, str]) -> None:
-    """After a restore. A backup lacks the keys that joined since, and one of an earlier release has no `names`.
+    """A backup lacks the keys that joined since, and a ledger of an earlier release has no `names`.
 
     Such a release let a key take several names, of which it keeps the last.
     """

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import msgspec
 
+from fleettune.ledger.enrollment import name_keys
 from fleettune.ledger.state import Cluster, State
 
 NOT_COPIED: dict[str, set[str]] = {}
@@ -19,6 +20,9 @@ def convert(old: SimpleNamespace) -> State:
     state = msgspec.convert(old, State, from_attributes=True)
     for cluster in state.clusters.values():
         _name_weights_of_orders(cluster)
+    name_keys(state, revoked_keys={})
+    for invitation in state.invitations.values():
+        invitation.ends_on = state.store_time + invitation.expires_at - state.time
     return state
 
 
