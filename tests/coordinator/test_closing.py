@@ -135,3 +135,15 @@ def test_the_claim_of_a_disk_that_was_replaced_by_an_old_one_holds_the_round_onl
     assert why_close(script, 5) is None
     script.state.time += HERE_S
     assert why_close(script, script.state.time)
+
+
+@pytest.mark.parametrize("has_reported", [False, True])
+def test_a_round_does_not_wait_for_a_device_of_another_release(has_reported):
+    script = Script("new", "old")
+    for name in ("new", "old")[: 1 + has_reported]:
+        script.report_backlog(name, 8)
+    script.hand_in(script.assign("new"), at=5)
+    assert why_close(script, 6) is None
+    script.write(r.Outdated("old", True))
+    assert why_close(script, 6) == "1 of 2 devices are done, and 1 cannot train"
+    assert not timing.awaits_callers(script.state, FleetCensus.of(script.state), Settings(), 0)

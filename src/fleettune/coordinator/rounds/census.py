@@ -24,12 +24,12 @@ class FleetCensus:
     enrolled: int = 0
     reported: int = 0
     unexpected: int = 0
-    """The devices that missed the last round, and have not called in this one."""
+    """The devices that missed the last round or have another release, and have not called in this one."""
     unfinished: int = 0
     examples: dict[str, float] = field(default_factory=dict)
     """Each cluster's examples in this round, trained or not."""
     unable: int = 0
-    """The devices that were refused, or whose data cannot be trained. They do not count as unfinished."""
+    """The devices that were refused, have another release or have no data to train. They are not unfinished."""
     grew_at: float = 0.0
     """When a census last found that more devices had called."""
     sizes: Counter[str | None] = field(default_factory=Counter)
@@ -54,8 +54,9 @@ class FleetCensus:
             if not device.revoked:
                 enrolled += 1
                 if device.backlog_report is None:
-                    unfinished += 1
-                    unexpected += device.was_absent
+                    unfinished += not device.is_outdated
+                    unable += device.is_outdated
+                    unexpected += device.was_absent or device.is_outdated
                     continue
                 claims[device.cluster].append(left := device.remaining)
                 legs[device.cluster].append(device.legs)
@@ -63,7 +64,7 @@ class FleetCensus:
                     unfinished += 1
                     strays += device.backlog_report.is_stray
                 else:
-                    unable += bool(device.excuse or device.is_blocked_by_data)
+                    unable += bool(device.excuse or device.is_outdated or device.is_blocked_by_data)
                     lacking_twins += twins.lacks_one(device)
         sizes = Counter({cluster: len(each) for cluster, each in claims.items()})
         reported, remaining = sizes.total(), _believed(state, claims)
