@@ -13,6 +13,8 @@ from contextlib import ExitStack, suppress
 
 _timed_out_at: dict[str, float] = {}
 """When each last timed out, by IP address."""
+_closed_at: dict[tuple[str, str], float] = {}
+"""When a handshake last broke off, by the server's address and the IP address. A proxy may reach only some servers."""
 
 
 def tls_name(address: str, role_name: str) -> str:
@@ -38,7 +40,7 @@ def by_seconds(timeout_s: float, on_quiet: Callable[[int], None]) -> Iterator[fl
 def dial(address: str, timeout_s: float, on_quiet: Callable[[int], None] = lambda _: None) -> socket.socket:
     """Connects through `https_proxy`, or else to one of the host's IP addresses, giving each `timeout_s`.
 
-    The order is random, so that devices spread over the proxies, except that the latest to time out comes last.
+    The order is random, so that devices spread over the proxies, except that the latest to fail comes last.
     """
     host, _, port = address.rpartition("@")[2].rpartition(":")
     if has_a_proxy():
@@ -48,7 +50,7 @@ def dial(address: str, timeout_s: float, on_quiet: Callable[[int], None] = lambd
             return proxied
     found = [str(each[4][0]) for each in socket.getaddrinfo(host.strip("[]"), None, type=socket.SOCK_STREAM)]
     random.shuffle(found)
-    found.sort(key=lambda ip: _timed_out_at.get(ip, 0.0), reverse=True)
+    found.sort(key=lambda ip: max(_timed_out_at.get(ip, 0.0), _closed_at.get((address, ip), 0.0)), reverse=True)
     while True:
         try:
             return _connect(ip := found.pop(), int(port), by_seconds(timeout_s, on_quiet))
@@ -73,6 +75,11 @@ def _connect(ip: str, port: int, waits_s: Iterator[float]) -> socket.socket:
         line.setblocking(True)
         on_failure.pop_all()
     return line
+
+
+def note_closed(address: str, ip: str) -> None:
+    """A proxy that cannot reach the server accepts the connection, and then closes it."""
+    _closed_at[address, ip] = time.monotonic()
 
 
 def note_timeout(ip: str) -> None:

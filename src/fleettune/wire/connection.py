@@ -25,7 +25,7 @@ from h2.settings import SettingCodes
 from hpack import Encoder, NeverIndexedHeaderTuple
 from hyperframe.frame import Frame, GoAwayFrame
 
-from fleettune.wire.addresses import by_seconds, dial, has_a_proxy, note_timeout, tls_name
+from fleettune.wire.addresses import by_seconds, dial, has_a_proxy, note_closed, note_timeout, tls_name
 from fleettune.wire.calls import PROTOCOL, PROTOCOL_HEADER
 from fleettune.wire.traffic import SocketMeter, Traffic
 
@@ -131,6 +131,9 @@ class Connection:
         except TimeoutError as error:
             note_timeout(self._ip)
             raise Silence(f"it did not pick up ({error})") from None
+        except OSError:
+            note_closed(address, self._ip)
+            raise
         finally:
             if not self._ip:
                 traffic.down += _ERROR_PAGE_BYTES if has_a_proxy() else _FAILED_DIAL_BYTES
