@@ -1,8 +1,13 @@
-"""Keeps a child process from outliving its parent, however that ends."""
+"""Keeps a child process from outliving its parent, however that ends.
+
+As a script, it takes the parent's id and a command, and becomes that command. A parent that uses gRPC needs this:
+`preexec_fn` makes a real fork, in which gRPC's handler may abort.
+"""
 
 import ctypes
 import os
 import signal
+import sys
 
 _PR_SET_PDEATHSIG = 1
 
@@ -14,3 +19,8 @@ def die_with(parent: int) -> None:
     _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent:
         os._exit(1)
+
+
+if __name__ == "__main__":
+    die_with(int(sys.argv[1]))
+    os.execv(sys.argv[2], sys.argv[2:])

@@ -34,6 +34,20 @@ def test_a_host_with_a_port_is_refused(tmp_path, host):
         loaded(tmp_path, MACHINES.replace("127.0.0.1", host))
 
 
+@pytest.mark.parametrize("host", ["fd00::1", "[fd00::1]", "::1", "[::1]"])
+def test_an_ipv6_address_is_refused_for_a_machine_of_the_store(tmp_path, host):
+    with pytest.raises(UserError, match="DNS name"):
+        loaded(tmp_path, MACHINES.replace("127.0.0.1", host))
+
+
+@pytest.mark.parametrize("host", ["fd00::1", "[::1]", "[0:0::1]", "[::ffff:127.0.0.1]", "[::]", "[name]"])
+def test_another_machines_ipv6_address_needs_brackets_and_may_not_be_loopback(tmp_path, host):
+    machines = f'{MACHINES}\n[[machines]]\nhosts = ["[fd00::1]"]\nsplit = 1\n'
+    assert loaded(tmp_path, machines).hosts[-1] == "[fd00::1]"
+    with pytest.raises(UserError, match="DNS name"):
+        loaded(tmp_path, machines.replace("[fd00::1]", host))
+
+
 @pytest.mark.parametrize("rules", ['["e-mail"]', '"phone,e-mail"'])
 def test_a_misspelt_kind_of_secret_is_refused(tmp_path, rules):
     with pytest.raises(UserError, match="no kind of secret named 'e-mail'"):

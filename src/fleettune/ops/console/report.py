@@ -1,6 +1,7 @@
 """Writes a report: `report.json` for a script, and `report.html` for a person."""
 
 import json
+from itertools import count
 from pathlib import Path
 
 import jinja2
@@ -8,11 +9,22 @@ import jinja2
 from fleettune.ops.console import charts, tables
 from fleettune.ops.console.figures import Figures, Nights, night_figures
 from fleettune.ops.console.pages import render
+from fleettune.ops.transcript import lines
 
 
 def write_night(reports: Path, nights: Nights, number: int) -> Path:
-    """Writes one night's report into a folder of its own, which it returns."""
-    (folder := tables.report_folder(reports, number)).mkdir(parents=True, exist_ok=True)
+    """Writes one night's report into a folder of its own, which it returns.
+
+    A restore uses rounds' numbers again, so a night is known by when it opened. Another's report moves to `earlier/`.
+    """
+    folder, opened = tables.report_folder(reports, number), b"%r\n" % nights.night(number).of(lines.Opened)[0].t
+    mark = reports / f".{folder.name}.opened"
+    if (folder / "report.json").exists() and not (mark.exists() and mark.read_bytes() == opened):
+        (earlier := reports / "earlier").mkdir(exist_ok=True)
+        places = (earlier / f"{folder.name}.{copy}" for copy in count(1))
+        folder.rename(next(place for place in places if not place.exists()))
+    folder.mkdir(parents=True, exist_ok=True)
+    mark.write_bytes(opened)
     write_report(folder, nights, {"name": f"round {number}", "nights": [night_figures(nights, number)]})
     return folder
 

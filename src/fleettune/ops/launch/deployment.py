@@ -24,6 +24,7 @@ from fleettune.model.noise import USUAL_DELTA, Guarantee
 from fleettune.model.recipe import MOST_EPOCHS, Recipe
 from fleettune.model.tokens import SMALL_MODEL_LIMIT
 from fleettune.ops.launch.former_keys import with_current_keys
+from fleettune.ops.launch.hosts import check_host
 from fleettune.ops.launch.reading import read_toml, validated
 from fleettune.split.settings import SERVERS_A_GPU
 from fleettune.split.settings import Settings as SplitSettings
@@ -392,10 +393,9 @@ class Deployment(_Section):
             raise ValueError(f"proxy is {self.proxy!r}: write a name and a port, as in fleet.example.com:443")
         if twice := [host for host, times in Counter(self.hosts).items() if times > 1]:
             raise ValueError(f"the host {twice[0]!r} is listed twice: give it one [[machines]] table")
-        if odd := [host for host in self.hosts if not re.fullmatch(r"[\w.:\[\]-]{1,253}", host, re.ASCII)]:
-            raise ValueError(f"{odd[0]!r} is not a host: write an address, or a DNS name in ASCII")
-        if odd := [host for host in self.hosts if re.fullmatch(r"([^:]*|\[.*\]):\d*", host)]:
-            raise ValueError(f"the host {odd[0]!r} has a port: leave that out, and set port under [[machines]]")
+        for group in self.machines:
+            for host in group.hosts:
+                check_host(host, has_store=group.store > 0)
         for role in SERVER_ROLES:
             if role != "split" and not self.of_role(role):  # the pool may bring all of those
                 raise ValueError(f"no machine runs the role {role}: set {role} to 1 or more under [[machines]]")

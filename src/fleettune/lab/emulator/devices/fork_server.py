@@ -32,7 +32,7 @@ from fleettune.model.halves import DeviceHalf
 from fleettune.model.parts import identity_of
 from fleettune.model.recipe import Recipe
 from fleettune.ops.capacity.device_kinds import MEMORY_MB
-from fleettune.ops.launch.children import die_with
+from fleettune.orphans import die_with
 from fleettune.wire.identity import Authority
 
 _HEAP_BYTES = 2 << 20
