@@ -35,7 +35,7 @@ from fleettune.wire.tree import Tree
 
 log = logging.getLogger(__name__)
 
-SWEEP_EVERY_S = 5
+SWEEP_EVERY_S, TURNS_APART = 5, 12
 FULL_LATELY_S = 20
 MAX_SLOTS = 16
 """More updates at once than this gain nothing: intake is then bound by the processor, not by the store's delay."""
@@ -87,8 +87,8 @@ async def run(context: Context, settings: Settings) -> None:
             running(
                 announce(context.store, partial(describe, door)),
                 _own_clusters(context, ledger, peers, cache, intake, workers, settings),
-                _sweep_if_first(context, ledger, peers),
-                _compact_if_first(context, ledger, peers, settings),
+                _keep_sweeping(context, ledger, peers),
+                _keep_compacting(context, ledger, peers, settings),
             ),
         ):
             await context.stopping.wait()
@@ -136,25 +136,31 @@ async def _own_clusters(
             await asyncio.sleep(0.1)
 
 
-async def _sweep_if_first(context: Context, ledger: Ledger, peers: Roster) -> NoReturn:
+async def _keep_sweeping(context: Context, ledger: Ledger, peers: Roster) -> NoReturn:
     pins = await Pins.on(context.store.bus)
     while True:
-        await asyncio.sleep(SWEEP_EVERY_S)
-        if _is_first(context, peers):
-            with suppress(StoreUnavailable):
-                await sweep(context.store, ledger.latest, pins)
+        await _wait_for_turn(context, peers)
+        with suppress(StoreUnavailable):
+            await sweep(context.store, ledger.latest, pins)
 
 
-async def _compact_if_first(context: Context, ledger: Ledger, peers: Roster, settings: Settings) -> NoReturn:
+async def _keep_compacting(context: Context, ledger: Ledger, peers: Roster, settings: Settings) -> NoReturn:
     """Runs separately from the sweep, which must not wait for a large snapshot."""
     while True:
+        await _wait_for_turn(context, peers)
+        try:
+            await compact(context.store, ledger.state, settings.ledger_rounds)
+        except StoreUnavailable as error:
+            log.warning("The ledger was not compacted. %s", error)
+
+
+async def _wait_for_turn(context: Context, peers: Roster) -> None:
+    """The first has every turn. It may be failing unseen, and two at once do no harm, so the others have some too."""
+    for _ in range(TURNS_APART):
         await asyncio.sleep(SWEEP_EVERY_S)
         if _is_first(context, peers):
-            try:
-                await compact(context.store, ledger.state, settings.ledger_rounds)
-            except StoreUnavailable as error:
-                log.warning("The ledger was not compacted. %s", error)
+            return
 
 
 def _is_first(context: Context, peers: Roster) -> bool:
-    return [peer.name for peer in peers.serving()[:1]] == [context.name]
+    return [peer.name for peer in peers.serving() if not peer.is_cut_off][:1] == [context.name]

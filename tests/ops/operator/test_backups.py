@@ -55,7 +55,7 @@ async def test_a_backup_that_is_slower_than_the_sweep_has_the_head(tmp_path, mon
         monkeypatch.setattr(aggregator, "sweep", sweep_and_tell)
         monkeypatch.setattr(aggregator, "_is_first", lambda *_: True)
         monkeypatch.setattr(Blobs, "get", get_slowly)
-        sweeping = asyncio.create_task(aggregator._sweep_if_first(SimpleNamespace(store=night.store), night, None))
+        sweeping = asyncio.create_task(aggregator._keep_sweeping(SimpleNamespace(store=night.store), night, None))
         try:
             await sweeps.get()
             contents = await recovery.back_up(await trio.connect(), tmp_path / "backup")
