@@ -38,7 +38,6 @@ def calling(**arguments) -> dict:
         (UserList(PAIR.values()), PAIR),
         (deque(PAIR.values()), PAIR),
         ({"messages": [MappingProxyType(each) for each in TURNS], "day": datetime.date.min}, {"messages": TURNS}),
-        (PAIR | {"_state": object()}, PAIR),
     ],
 )
 def test_a_record_of_any_type_is_trained_as_its_plain_form_is(tmp_path, given, plain):
@@ -56,6 +55,7 @@ def test_a_record_of_any_type_is_trained_as_its_plain_form_is(tmp_path, given, p
         PAIR | {"prompt": "Box \ud83d"},
         calling(stops={"Leeds"}),
         calling(van=object()),
+        PAIR | {"_state": object()},
     ],
 )
 def test_a_record_that_would_not_be_read_back_as_a_sound_example_is_refused(tmp_path, record):
