@@ -20,6 +20,7 @@ from tests.support.downloads import CONFIG, Coordinator, in_use, subscribed
 @pytest.fixture
 def coordinator(tmp_path, monkeypatch):
     monkeypatch.setattr(adapter_downloads, "PIECE_BYTES", 4096)
+    monkeypatch.setattr("fleettune.device.adapter.PIECE_BYTES", 4096)
     monkeypatch.setattr(adapter_downloads, "REISSUE_GATHER_S", 0)
     return Coordinator(tmp_path)
 
@@ -107,6 +108,24 @@ def test_a_download_that_would_pass_the_cap_is_not_begun_until_the_next_rounds_a
     assert not coordinator.offsets
     limits.count_from(2), wake(round=2)
     assert in_use(coordinator) == 5
+
+
+def test_a_release_that_is_larger_than_the_cap_comes_over_several_days(coordinator):
+    coordinator.release("c1", 5)
+    limits = Limits(bytes_a_night=_SMALL_CALLS_BYTES + 2 * len(*coordinator.blobs.values()) // 3)
+    coordinator.meddle = lambda reply: setattr(limits.traffic, "down", limits.traffic.down + len(reply.data))
+    wake = subscribed(coordinator, limits, "c1")
+    for round in 1, 2:
+        limits.count_from(round), wake(round)
+        assert 0 < limits.spending[1] < limits.bytes_a_night
+    assert in_use(coordinator) == 5
+
+
+def test_a_fetch_waits_for_a_new_number_that_is_refused_at_first(coordinator):
+    coordinator.release("c1", 5)
+    coordinator.state.devices["a"].highest_version, coordinator.back_off = 6, Mock()
+    coordinator.service._limiter = Mock(take=Mock(side_effect=[False, False, True]))
+    assert coordinator.fetch() == 5
 
 
 def test_a_device_keeps_two_copies_of_a_clusters_adapter_at_most(coordinator):

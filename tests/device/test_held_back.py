@@ -46,7 +46,16 @@ def test_a_device_keeps_the_nights_that_were_not_dropped(tmp_path):
     disk.held_back.drop([(1, "c1"), (2, "c2"), (4, "c1"), (5, "c1")])
     every = [(night, "c1") for night in range(1, 8)]
     assert [night for night, _ in disk.held_back.within(99, every)] == [2, 3, 6, 7]
-    assert [night for night, _ in disk.held_back.within(4, every)] == [2, 3]
+
+
+@pytest.mark.parametrize(
+    ("answer", "ignored", "cut"),
+    [(2, [], ([0, 1, 6, 7, 8, 9], 2, [])), (9, [], ([*range(6)], 5, [])), (6, [1, 4], ([0, 2, 3, 4, 5, 6], 3, [1]))],
+)
+def test_examples_that_were_held_back_under_a_higher_token_limit_are_cut_to_it(tmp_path, answer, ignored, cut):
+    hold_back(disk := Disk(tmp_path), 1, "c1", [(np.arange(10), answer, ignored)])
+    [(_, (ids, *rest))] = disk.held_back.within(6, [(1, "c1")])
+    assert (ids.tolist(), *rest) == cut
 
 
 def by_thousands(examples, _tasks):

@@ -41,6 +41,14 @@ def test_an_unmeasured_night_can_be_released_while_the_next_builds_on_it(fleet):
     assert not fleet.breaches()
 
 
+def test_releasing_the_older_of_two_unmeasured_nights_sets_the_newer_aside_and_orders_nothing(fleet):
+    for work in RIGHT, WRONG:
+        fleet.work(work), fleet.review()
+    assert not fleet.release(number=(older := fleet.c1.kept[2]).number)
+    assert fleet.c1.head.weights == fleet.c1.released.weights == older.weights and fleet.c1.set_aside == 40
+    assert fleet.c1.imposed is None and fleet.night() == "released" and not fleet.breaches()
+
+
 def test_with_nothing_waiting_release_reaches_the_devices_that_kept_another_adapter(fleet):
     with pytest.raises(UserError, match="waits to be released"):
         fleet.release()

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
+from itertools import count
 from pathlib import Path
 from typing import NamedTuple
 
@@ -26,7 +27,7 @@ from fleettune.model.base import BaseModel
 from fleettune.model.config import ModelConfig
 from fleettune.model.export import base_settings, export_peft
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.calls import short_hash
+from fleettune.wire.calls import PIECE_BYTES, short_hash
 from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink
@@ -121,6 +122,8 @@ class Adapters:
         self._folder, self._comparer = folder, comparer
         self.has_downloaded = False
         """Set whenever a piece of an adapter has come."""
+        self.may_spend_all = False
+        """Whether it begins a download that the cap has no room to finish, which would leave none for training."""
         self.commanded_in = 0
         """The operator's latest command that the device has heard of. An offer from before it is not acted on."""
 
@@ -166,7 +169,7 @@ class Adapters:
         """
         folder, can_measure, can_take = self._folder, True, True
         hindrance: Exception | None = None
-        offer, asked_about = None, ""
+        offer, asked_about, refusals = None, "", count()
         while True:
             have = Facts.read(folder.link_of(cluster))
             if offer is None or (have and have.sha256 not in ("", asked_about, offer.sha256.hex())):
@@ -197,6 +200,9 @@ class Adapters:
                 if step == Step.MEASURE:
                     self._comparer.compare(offer, now.own_sha256)
                 elif (taken := self._take(offer, floor, on_offer)) is None:
+                    offer = None
+                elif is_needed and not taken:
+                    self._servers.back_off(next(refusals))
                     offer = None
                 else:
                     can_take = taken
@@ -251,7 +257,8 @@ class Adapters:
         if not self._is_here(offer):
             with self._folder.alone():
                 self._folder.make_way_for(offer)
-            self._limits.require(self._bytes_to_come(offer, _draft_of(self._folder.place_for(offer))))
+            left = self._bytes_to_come(offer, _draft_of(self._folder.place_for(offer)))
+            self._limits.require(min(left, PIECE_BYTES) if self.may_spend_all else left)
         if offer.version < (floor := max(floor, self._folder.version_of(offer.cluster))):
             wanted, offer = offer.sha256, self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, floor=floor))
             if offer.sha256 != wanted:
@@ -349,6 +356,7 @@ class Adapters:
         """Goes on from where any earlier try stopped. None once the draft is whole."""
         if not (left := self._bytes_to_come(offer, draft)):
             return None
+        self._limits.require(min(left, PIECE_BYTES))
         offset = self._size(offer) - left  # a second look might find that another process has finished it
         reply = self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, sha256=offer.sha256, offset=offset))
         if reply.version and reply.sha256 == offer.sha256 and not reply.data:

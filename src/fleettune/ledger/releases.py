@@ -191,7 +191,12 @@ def _release_by_hand(state: State, cluster: Cluster, record: r.Release) -> str |
         _hand_out(state, cluster, version, None if version.weights == cluster.baseline.weights else cluster.candidate)
         cluster.reviews[place] = replace(review, outcome="released")
         return None
-    if review.round not in cluster.fresh_nights(0):  # so it is not behind the head
+    if later and review.round in cluster.fresh_nights(0):  # the operator has passed over the later unmeasured nights
+        if state.round.open:
+            return "that would throw away what the open round has trained"
+        _roll_back(state, cluster, r.Rollback(record.cluster, record.version))
+        version = cluster.head
+    elif review.round not in cluster.fresh_nights(0):  # so it is not behind the head
         if cluster.head.weights != cluster.baseline.weights or (state.round.open and cluster.unreviewed):
             return "that would throw away what a later round has trained"
         lineage.begin(state, record.cluster, version, f"the operator released version {record.version}")

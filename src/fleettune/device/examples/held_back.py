@@ -2,7 +2,7 @@
 
 import json
 import sqlite3
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from itertools import groupby
 from typing import Any, NamedTuple
 
@@ -27,6 +27,14 @@ def how_many(new_examples: int, most: int, earlier: int = 0) -> int:
 def hold(db: sqlite3.Connection, night: int, cluster: str, position: int, examples: Iterable[Tokens]) -> None:
     plain = (json.dumps([np.asarray(part).tolist() for part in example]) for example in examples)
     db.executemany("INSERT INTO held_back VALUES (?, ?, ?, ?)", ((night, cluster, position, each) for each in plain))
+
+
+def _cut(limit: int, ids: list[int], answer: int, ignored: Sequence[int] = ()) -> Tokens:
+    """It loses the middle of its prompt, as in training. An answer that is too long by itself also loses its end."""
+    prompt = len(ids) - answer
+    room = min(prompt, limit - answer if limit - answer > 1 else limit // 2)
+    kept = ids[: room // 2] + ids[prompt - (room - room // 2) : prompt + limit - room]
+    return np.array(kept), limit - room, [place for place in ignored if place < limit - room]
 
 
 class Night(NamedTuple):
@@ -55,13 +63,12 @@ class HeldBack:
         return [Night(night, cluster, [json.loads(row[2]) for row in own]) for (night, cluster), own in groups]
 
     def within(self, token_limit: int, chosen: Collection[tuple[int, str]]) -> list[tuple[int, tuple[Any, ...]]]:
-        """Each example of these nights and clusters, with its night."""
+        """Each example of these nights and clusters, with its night. The limit may have fallen since."""
         return [
-            (night.number, (np.array(ids), *rest))
+            (night.number, _cut(token_limit, ids, *rest) if len(ids) > token_limit else (np.array(ids), *rest))
             for night in self.nights
             if (night.number, night.cluster) in chosen
             for ids, *rest in night.examples
-            if len(ids) <= token_limit
         ]
 
     def drop(self, worthless: Collection[tuple[int, str]]) -> None:

@@ -114,7 +114,7 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
     waits, the devices that have kept another adapter get the release.
     """
     from fleettune.ledger.release_records import Release
-    from fleettune.ops.operator import session, versions
+    from fleettune.ops.operator import rollbacks, session, versions
     from fleettune.ops.status.adoption import adoptions
     from fleettune.ops.status.words import plural
 
@@ -122,10 +122,12 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
         needs_approval = deployment.releases.approval == "manual"
         name, version, *_ = kept = versions.to_release(ledger.state, task, number, needs_approval)
         was = kept.review.outcome if kept.review and not kept.is_released else "released"
+        before = rollbacks.set_aside(ledger.state, name)
         await session.enact(ledger, Release(name, version.number, share), "see `fleettune versions`")
         offered = adoptions(ledger.state, name)[-1]
         facts = {"cluster": task, "version": offered.version, "share": share, "devices": offered.offered}
-        return facts | {"weights_of": number or version.number, "was": was}
+        newly = [count for stint, count in rollbacks.set_aside(ledger.state, name).items() if stint not in before]
+        return facts | {"weights_of": number or version.number, "was": was, "set_aside": sum(newly)}
 
     if math.isnan(share):
         raise UserError("--share is a number above 0 and up to 1, such as 0.05.")
@@ -139,6 +141,8 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
         words += f" It is version {result['weights_of']}, which was {result['was']}."
     if result["was"] not in ("passed", "unmeasured"):
         words += " Devices take it whatever they measure."
+    if result["set_aside"]:
+        words += f" {result['set_aside']:,} examples of later nights are set aside: see `fleettune retrain`."
     click.echo(json.dumps(result) if as_json else words)
 
 
