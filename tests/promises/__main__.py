@@ -44,10 +44,10 @@ def main() -> None:
 )
 @click.option("--cores", default=2, show_default=True, help="Of each machine. All but one have a split server.")
 @click.option("--computing", default=4, type=click.IntRange(1, 4), show_default=True, help="Machines that have any.")
-@click.option("--witness", "has_a_witness", is_flag=True, help="Record each engine's sums and weights, for U22 and G1.")
+@click.option("--witness/--no-witness", default=True, help="Record each engine's sums and weights, for U22 and G1.")
 @click.option("--links/--no-links", "has_links", default=True, help="Delay devices' calls, and make 15% of them slow.")
 @click.option("--judge/--no-judge", "is_judged", default=True)
-def run(folder, kinds, model, old_python, feeds, is_judged, **others) -> None:
+def run(folder, kinds, model, old_python, feeds, witness, is_judged, **others) -> None:
     """Take a real deployment through nights of seeded faults in a new FOLDER, and judge what its devices saw."""
     kinds = tuple(kinds.split(","))
     if unknown := set(kinds) - nights.KINDS.keys():
@@ -61,6 +61,7 @@ def run(folder, kinds, model, old_python, feeds, is_judged, **others) -> None:
         model=model and _model_folder(model),
         old_python=old_python and Path(old_python).absolute(),
         feeds=("files",) if old_python else tuple(feeds.split(",")),
+        has_a_witness=witness and not old_python,
         **others,
     )
     network.isolate()

@@ -53,7 +53,8 @@ class Fleet:
         self._starts, self._is_over = 0, False
         for folder in ("logs", "records", "histories", "moments", "adapters", disks.OLD):
             Path(folder).mkdir()
-        hooks = {TRIPWIRES: {"engines", "workers"} & set(options.nights), WITNESS: options.has_a_witness}
+        is_timed = {"engines", "workers", "relays", "links"} & set(options.nights)
+        hooks = {TRIPWIRES: is_timed, WITNESS: options.has_a_witness}
         self._hooks = {folder.name.upper(): str(folder.resolve()) for folder, is_on in hooks.items() if is_on}
         for folder in self._hooks.values():
             Path(folder).mkdir()

@@ -1,5 +1,6 @@
 """A LAN of network namespaces, inside private namespaces of the rig's own, so that nothing outlives it or leaves it."""
 
+import itertools
 import os
 import subprocess
 import sys
@@ -53,14 +54,14 @@ class Lan:
     def __init__(self) -> None:
         for line in ("link set lo up", "link add name lan up type bridge", f"addr add {OPERATOR}/24 dev lan"):
             sh("ip", *line.split())
-        self._holders = {}
-        for n, address in enumerate([*HOSTS, *DEPOTS, BUCKET_HOST, LENT_HOST]):
-            self._holders[address] = holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
-            while os.readlink(f"/proc/{holder}/ns/net") == os.readlink("/proc/self/ns/net"):  # noqa: PTH115
-                time.sleep(0.01)
-            sh("ip", *f"link add name v{n} up master lan type veth peer name eth0 netns {holder}".split())
-            commands = f"link set lo up\nlink set eth0 up\naddr add {address}/24 dev eth0"
-            sh(*self.inside(address), "ip", "-batch", "-", stdin=commands)
+        self._holders, self._cables = {}, itertools.count()
+        for address in *HOSTS, *DEPOTS, BUCKET_HOST, LENT_HOST:
+            self._plug_in(address)
+
+    def hand_over(self, address: str) -> None:
+        """To a new machine. The old one stays on the network, at a spare address."""
+        self._configure(address, f"addr flush dev eth0\naddr add 198.18.0.{200 + next(self._cables)}/24 dev eth0")
+        self._plug_in(address)
 
     def inside(self, address: str) -> list[str]:
         """The prefix that runs a command at that address."""
@@ -75,3 +76,13 @@ class Lan:
         time.sleep(seconds)
         sh(*self.inside(address), "nft", "delete", "table", "ip", table)
         return {"drops": [incoming, outgoing]}
+
+    def _plug_in(self, address: str) -> None:
+        self._holders[address] = holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
+        while os.readlink(f"/proc/{holder}/ns/net") == os.readlink("/proc/self/ns/net"):  # noqa: PTH115
+            time.sleep(0.01)
+        sh("ip", *f"link add name v{next(self._cables)} up master lan type veth peer name eth0 netns {holder}".split())
+        self._configure(address, f"link set lo up\nlink set eth0 up\naddr add {address}/24 dev eth0")
+
+    def _configure(self, address: str, commands: str) -> None:
+        sh(*self.inside(address), "ip", "-batch", "-", stdin=commands)

@@ -242,10 +242,8 @@ def clock(night: Night) -> None:
 
 def engines(night: Night) -> None:
     """One fault at a time, of 35 s, in a phase of a step: of an engine, a head, a split server or a whole worker."""
-    fleet = night.fleet
-    fleet.data.write_even(fleet.enrolled, night.finished_before, times=20)
-    night.open()
-    has_others = len(fleet.computing) > 1
+    _open_a_long_night(night)
+    has_others = len(night.fleet.computing) > 1
     in_turn.strike_apart(night, worker_faults.WITHIN_A_WORKER + worker_faults.OF_A_WHOLE_WORKER * has_others)
 
 
@@ -253,6 +251,29 @@ def workers(night: Night) -> None:
     """A storm of those faults, which overlap."""
     night.write_data(times=6)
     night.open_in_a_storm(decks=[worker_faults.WITHIN_A_WORKER + worker_faults.OF_A_WHOLE_WORKER, worker_faults.BRIEF])
+
+
+def relays(night: Night) -> None:
+    """Up to 50 kills and brief pauses, one after another. With `--cores 5`, split servers pass orders on."""
+    _open_a_long_night(night)
+    for _ in range(50):
+        if not wait(night.fleet.has_finished, night.dice.uniform(1, 3)):
+            night.strike(night.dice.choice(worker_faults.KILLS_AND_PAUSES), night.dice.choice([0.5, 2, 7]))
+
+
+def links(night: Night) -> None:
+    """Twice, the link between two machines that compute is cut for 70 s."""
+    _open_a_long_night(night)
+    for _ in range(2):
+        if not wait(night.fleet.has_finished, 10):
+            night.strike(worker_faults.cut_link, 70)
+
+
+def replaced(night: Night) -> None:
+    """A machine that computes freezes and is replaced, and then wakes."""
+    _open_a_long_night(night)
+    night.sleep(5, 15)
+    night.strike(worker_faults.replace_machine, 25, host=HOSTS[-1])
 
 
 def lent(night: Night) -> None:
@@ -278,6 +299,11 @@ def last(night: Night) -> None:
     night.open()
 
 
+def _open_a_long_night(night: Night) -> None:
+    night.fleet.data.write_even(night.fleet.enrolled, night.finished_before, times=20)
+    night.open()
+
+
 def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
     """A machine on which a device is making passes, and which also runs its cluster's owner."""
     clusters = fleet.operator.status().get("clusters", [])
@@ -293,7 +319,7 @@ def _host_of_a_leg_and_its_owner(fleet: Fleet) -> str | None:
 
 WITHOUT_FAULTS = (calm, early, last)
 STORMS = (storm, closed, window, retire, operator, wrong, damage, blobs, late, epochs, devices, clones, capped)
-OF_WORKERS = (engines, workers, lent)
+OF_WORKERS = (engines, workers, relays, links, replaced, lent)
 DIRECTED = (single, census, examined, marooned, blackout, overlap, rolling, machines, clock, flood)
 OF_THE_MANUAL = (retrain, reorder, trial, reload, thieves, restore, rekey, upgrade)
 KINDS = {kind.__name__: kind for kind in (*WITHOUT_FAULTS, *STORMS, *DIRECTED, *OF_WORKERS, *OF_THE_MANUAL)}

@@ -11,6 +11,7 @@ from pathlib import Path
 import psutil
 
 from fleettune.ops.launch.deployment import Deployment, Server
+from fleettune.store.succession import TERM_FILE
 from tests.promises.rig import faults
 from tests.promises.rig.faults import Blow, Fault
 from tests.promises.rig.fleet import TRIPWIRES, Fleet
@@ -87,6 +88,26 @@ def give_back(fleet: Fleet, blow: Blow) -> dict | None:
 
 def vanish(fleet: Fleet, blow: Blow) -> None:
     fleet.processes.kill(blow.target)
+
+
+def replace_machine(fleet: Fleet, blow: Blow) -> None:
+    """It freezes, a new one gets its name and its address, and it wakes. It must then stop by itself, and say why."""
+    with fleet.processes.reserve(host := blow.target):
+        old = fleet.processes[host]
+        with paused(fleet.processes.of(host)):
+            fleet.lan.hand_over(host)
+            for file in Path("servers", f"{host}.pid"), *Path("servers").glob(f"{host}-*/{TERM_FILE}"):
+                file.unlink()  # a new disk has none of these. The logs stay, as evidence
+            fleet.power_on(host)
+            time.sleep(blow.seconds)
+        assert old.wait(60) and "Another machine has taken" in Path("logs", f"{host}.log").read_text()
+
+
+def _cut_link(fleet: Fleet, blow: Blow, worker: Worker) -> dict:
+    """No order passes from another machine that computes to this one, nor perhaps back. All else does."""
+    other = blow.dice.choice([each for each in fleet.computing if each != worker.host])
+    inward, outward = (f"ip {end} {other} tcp dport {PORTS['peer']}" for end in ("saddr", "daddr"))
+    return fleet.lan.drop(worker.host, blow.seconds, inward, blow.dice.choice([outward, ""]))
 
 
 def _cut_front_end(fleet: Fleet, blow: Blow, worker: Worker) -> dict:
@@ -182,3 +203,8 @@ OF_A_WHOLE_WORKER = (
     in_a_phase("part_machines", _part_machines),
     in_a_phase("hide_machine", _hide_machine),
 )
+KILLS_AND_PAUSES = (
+    *(hurt(part) for hurt in (killing, pausing) for part in ("engine", "front_end", "front_end", "head")),
+    *map(_of_an_aggregator, (faults.kill, faults.pause)),
+)
+cut_link = in_a_phase("cut_link", _cut_link)
