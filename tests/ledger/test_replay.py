@@ -2,8 +2,9 @@
 
 import pytest
 
-from fleettune.ledger import lineage, replay
+from fleettune.ledger import lineage, replay, rules
 from fleettune.ledger import records as r
+from fleettune.ledger.review import Review
 from fleettune.ledger.state import Leg
 from tests.support.states import Script
 
@@ -53,3 +54,39 @@ def test_a_replay_outlasts_another_devices_revocation():
     night.hand_in(night.assign("b"), 0)
     night.write(r.Revoke("b"))
     assert replay.due(night.state, night.state.devices["a"]).unsaved == 16
+
+
+def pass_rounds(night: Script, count: int) -> None:
+    """The head is released, as if by each night's verdict."""
+    for number in range(night.state.round.number, night.state.round.number + count):
+        night.write(r.CloseRound(number, ""))
+        cluster = night.state.clusters["c1"]
+        if cluster.pending:
+            night.publish("c1", 0)
+        if cluster.measuring:
+            night.write(
+                r.Reviewed(Review("c1", number, cluster.head.number, cluster.head.weights, "released", "", 3, {}))
+            )
+        night.write(r.OpenRound(number + 1, 1000))
+
+
+def test_a_replay_is_set_aside_only_with_the_night_that_stored_its_passes():
+    night, leg = cut_off()
+    pass_rounds(night, 1)
+    first_nights = (cluster := night.state.clusters["c1"]).head
+    replayed(night, 16)
+    lineage.begin(night.state, "c1", first_nights, "it was rolled back")
+    assert cluster.set_aside == 0
+    lineage.begin(night.state, "c1", leg.version, "it was rolled back")
+    assert cluster.stint_of(leg.number).examples == cluster.set_aside == 24
+
+
+@pytest.mark.parametrize("is_set_aside", [False, True])
+def test_a_replay_is_due_after_any_absence_unless_its_passes_were_set_aside(is_set_aside):
+    night, leg = cut_off()
+    if is_set_aside:
+        lineage.begin(night.state, "c1", leg.version, "it was rolled back")
+    for _ in range(2 * rules.KEPT_ROUNDS):
+        pass_rounds(night, 1)
+        assert replay.due(night.state, night.state.devices["a"]).unsaved == (0 if is_set_aside else 16)
+    assert not night.state.clusters["c1"].stint_of(leg.number)

@@ -75,5 +75,5 @@ def _give_up(state: State, cluster: Cluster, saved: Saved) -> None:
     if device.position == assignment.position + examples:
         device.position = assignment.position
     cluster.trained = max(0, cluster.trained - examples)
-    stints.count(cluster, saved.number, -examples)
+    stints.count(cluster, saved.leg.taught_by, -examples)
     state.answers[saved.leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=_LOST)

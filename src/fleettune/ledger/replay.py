@@ -7,8 +7,9 @@ that trains its own layers and is handed in as any other, but whose passes add n
 
 from msgspec.structs import replace
 
+from fleettune.ledger import stints
 from fleettune.ledger.records import Assignment, LegSteps
-from fleettune.ledger.state import Device, State, Taught
+from fleettune.ledger.state import Device, Leg, State, Taught
 
 NOTHING = Taught()
 
@@ -19,7 +20,23 @@ def due(state: State, device: Device) -> Taught:
     if not taught.unsaved or (cluster := state.clusters.get(taught.cluster)) is None or cluster.ended:
         return NOTHING
     stint = cluster.stint_of(taught.leg)
-    return taught if stint and not stint.why_set_aside else NOTHING
+    return taught if taught.is_lasting or (stint and not stint.why_set_aside) else NOTHING
+
+
+def forget_stints_before(state: State, night: int) -> None:
+    """A device may be away for longer, so it keeps what has become of the passes that it has yet to replay."""
+    waiting = (each for each in state.devices.values() if each.taught.unsaved and not each.taught.is_lasting)
+    held_in = [(x, own, own.stint_of(x.taught.leg)) for x in waiting if (own := state.clusters.get(x.taught.cluster))]
+    for cluster in state.clusters.values():
+        stints.forget_before(cluster, night)
+    for device, cluster, stint in held_in:
+        if stint and stint is not cluster.stint_of((taught := device.taught).leg):
+            device.taught = replace(taught, cluster="") if stint.why_set_aside else replace(taught, is_lasting=True)
+
+
+def note_assignment(device: Device, leg: Leg) -> None:
+    if leg.assignment.is_replay:
+        leg.replayed = 0 if device.taught.is_lasting else device.taught.leg
 
 
 def why_not_assign(state: State, device: Device, record: Assignment) -> str | None:

@@ -171,7 +171,7 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     for cluster in state.clusters.values():
         cluster.trained, cluster.allowance = 0, 0.0
         stints.begin(state, cluster, cluster.head.weights)
-        stints.forget_before(cluster, record.number - KEPT_ROUNDS)
+    replay.forget_stints_before(state, record.number - KEPT_ROUNDS)
     releases.begin_round(state, secret)
     return None
 
@@ -238,6 +238,7 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
     allowance.note_assignment(device, cluster, record)
     device.legs += UNUSED_LEG if device.leg and not state.legs[device.leg].stored_steps else 1
     leg = Leg(state.number, record, cluster.head, state.time, state.time)
+    replay.note_assignment(device, leg)
     # One leg at a time, and only its update moves the position: so no example can be counted twice.
     state.void_leg(device)
     state.legs[leg.number] = leg
@@ -275,7 +276,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
 
     cluster.pending[leg.number] = Saved(leg, record, now.merging_in, state.time)
     cluster.trained += record.work.examples
-    stints.count(cluster, leg.number, record.work.examples)
+    stints.count(cluster, leg.taught_by, record.work.examples)
     releases.count_work(cluster, leg.assignment.device, record.work.examples)
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes, device.saved_leg, device.heard_at = 0, leg.number, state.time

@@ -66,6 +66,12 @@ class Leg(Struct, gc=False):
     stored_tokens: int = 0
     stored_answer_tokens: int = 0
     last_stored_pass: tuple[int, int, int] | None = None
+    replayed: int | None = None
+    """Of a replay: the leg whose passes taught its examples, or 0 if that one's stint is forgotten."""
+
+    @property
+    def taught_by(self) -> int:
+        return self.number if self.replayed is None else self.replayed
 
     @property
     def update_id(self) -> str:
@@ -131,6 +137,8 @@ class Taught(Struct, frozen=True, array_like=True, gc=False):
     """How many of its first examples are in versions."""
     unsaved: int = 0
     """How many of those no update has counted."""
+    is_lasting: bool = False
+    """Whether its stint was still behind the head when the ledger forgot it."""
 
 
 class Twin(Struct, frozen=True, array_like=True, gc=False):

@@ -19,10 +19,20 @@ def set_aside_is_counted(record: Record) -> Breaches:
                 examples[part["leg"]] += part["examples"]
         return examples
 
+    parts, replays = [part for own in named.values() for part in own], record.replays()
+    again = {line["leg"] for line in record.lines("leg") if line.get("is_rehearsal")} | set(replays)
+
+    def taught_by(update: dict) -> int:
+        """A replay's examples are in the passes of an earlier leg."""
+        own = (each["leg"] for each in parts if each["device"] == update["device"] and each["leg"] < update["leg"])
+        return max(set(own) - again, default=0) if update["leg"] in replays else update["leg"]
+
     def saved_in(version: tuple | None, cluster: str) -> int:
         stored = examples_in(version)
         return sum(
-            min(stored[each["leg"]], each["examples"]) for each in record.updates() if each["cluster"] == cluster
+            min(stored[taught_by(each)], each["examples"])
+            for each in record.updates()
+            if each["cluster"] == cluster and each["sequence"] < line["sequence"]
         )
 
     for line in record.lines("version"):

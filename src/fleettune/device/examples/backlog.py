@@ -252,6 +252,7 @@ class Backlog:
             held.rows.tolist(),
             self.followed.files,
             self._began_at or 0,
+            replayed=self.taught.leg if ticket.is_replay else 0,
         )
         with self._database.writing() as db:
             saving.commit_leg(db, leg)

@@ -119,7 +119,7 @@ def _add_again(db: sqlite3.Connection, order: pb.Retrain, name: str) -> int:
         return 0
     saved = db.execute(
         "SELECT task, rows.id, digest, coalesce(origin, rows.id) FROM rows JOIN queues ON queues.id = queue "
-        f"WHERE state = {Row.SAVED} AND cluster = ? AND round = ? AND leg BETWEEN ? AND ? ORDER BY 1, 2",
+        f"WHERE state = {Row.SAVED} AND cluster = ? AND round >= ? AND leg BETWEEN ? AND ? ORDER BY 1, 2",
         [order.cluster, order.round, order.number, order.last_leg],
     ).fetchall()
     for task, rows in groupby(saved, key=lambda row: row[0]):

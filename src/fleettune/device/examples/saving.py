@@ -31,6 +31,8 @@ class LegRows(NamedTuple):
     files: Files
     reading: int
     """The position at which the device read them."""
+    replayed: int = 0
+    """Of a replay: the leg that taught these rows. They are saved under that, since they are set aside with it."""
 
 
 def committed_leg(db: sqlite3.Connection) -> LegRows | None:
@@ -63,11 +65,12 @@ def taught_rows(db: sqlite3.Connection, leg: int, examples: int) -> tuple[list[i
 def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:
     """Marks the leg's first examples as saved, and moves the position and the bookmark past them."""
     position, mark, stored = db.execute("SELECT position + ?, mark, bookmark FROM device", [examples]).fetchone()
+    taught_by = leg.replayed or leg.number
     for state, rows in (Row.SAVED, leg.rows[:examples]), (Row.HELD_BACK, leg.held_back):
         db.execute(
             "UPDATE rows SET state = ?, cluster = ?, round = ?, leg = ?, position = ?, since = ? "
             "WHERE id IN (SELECT value FROM json_each(?))",
-            [state, leg.cluster, leg.night, leg.number, position, position - examples, json.dumps(rows)],
+            [state, leg.cluster, leg.night, taught_by, position, position - examples, json.dumps(rows)],
         )
     if one(db, f"SELECT 1 FROM rows WHERE state = {Row.TWIN}"):
         settle_twins(db, leg.files)

@@ -7,14 +7,23 @@ from fleettune.ops.transcript import lines
 
 
 def check_run(evidence: Evidence) -> Findings:
-    """An update's examples are in the versions that have its leg's first passes, however late it was handed in."""
+    """An update's examples are in the versions that have its leg's first passes, however late it was handed in.
+
+    A replay's are with those of its device's last leg that moved a replica.
+    """
+    taught_by: dict[str, int] = {}
     merges: dict[str, lines.Version] = {}
     heads: dict[str, str] = {}
     examples = Counter[tuple[str, str]]()
     for line in evidence.ledger.lines:
+        if isinstance(line, lines.ReplicaUpdate):
+            for each in (each for each in line.legs if each.pull):
+                if not ((leg := evidence.legs.get(each.leg)) and leg.is_rehearsal):
+                    taught_by[each.device] = max(each.leg, taught_by.get(each.device, 0))
         if isinstance(line, lines.Update):
-            rest = line.examples
-            for stored, steps in evidence.stored_steps.get(line.leg, []):
+            rest, leg = line.examples, evidence.legs.get(line.leg)
+            number = taught_by.get(line.device, 0) if leg and leg.is_replay else line.leg
+            for stored, steps in evidence.stored_steps.get(number, []):
                 for home in evidence.merged_in.get(stored.update, [])[:1]:
                     examples[line.cluster, home.blob] += min(rest, steps.examples)
                 rest -= min(rest, steps.examples)
