@@ -13,6 +13,7 @@ from fleettune.model.adapter import VERSION_CODEC, Adapter, of_layers, pack
 from fleettune.model.codec import decode_flat
 from fleettune.model.muon import flatten, unflatten
 from fleettune.model.stored_layer import StoredLayer
+from fleettune.split.worker.margins import parted
 from fleettune.store.context import Context
 from fleettune.wire.identity import Credentials
 from fleettune.wire.steps import AnyOrder, Callee, Collect, Fork, Found, LegProgress, Outcome, Share, Step, combined
@@ -92,7 +93,7 @@ class ScriptedOwner:
         callees = [Callee(each.name, each.peer_address, [], passes=passes) for each in self._one_for_each_worker()]
         for outcome in await self.tree.gather(collect, callees):
             if outcome.layers:
-                self.gradient += np.concatenate([decode_flat(layer, True) for layer in outcome.layers])
+                self.gradient += np.concatenate([decode_flat(parted(layer)[1], True) for layer in outcome.layers])
             for leg, _ in outcome.summed:
                 self.counted[leg] += 1
                 self.steps_of.setdefault(leg, []).append(step.number)

@@ -17,6 +17,7 @@ from fleettune.model.codec import decode_flat
 from fleettune.model.muon import flatten, unflatten
 from fleettune.model.replica import Schedule
 from fleettune.split.orders import Orders
+from fleettune.split.worker.margins import parted
 from fleettune.store.context import Context
 from fleettune.wire.steps import Callee, Collect, LegProgress, PassKey, Share, Step, combined
 from tests.support.models import random_examples
@@ -80,7 +81,7 @@ class Cluster:
 
         with patch.object(Orders, "_tell_worker", overheard):
             await holders._tell_all(lambda _, own: Share(**holders.heading(), first=own.start, exact=True))
-        return np.stack([decode_flat(shared[layer], exact=True) for layer in sorted(shared)])
+        return np.stack([decode_flat(parted(shared[layer])[1], exact=True) for layer in sorted(shared)])
 
     async def _collect(self, lane: int, weights: int):
         """Calls for passes until each device has its gradient."""

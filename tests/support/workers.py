@@ -30,6 +30,8 @@ from fleettune.wire.steps import (
     Read,
     Share,
     Step,
+    Tally,
+    mark_of,
 )
 
 
@@ -107,6 +109,7 @@ class PlainWorkers:
                 self._collected[order.lane], outcome.has_gradient = {order.number: outcome.summed}, True
             case Apply():
                 outcome.probe = self._apply(order)
+                outcome.tallies = [Tally(len(order.passes), sum(map(mark_of, order.passes)), 0, 0)] * self._layers
             case Read():
                 assert order.weights == self._held[0][0]
                 outcome.stored, *outcome.probes = self.codec.store(*[*self._by_layer()][order.layer])

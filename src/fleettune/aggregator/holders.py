@@ -21,7 +21,20 @@ from fleettune.model.codec import Codec
 from fleettune.model.replica import Move
 from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
 from fleettune.store.presence import Member
-from fleettune.wire.steps import AnyOrder, Apply, Callee, Collect, Drop, Fork, Found, Outcome, PassKey, Read, Share
+from fleettune.wire.steps import (
+    AnyOrder,
+    Apply,
+    Callee,
+    Collect,
+    Drop,
+    Fork,
+    Found,
+    Outcome,
+    PassKey,
+    Read,
+    Share,
+    Tally,
+)
 
 LEAST_SHARD_BYTES = 4 << 20
 """A smaller shard saves less time than its calls take."""
@@ -69,6 +82,7 @@ class Holders:
         """The server that last answered, and then all that its worker had. Both are by each holder's boot."""
         self._supplied: dict[int, set[int]] = defaultdict(set)
         """For each lane, the workers that are known to have its weights."""
+        self._tallies = np.zeros((len(start.layers), len(Tally._fields)), np.int64)
         self._founding = asyncio.Lock()
 
     @property
@@ -133,8 +147,14 @@ class Holders:
         order = Apply(**self.heading(lane), collected=collected.number, passes=collected.passes, move=move)
         outcomes = await self._tell_all(lambda *_: order)
         self.weights += 1
+        self._tallies += [layer for each in outcomes for layer in each.tallies]
         self._note_changed(0)
         return np.sum([each.probe for each in outcomes], axis=0)
+
+    def take_tallies(self) -> list[Tally]:
+        """Of the steps since this was last called. Layers that agree share one."""
+        tallies, self._tallies = self._tallies.tolist(), np.zeros_like(self._tallies)
+        return sorted({*map(Tally._make, tallies)})
 
     async def read(self) -> list[StoredLayer]:
         parts = [(holder, range(layer, layer + 1)) for holder, own in self._layers.items() for layer in own]

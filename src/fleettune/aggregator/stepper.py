@@ -137,6 +137,7 @@ class Stepper:
         self._unstored: dict[SteppingLeg, list[tuple[CountedPass, int]]] = defaultdict(list)
         self._slow_steps: list[SlowStep] = []
         self._turns: list[list[int]] = []
+        self._idle_turns: list[int] = []
         self._had_gradient = False
         self._pulls: dict[str, float] = {}
         """Each device's pull on this cluster, with the steps that the ledger has yet to hear of."""
@@ -232,8 +233,11 @@ class Stepper:
             lead=Lead(before.lead, after.lead, math.exp(-schedule.faded), schedule.travelled, self._had_gradient),
             slow_steps=self._slow_steps,
             turns=self._turns,
+            tallies=[*self.holders.take_tallies()],
+            idle_turns=self._idle_turns,
         )
-        self._unstored, self._slow_steps, self._turns, self._had_gradient = defaultdict(list), [], [], False
+        self._unstored, self._had_gradient = defaultdict(list), False
+        self._slow_steps, self._turns, self._idle_turns = [], [], []
         schedule.faded = schedule.travelled = 0.0
         return Snapshot(
             layers=layers, probe=after.mean, update=update, rate=schedule.rate, checkpoint=schedule.checkpoint()
@@ -330,6 +334,8 @@ class Stepper:
                     self.is_lost = True
                     raise
                 self._schedule.note_taken(move, probe)
+            else:
+                self._idle_turns += turns
         lane.gathered, lane.beside = Gathered(), {}
         self._stepped.set()
 

@@ -361,6 +361,10 @@ class ReplicaUpdate(msgspec.Struct, frozen=True, array_like=True):
     slow_steps: list[SlowStep] = []
     turns: list[list[int]] = []
     """For each step in order, the calls of its workers that gave it passes. Legs and slow steps name those calls."""
+    tallies: list[tuple[int, int, int, int]] = []
+    """The engines' own account of these steps, as in `wire.steps.Tally`. Layers that agree share one."""
+    idle_turns: list[int] = []
+    """The calls whose step moved nothing, since every gradient in it was zero. No tally has their passes."""
 
 
 class Refusal(Record, frozen=True):

@@ -7,6 +7,9 @@ Any order may be lost, or come twice, late, or to the successor of the worker th
 travels with the passes that are in it, and a holder steps on it only if those are the ones that `Apply` names.
 """
 
+import zlib
+from typing import NamedTuple
+
 from msgspec import Struct
 
 from fleettune.model.replica import Move
@@ -20,6 +23,22 @@ FEW_ONE_IN = 8
 
 PassKey = tuple[int, int]
 """A leg, and the number of the `Step` that took its pass."""
+WEIGHT_UNITS = 10**6
+
+
+class Tally(NamedTuple):
+    """What the engines say has gone into a layer. Each field is a total over the passes."""
+
+    passes: int
+    marks: int
+    weight: int
+    """The square of each pass's, where a full one has `WEIGHT_UNITS`."""
+    drift: int
+    """For each layer that a pass met, the square of how many steps that was from the weights of its step."""
+
+
+def mark_of(key: PassKey) -> int:
+    return zlib.crc32(b"%d %d" % key)
 
 
 class LegProgress(Struct, array_like=True, gc=False):
@@ -157,6 +176,8 @@ class Outcome(Struct, omit_defaults=True):
     layers: list[bytes] = []
     probe: list[float] = []
     """Of an `Apply`: the flat probe of the change."""
+    tallies: list[Tally] = []
+    """Of an `Apply`: each layer's."""
     stored: StoredLayer = StoredLayer()
     """Of a `Read`."""
     probes: list[Probes] = []

@@ -17,6 +17,11 @@ FEW_SERVERS = ["--split-servers", 1, "--aggregators", 1, "--coordinators", 1]
 SABOTAGES = [
     ("acknowledge_without_saving", {1}, "the ledger has not saved it"),
     ("sum_an_update_twice", {1}, "its sum is not that of the updates that it names"),
+    ("leave_named_passes_out_of_a_sum", {1}, "names other passes than"),
+    ("sum_passes_twice", {1}, "names other passes than"),
+    ("keep_a_sum_with_an_unheard_pass", {1}, "names other passes than"),
+    ("give_passes_double_weight", {1}, "weigh more than their legs"),
+    ("leave_a_layer_at_its_former_weights", {3}, "went through other weights"),
     ("number_versions_within_a_cluster", {2}, "went from version"),
     ("apply_another_versions_gradients", {3}, "applied a gradient of another leg, version or step"),
     ("accept_stale_activations", {3}, "sent again, and accepted"),

@@ -13,6 +13,7 @@ from fleettune.model.probe import flat_probe
 from fleettune.model.stored_layer import Probes, StoredLayer
 from fleettune.split.worker.engines import EngineLost, Engines, Process
 from fleettune.split.worker.memory import Block
+from fleettune.wire.steps import Tally
 
 PROBE = flat_probe(np.ones(8, np.float32))
 PROBES = Probes(PROBE.tolist(), PROBE.tolist())
@@ -73,7 +74,7 @@ class ListingEngines:
         self._graphs[number] = weights.block, [(each.hidden, ages) for each in passes]
         return [pickle.dumps(NoPrediction())] * len(passes)
 
-    def backward(self, number, gradients, weights, new_sum, trays):
+    def backward(self, number, keys, gradients, weights, new_sum, trays):
         prepared, passes = self._graphs.pop(number)
         if new_sum:
             self._adding_to[self._process, prepared], self._blocks[new_sum] = new_sum, []
@@ -102,11 +103,11 @@ class ListingEngines:
         parts = *(self._blocks[each] for each in gradient.sums), *map(pickle.loads, gradient.encoded)
         return pickle.dumps([*itertools.chain(*parts)])
 
-    def step(self, weights, shard, gradient, move):
+    def step(self, weights, shard, gradient, move, made_at):
         """A pass of the usual lane that was predicted at other weights goes in under another name."""
         before = self._blocks[shard.values][row := gradient.layer - shard.first]
         summed = pickle.loads(self.encode_gradient(weights.form, gradient))
         names = [name if move.is_slow or ages == {len(before)} else b"stale:" + name for name, ages in summed]
         self._blocks[shard.spare][row] = before + names
         self._blocks[weights.block][gradient.layer] = len(before + names)
-        return PROBE
+        return PROBE, Tally(len(names), 0, 0, 0)

@@ -150,6 +150,7 @@ def _leg(leg: Leg, place: _Place) -> lines.Leg:
         is_rehearsal=assignment.is_rehearsal,
         epochs=assignment.epochs,
         is_replay=assignment.is_replay,
+        weight=assignment.replica_weight,
         **place,
     )
 
@@ -210,12 +211,14 @@ def _happenings(
             yield lines.Regrouped([], [cluster], why, state.centres, **place)
         case records.Restored(retirements=retirements):
             yield from (lines.Regrouped([], [each.cluster], each.why, state.centres, **place) for each in retirements)
-        case records.Publish(cluster, replica=records.ReplicaUpdate(replica, legs, _, probe, lead, slow_steps, turns)):
+        case records.Publish(
+            cluster, replica=records.ReplicaUpdate(replica, legs, _, probe, lead, slow_steps) as whole
+        ):
             steps = [lines.LegSteps(leg.leg, leg.device, leg.examples, list(leg.steps), leg.pull) for leg in legs]
             line = lines.ReplicaUpdate(f"u{state.number}", None, cluster, 0, replica, steps, probe, **place)
             line.lead = lines.Lead(*msgspec.structs.astuple(lead)) if lead else None
             line.slow_steps = [lines.SlowStep(*msgspec.structs.astuple(each)) for each in slow_steps]
-            line.turns = turns
+            line.turns, line.tallies, line.idle_turns = whole.turns, whole.tallies, whole.idle_turns
             yield line
         case records.Takeover(cluster, aggregator, term):
             yield lines.Takeover(cluster, aggregator, term, **place)

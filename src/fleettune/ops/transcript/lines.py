@@ -96,6 +96,8 @@ class Leg(Line):
     epochs: int = 1
     is_replay: bool = False
     """Whether its examples are in the replica from a leg that was cut off. Its passes then add nothing there."""
+    weight: float = 1.0
+    """The most that one of its passes weighs in the replica."""
 
 
 class Update(Line):
@@ -161,6 +163,10 @@ class ReplicaUpdate(Line, tag="update"):
     slow_steps: list[SlowStep] = []
     turns: list[list[int]] = []
     """For each step in order, the calls of its workers that gave it passes. Legs and slow steps name those calls."""
+    tallies: list[tuple[int, int, int, int]] = []
+    """The engines' own account of these steps, as in `wire.steps.Tally`. Layers that agree share one."""
+    idle_turns: list[int] = []
+    """The calls whose step moved nothing, since every gradient in it was zero. No tally has their passes."""
 
 
 class Refusal(Line):

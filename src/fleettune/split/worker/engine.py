@@ -29,10 +29,12 @@ from fleettune.model.probe import flat_probe
 from fleettune.model.replica import Move
 from fleettune.model.server_half import Activations, Pass, ServerHalf, blank_adapter, warm_up
 from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
+from fleettune.split.worker import margins
 from fleettune.split.worker.frames import framed, read
 from fleettune.split.worker.memory import Block, SharedMemory
 from fleettune.split.worker.trays import Parcel, Tray, pack
 from fleettune.threads import WatchedThreads
+from fleettune.wire.steps import PassKey, Tally
 
 LOOK_EVERY_S = 0.5
 GPU_BEGIN_S = 900.0
@@ -86,6 +88,16 @@ class Gradient(NamedTuple):
     encoded: Sequence[bytes]
 
 
+class Graph(NamedTuple):
+    """What an engine keeps between a product's two trips."""
+
+    half: ServerHalf
+    activations: Activations
+    size: int
+    weights: Block
+    ages_L: np.ndarray
+
+
 def _listed(result: object) -> object:
     """A product's replies are made only as they are sent, so that the next job need not wait for that."""
     return [*result] if isinstance(result, Iterator) else result
@@ -123,7 +135,9 @@ class Engine:
         self._room_bytes, self._unwatched_until = setup.graphs_bytes or 0, 0.0
         self._like = cache(lambda form: self._new_half(blank_adapter(config, form.rank), form.cut, form.exact))
         self._halves: dict[Block, tuple[ServerHalf, int]] = {}
-        self._graphs: dict[int, tuple[ServerHalf, Activations, int]] = {}
+        self._graphs: dict[int, Graph] = {}
+        self._sums: dict[Block, Block] = {}
+        """The one that it adds to, at each of those weights."""
         self._markers: dict[Block, Marker] = {}
         self._markings: dict[int, InPieces[list[Mark]]] = {}
         if not setup.gpu:  # before the forks, which then share all that it leaves
@@ -159,6 +173,7 @@ class Engine:
         """Drops what it has made of those blocks, and the graph or the marking of that number."""
         for block in blocks:
             self._halves.pop(block, None)
+            self._sums.pop(block, None)
             self._markers.pop(block, None)
             self.memory.unmap(block)
         self._graphs.pop(number, None)
@@ -171,24 +186,35 @@ class Engine:
         half = self._half(weights)
         size = half.graph_bytes([each.layout for each in passes])
         room_bytes = self._room_bytes - (0 if self.setup.gpu else shared_bytes)
-        keeps = size + sum(kept for _, _, kept in self._graphs.values()) <= room_bytes
+        keeps = size + sum(each.size for each in self._graphs.values()) <= room_bytes
+        ages_L = self.memory.margins(weights.block)[:, 0].copy()
         predictions, activations = half.forward(passes, keeps)
-        self._graphs[number] = half, activations, size * keeps
+        self._graphs[number] = Graph(half, activations, size * keeps, weights=weights.block, ages_L=ages_L)
         return map(_packed, predictions, trays)
 
     def backward(
         self,
         number: int,
+        keys: list[PassKey],
         gradients: list[Floats | None],
         weights: list[float],
         new_sum: Block | None,
         trays: list[Tray | None],
     ) -> Iterable[tuple[Parcel | BadTensor | None, bool]]:
         """Each pass's reply, and whether its gradient was other than zero."""
-        half, activations, _ = self._graphs.pop(number)
+        graph = self._graphs.pop(number)
         if new_sum:
-            half.begin_sum(self.memory[new_sum].ravel())
-        replies = map(_packed, half.backward(activations, gradients, weights), trays)
+            graph.half.begin_sum(self.memory[new_sum].ravel())
+            self._sums[graph.weights], self.memory.margins(new_sum)[:] = new_sum, 0
+        totals_LW = self.memory.margins(self._sums[graph.weights])
+
+        def entered(reply: bytes | BadTensor | None, key: PassKey, weight: float) -> bytes | BadTensor | None:
+            if weight and not (reply is None or isinstance(reply, BadTensor)):
+                totals_LW[:] += margins.entry_of(key, weight, graph.ages_L)
+            return reply
+
+        results = graph.half.backward(graph.activations, gradients, weights)
+        replies = map(_packed, map(entered, results, keys, weights), trays)
         return zip(replies, (each is not None and bool(each.any()) for each in gradients), strict=True)
 
     def write_sum(self, weights: Block) -> Iterator[None]:
@@ -201,12 +227,15 @@ class Engine:
         return self._like(form).prepared_floats
 
     def take_encoded(self, weights: Weights, layer: int, encoded: bytes) -> None:
-        self._prepare(weights, layer, decode_flat(encoded, weights.form.exact))
+        margin_W, values = margins.parted(encoded)
+        self._prepare(weights, layer, decode_flat(values, weights.form.exact), margin_W)
 
     def take_held(self, weights: Weights, layer: int, shard: Shard, fork: Sequence[Block] = ()) -> None:
         """Prepares one of a shard's layers. A `fork` gets a copy of its parameters, and of its optimizer's roots."""
-        self._prepare(weights, layer, parameters_N := self.memory[shard.values][row := layer - shard.first, 0])
+        margin_W = self.memory.margins(shard.values)[row := layer - shard.first]
+        self._prepare(weights, layer, parameters_N := self.memory[shard.values][row, 0], margin_W)
         if fork:
+            self.memory.margins(fork[0])[row] = margin_W
             self.memory[fork[0]][row, 0], self.memory[fork[1]][row] = parameters_N, self.memory[shard.roots][row]
 
     def take_stored(self, weights: Weights, layer: int, version: Block) -> None:
@@ -216,31 +245,41 @@ class Engine:
         self._prepare(weights, layer, flatten(unpack(packed, config, range(1), rank, VERSION_CODEC)))
 
     def load_held(self, shard: Shard, layer: int, stored: StoredLayer) -> Probes:
+        self.memory.margins(shard.values)[layer - shard.first] = 0
         return self._layers.load(layer, stored, *self.memory[shard.values][layer - shard.first])
 
     def store_held(self, shard: Shard, layer: int) -> tuple[StoredLayer, Probes]:
         return self._layers.store(layer, *self.memory[shard.values][layer - shard.first])
 
     def encode_held(self, values: Block, row: int, exact: bool) -> bytes:
-        return encode_flat(self.memory[values][row, 0], exact)
+        return self.memory.margins(values)[row].tobytes() + encode_flat(self.memory[values][row, 0], exact)
 
     def encode_gradient(self, form: Form, gradient: Gradient) -> bytes:
-        return encode_flat(self._added_up(form, gradient), form.exact)
+        margin_W, total_N = self._added_up(form, gradient)
+        return margin_W.tobytes() + encode_flat(total_N, form.exact)
 
     def reset(self, shard: Shard, layer: int, keeps_optimizer: bool = False) -> None:
         self.memory[shard.momentum][layer - shard.first] = 0
         if not keeps_optimizer:
             self._optimizer(shard, layer).forget()
 
-    def step(self, weights: Weights, shard: Shard, gradient: Gradient, move: Move) -> np.ndarray:
-        """Moves one layer into the shard's spare block, and prepares it. Returns its part of the change's probe."""
+    def step(
+        self, weights: Weights, shard: Shard, gradient: Gradient, move: Move, made_at: Block
+    ) -> tuple[np.ndarray, Tally]:
+        """Moves one layer into the shard's spare block, and prepares it. Returns its part of the change's probe.
+
+        The gradient should have been `made_at` those values: the shard's own, or a slow lane's copy.
+        """
         layer, row = gradient.layer, gradient.layer - shard.first
         optimizer, momentum_N = self._optimizer(shard, layer), self.memory[shard.momentum][row]
-        change_N = move.change(self._added_up(weights.form, gradient), optimizer, momentum_N)
+        total_W, total_N = self._added_up(weights.form, gradient)
+        change_N = move.change(total_N, optimizer, momentum_N)
         (after_2N := self.memory[shard.spare][row])[:] = self.memory[shard.values][row]
         move.apply(change_N, *after_2N)
-        self._prepare(weights, layer, after_2N[0])
-        return flat_probe(change_N, layer * len(change_N), weights.block.shape[0] * len(change_N))
+        (margin_W := self.memory.margins(shard.spare)[row])[0] = self.memory.margins(shard.values)[row, 0] + 1
+        self._prepare(weights, layer, after_2N[0], margin_W)
+        tally = margins.tally_of(total_W, int(self.memory.margins(made_at)[row, 0]), layers := weights.block.rows)
+        return flat_probe(change_N, layer * len(change_N), layers * len(change_N)), tally
 
     def begin_marking(
         self, number: int, version: Block, rank: int, questions: list[Question], end_ids: Collection[int]
@@ -277,7 +316,8 @@ class Engine:
         self._halves[block] = half, weights.changes
         return half
 
-    def _prepare(self, weights: Weights, layer: int, parameters_N: Floats) -> None:
+    def _prepare(self, weights: Weights, layer: int, parameters_N: Floats, margin_W: np.ndarray | int = 0) -> None:
+        self.memory.margins(weights.block)[layer] = margin_W
         self._like(weights.form).prepare(layer, parameters_N, self.memory[weights.block][layer])
 
     def _optimizer(self, shard: Shard, layer: int) -> Muon:
@@ -285,11 +325,14 @@ class Engine:
         state = self.memory[shard.roots][rows], self.memory[shard.covariances][rows]
         return self.optimizer.over(*state, layer, shard.steps)
 
-    def _added_up(self, form: Form, gradient: Gradient) -> Floats:
-        total_N = np.zeros(self.optimizer.layer_floats, np.float32)
+    def _added_up(self, form: Form, gradient: Gradient) -> tuple[np.ndarray, Floats]:
+        """Its margin, and its values."""
+        total_W, total_N = np.zeros(margins.WIDTH, np.int64), np.zeros(self.optimizer.layer_floats, np.float32)
         for block in gradient.sums:
+            total_W += self.memory.margins(block)[gradient.layer]
             total_N += self.memory[block][gradient.layer]
         total_N = self._like(form).plain(total_N)
-        for data in gradient.encoded:
-            total_N += decode_flat(data, form.exact)
-        return total_N
+        for margin_W, values in map(margins.parted, gradient.encoded):
+            total_W += margin_W
+            total_N += decode_flat(values, form.exact)
+        return total_W, total_N

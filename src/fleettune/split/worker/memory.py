@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.model.arrays import Floats
+from fleettune.split.worker import margins
 
 
 class Block(NamedTuple):
@@ -15,8 +16,13 @@ class Block(NamedTuple):
     shape: tuple[int, ...]
 
     @property
+    def rows(self) -> int:
+        """Each has a margin, at the block's end."""
+        return self.shape[0] if self.shape[1:] else 0
+
+    @property
     def size(self) -> int:
-        return math.ceil(4 * math.prod(self.shape) / mmap.PAGESIZE) * mmap.PAGESIZE
+        return math.ceil((4 * math.prod(self.shape) + self.rows * margins.BYTES) / mmap.PAGESIZE) * mmap.PAGESIZE
 
 
 class SharedMemory:
@@ -29,6 +35,10 @@ class SharedMemory:
 
     def __getitem__(self, block: Block) -> Floats:
         return np.ndarray(block.shape, np.float32, self._pages(block))
+
+    def margins(self, block: Block) -> np.ndarray:
+        start = block.size - block.rows * margins.BYTES
+        return np.ndarray((block.rows, margins.WIDTH), np.int64, self._pages(block), start)
 
     def new(self, *shape: int) -> Block:
         """Zeros, which take no memory until they are touched."""

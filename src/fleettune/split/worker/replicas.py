@@ -14,7 +14,7 @@ from fleettune.split.worker.engine import Engine, Form, Gradient, Shard, Weights
 from fleettune.split.worker.engines import MOST_TRIES, EngineLost, Engines, all_of
 from fleettune.split.worker.memory import Block
 from fleettune.split.worker.sums import OpenSum, Pace
-from fleettune.wire.steps import Apply, Collect, Drop, Fork, Found, Order, Outcome, Read, Share, Step
+from fleettune.wire.steps import Apply, Collect, Drop, Fork, Found, Order, Outcome, Read, Share, Step, Tally
 
 NewSum = Callable[[Step, Weights, Pace], OpenSum]
 
@@ -198,22 +198,24 @@ class ReplicaHere:
         weights = await self._rewritten(usual := self.lanes[0], self._form.exact)
         usual.names |= dict.fromkeys(_layers_of(shard), -1)
         stepping = shard._replace(roots=lane.fork[1], steps=lane.fork_steps) if lane.fork else shard
+        made_at = lane.fork[0] if lane.fork else shard.values
 
-        async def step(gradient: Gradient) -> np.ndarray:
+        async def step(gradient: Gradient) -> tuple[np.ndarray, Tally]:
             """A lost engine may have half changed that layer's optimizer, which then begins again."""
             for _ in range(MOST_TRIES):
                 try:
-                    job = self._engines.cores.submit(None, -1, Engine.step, weights, stepping, gradient, order.move)
-                    return (await job)[1]
+                    given = weights, stepping, gradient, order.move, made_at
+                    return (await self._engines.cores.submit(None, -1, Engine.step, *given))[1]
                 except EngineLost:
                     await self._engines.run(Engine.reset, shard, gradient.layer)
             raise EngineLost
 
-        probes = await all_of(map(step, gradients))
+        probes, tallies = zip(*await all_of(map(step, gradients)), strict=True)
         if lane.sum:
             lane.sum.release()
         self.shard = shard._replace(values=shard.spare, spare=shard.values, steps=shard.steps + (not order.lane))
-        self._held_weights, self._applied = order.weights + 1, (order.number, Outcome(probe=np.sum(probes, 0).tolist()))
+        self._held_weights = order.weights + 1
+        self._applied = order.number, Outcome(probe=np.sum(probes, 0).tolist(), tallies=[*tallies])
         usual.names |= dict.fromkeys(_layers_of(shard), self._held_weights)
         self.unread_at, self._unread = time.monotonic(), {*_layers_of(shard)}
         return self._applied[1]

@@ -256,7 +256,8 @@ class OpenSum:
         new = None if process in self._sums else self.blocks.take(process)
         own = self._sums[process] = EngineSum(new, is_on_gpu=self.engines.on_gpus) if new else self._sums[process]
         gradients = [(parcel := trip.gradient.result()) and OnArrival(unpack, parcel) for trip in group]
-        given: Any = number, gradients, [trip.weight for trip in group], new, [trip.tray for trip in group]
+        trays, keys = [trip.tray for trip in group], [trip.key for trip in group]
+        given: Any = number, keys, gradients, [trip.weight for trip in group], new, trays
         own.unfinished += 1
         own.jobs.append(self.engines.submit(process, 1 + self.lane, Engine.backward, *given))
         _, results = await own.jobs[-1]

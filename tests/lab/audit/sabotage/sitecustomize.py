@@ -180,6 +180,54 @@ def acknowledge_before_the_replicas_update():
         return sound(state, record)
 
 
+def _change_each_sum(change):
+    """As its holder steps on it, so that every list of passes is still right."""
+    from fleettune.split.worker.replicas import ReplicaHere
+
+    @wraps(ReplicaHere, "_apply")
+    def _(sound, replica, order, lane):
+        lane.collected = [
+            each._replace(sums=change(each.sums)) if order.weights == 2 else each for each in lane.collected
+        ]
+        return sound(replica, order, lane)
+
+
+def leave_named_passes_out_of_a_sum():
+    _change_each_sum(lambda sums: sums[1:])
+
+
+def sum_passes_twice():
+    _change_each_sum(lambda sums: sums + sums[:1])
+
+
+def keep_a_sum_with_an_unheard_pass():
+    from fleettune.aggregator.stepper import Stepper
+
+    @wraps(Stepper, "_collect")
+    async def _(sound, stepper, lane):
+        if (collected := await sound(stepper, lane)) and lane.gathered.passes[1:] and not hasattr(stepper, "is_deaf"):
+            stepper.is_deaf = True
+            lane.gathered.drop(but=sorted(collected.legs)[1:])
+        return collected
+
+
+def give_passes_double_weight():
+    from fleettune.split.step import ServerStep
+
+    @wraps(ServerStep, "_weight")
+    def _(sound, *arguments):
+        return 2 * sound(*arguments)
+
+
+def leave_a_layer_at_its_former_weights():
+    from fleettune.split.worker.engine import Engine
+
+    @wraps(Engine, "_prepare")
+    def _(sound, engine, weights, layer, parameters, margin=(0,)):
+        if layer or margin[0] != 2:
+            sound(engine, weights, layer, parameters, margin)
+
+
 def number_versions_within_a_cluster():
     from fleettune.ledger import rules
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from itertools import pairwise
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
-from fleettune.lab.audit.promises import arithmetic, muting, pulls, quorums, server_halves, set_aside, shares
+from fleettune.lab.audit.promises import arithmetic, muting, pulls, quorums, server_halves, set_aside, shares, tallies
 from fleettune.lab.runs.history import Event
 from fleettune.lab.workloads.thefts import THEFTS
 from fleettune.ops.transcript import lines
@@ -37,6 +37,7 @@ def check_run(evidence: Evidence) -> Findings:
         yield from _overlaps(updates)
     yield Checked("saved updates", len(evidence.updates))
     yield from server_halves.check_run(evidence)
+    yield from tallies.check_run(evidence)
     yield from muting.check_run(evidence)
     yield from set_aside.check_run(evidence)
     yield from pulls.check_run(evidence)

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
-from fleettune.lab.audit.promises import slow_replicas
+from fleettune.lab.audit.promises import slow_replicas, tallies
 from fleettune.lab.runs.history import Event
 
 PROMISE = "Gradients apply only to the version that produced them, and stale activations are refused."
@@ -24,6 +24,7 @@ def check_run(evidence: Evidence) -> Findings:
             yield Breach(f"{update.update} was saved with more steps than its server took", [update, *accounts])
     yield Checked("legs in servers' logs", len(evidence.server_legs))
     yield from slow_replicas.check_run(evidence)
+    yield from tallies.check_weights_met(evidence)
 
 
 def check_device(evidence: Evidence, device: str, history: Sequence[Event]) -> Findings:
