@@ -1,0 +1,15 @@
+# 704. A replaced machine that wakes gets work, and owns a cluster beside its successor
+
+**Showed.** Tickets were given for the old split server, and two aggregators began 4 to 6 replicas in 100 s, in one term.
+
+**Found by.** A model testing the weights on several machines.
+
+**Cause.** The roster kept the latest heartbeat of each name, and an aggregator owned whatever its name did.
+
+**Fix.** Each process has a term: where the log stood when its server first started on that machine, and when it started itself. Only the later term is heard, and whoever hears the earlier tells it to stop. A cluster belongs to a name and a term, so a new process takes it over, and the ledger rejects the old one's versions. See [the design](../sums-carry-their-passes.md#terms).
+
+**Left.** An old machine that starts its servers afresh while its successor is down is heard until that is back. This cannot be told from an operator who has gone back to it.
+
+**Test.** `tests/store/test_succession.py`, and the promise check's night `replaced`.
+
+**Cost.** A file `term` in each server's folder, a record at each split server's start, and a `Takeover` when an aggregator restarts. `Takeover` and `Cluster` have a new field.
