@@ -90,3 +90,11 @@ def test_a_replay_is_due_after_any_absence_unless_its_passes_were_set_aside(is_s
         pass_rounds(night, 1)
         assert replay.due(night.state, night.state.devices["a"]).unsaved == (0 if is_set_aside else 16)
     assert not night.state.clusters["c1"].stint_of(leg.number)
+
+
+def test_a_leg_is_rejected_if_its_device_was_told_of_its_stored_passes_from_a_stale_ledger():
+    stale = replay.mark_of(Script("a").state.devices["a"])
+    night, _ = cut_off()
+    with pytest.raises(AssertionError, match="may not know of all its passes"):
+        night.assign("a", mark=stale)
+    night.assign("a", mark=replay.mark_of(night.state.devices["a"]))

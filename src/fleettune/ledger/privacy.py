@@ -7,6 +7,7 @@ stored. The device does the rest: see `device/examples/spent.py`.
 from msgspec.structs import replace
 
 from fleettune.ledger.records import Assignment, ReplicaUpdate
+from fleettune.ledger.replay import mark_of
 from fleettune.ledger.state import Device, State
 
 SKIPS = 7
@@ -17,11 +18,6 @@ def fitted(assignment: Assignment) -> Assignment:
     """The leg as it must be. A pass is one example, so that each is bounded alone, and counts as one token."""
     plan = replace(assignment.plan, batch=1, skips=SKIPS)
     return replace(assignment, plan=plan, answer_tokens=1.0, epochs=1, is_rehearsal=False)
-
-
-def mark_of(device: Device) -> list[int]:
-    """Changes whenever the device is given a leg, or one of its passes is stored."""
-    return [device.latest_leg, device.taught.leg, device.taught.stored]
 
 
 def why_not_assign(state: State, device: Device, record: Assignment) -> str | None:

@@ -256,7 +256,7 @@ class Assignment(Record, frozen=True):
     most_rehearsals: tuple[int, int] | None = None
     """In its cluster, and at its server. Coordinators that summon at once could otherwise take every slot."""
     mark: list[int] | None = None
-    """Under `privacy.epsilon`: its device's when that was told of its stored passes. See `privacy.py`."""
+    """Its device's when that was told of its stored passes, if it was. See `replay.py`."""
     lost_leg: int = 0
     """The leg that its device said it had just lost."""
 

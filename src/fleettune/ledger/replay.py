@@ -39,7 +39,14 @@ def note_assignment(device: Device, leg: Leg) -> None:
         leg.replayed = 0 if device.taught.is_lasting else device.taught.leg
 
 
+def mark_of(device: Device) -> list[int]:
+    """Changes whenever the device is given a leg, or one of its passes is stored."""
+    return [device.latest_leg, device.taught.leg, device.taught.stored]
+
+
 def why_not_assign(state: State, device: Device, record: Assignment) -> str | None:
+    if record.mark and record.mark != mark_of(device):
+        return "the device may not know of all its passes"
     taught = due(state, device)
     if record.is_replay and (record.cluster != taught.cluster or record.examples > taught.unsaved):
         return "the replica does not have those examples"

@@ -25,7 +25,7 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger import privacy, replay, retraining
+from fleettune.ledger import replay, retraining
 from fleettune.ledger.state import Device
 from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.store.settling import Settling, Unfinished
@@ -172,7 +172,7 @@ class CheckInService:
             return pb.CheckInReply(call_again_s=0.0, why="the last passes of its unfinished leg are being stored")
         due = replay.due(state, device)
         told = device.taught if state.is_private and device.taught.unsaved else due
-        request.mark[:] = privacy.mark_of(device)
+        request.mark[:] = replay.mark_of(device)
         if request.taught != (taught := pb.Taught(leg=told.leg, examples=told.stored, is_set_aside=told != due)):
             return pb.CheckInReply(taught=taught)
         if not request.replays:

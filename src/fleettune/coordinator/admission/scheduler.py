@@ -9,8 +9,6 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import NoReturn
 
-from msgspec.structs import replace
-
 from fleettune.coordinator.admission import legs
 from fleettune.coordinator.admission.pacing import rehearsal_length, rehearsal_turn
 from fleettune.coordinator.admission.vacancies import Vacancies
@@ -147,10 +145,11 @@ class Scheduler:
             is_replay=request.replays,
             is_late=waiting.is_late,
             most_rehearsals=most_rehearsals if request.rehearses else None,
+            mark=[*request.mark] or None,
             lost_leg=request.lost_leg,
         )
         if state.is_private:
-            assignment = replace(privacy.fitted(assignment), mark=[*request.mark])
+            assignment = privacy.fitted(assignment)
         verdict: Verdict = None
         with suppress(StoreUnavailable):
             verdict = await self._ledger.propose(assignment)
