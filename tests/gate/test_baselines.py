@@ -2,6 +2,8 @@
 
 from fleettune.coordinator.releases.verdict import Verdict
 from fleettune.ledger import records as r
+from fleettune.ops.operator import recovery
+from fleettune.store.backup import Backup
 from tests.support.gate import OTHER, RIGHT, WRONG
 
 
@@ -63,3 +65,14 @@ def test_under_epsilon_only_an_evaluation_set_or_the_operator_releases_a_night(f
         fleet.work(RIGHT, held=0)
         fleet.state.terms = r.Terms("model", 1, epsilon=4.0, delta=1e-8)
         assert fleet.review(by_set=by_set, is_gated=False).outcome == outcome
+
+
+def test_a_task_whose_evaluation_set_is_lost_releases_nothing_until_the_operator_decides(fleet):
+    fleet.propose(r.EvaluationSet("c1", "evaluation.1.set"))
+    taken = Backup(0, 0.0, "", [*fleet.blobs], ["evaluation.1.set"], 1, "")
+    assert recovery._contents(fleet.state, taken).lost_evaluation_sets == ["c1"]
+    give_up(fleet, "evaluation.1.set")
+    fleet.work(RIGHT)
+    assert fleet.review(is_gated=False).outcome == fleet.night() == "unmeasured"
+    fleet.propose(r.EvaluationSet("c1", ""))
+    assert fleet.night() == "released"

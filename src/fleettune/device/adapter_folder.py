@@ -283,9 +283,9 @@ class AdapterFolder:
         A GGUF file is made again from the sound weights beside it, and an `adapter` that is a copy becomes a link.
         """
         for cluster, paths in self._own().items():
-            for path in filter(_is_damaged, paths):
+            for path in filter(is_damaged, paths):
                 with self.alone():
-                    if not _is_damaged(path):  # another process was replacing it
+                    if not is_damaged(path):  # another process was replacing it
                         continue
                     if path == self.link_of(cluster) and not path.is_symlink():  # a copy has no link to leave
                         is_named = self.is_named(cluster)
@@ -344,7 +344,7 @@ class AdapterFolder:
         return own
 
 
-def _is_damaged(folder: Path) -> bool:
+def is_damaged(folder: Path) -> bool:
     """One that this process may not read, or that has no facts yet, is not."""
     try:
         if not (facts := Facts.read(folder)):

@@ -3,12 +3,13 @@
 from pathlib import Path
 
 from fleettune.device.adapter import calling
-from fleettune.device.adapter_folder import AdapterFolder
-from fleettune.device.download import Download
+from fleettune.device.adapter_folder import AdapterFolder, Facts, is_damaged
+from fleettune.device.download import Download, sha256_of
 from fleettune.errors import UserError
 from fleettune.model.base import BaseModel
 from fleettune.model.export import import_peft
 from fleettune.model.marking import Marker
+from fleettune.model.parts import COMMON_PARTS, identity, part_name
 from fleettune.model.tokens import Encoder
 
 
@@ -21,9 +22,12 @@ def ask(state: Path | str, question: str, task: str = "", most_tokens: int = 100
     links = [link for link, facts in folder.links().items() if task in (facts.cluster, link.name)]
     if not (links := links if task else [folder.in_use] * folder.in_use.exists()):
         raise UserError(f"{state} has no adapter{f' of {task}' * bool(task)}: run `fleettune fetch`.")
+    if is_damaged(adapter := links[0].resolve()) or not (facts := Facts.read(adapter)):
+        raise UserError(f"{adapter} is damaged: run `fleettune fetch`.")
     base = BaseModel(state / "model")
-    if len(list(base.folder.glob("layer-*.safetensors"))) < base.config.layers:
+    parts = [base.folder / part_name(index) for index in range(len(COMMON_PARTS) + base.config.layers)]
+    if not all(map(Path.exists, parts)) or identity(map(sha256_of, parts)) != facts.model:
         with calling(state) as (servers, _, disk, _):
             base = Download(servers, base.folder).complete(base.config.layers, disk.notes.model)
-    encoder, model = Encoder(base.folder), Marker.for_sets(base, import_peft(links[0].resolve(), base.config))
+    encoder, model = Encoder(base.folder), Marker(base, import_peft(adapter, base.config))
     return encoder.answer_in(model.answer(encoder.prompt(question, plain), most_tokens, encoder.end_ids()))

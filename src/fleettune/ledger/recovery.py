@@ -36,7 +36,7 @@ def do_without(state: State, missing: set[str]) -> None:
         if has_lost_baseline := cluster.baseline.weights in missing:
             cluster.candidate = cluster.measuring = None
         if cluster.evaluation_set in missing:
-            cluster.evaluation_set = ""
+            cluster.evaluation_set, cluster.has_lost_evaluation_set = "", True
         if cluster.released.weights in missing:
             sound_releases = (each for each in cluster.sound_releases if each not in cluster.offers)
             cluster.released = max(sound_releases, key=cluster.made_in, default=Version(0, 0))

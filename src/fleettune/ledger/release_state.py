@@ -106,6 +106,8 @@ class Versions(Struct):
     """The weights that rollbacks have gone back past. None is forgotten, since a device may be off for any time."""
     commanded_in: int = 0
     """The number of the operator's latest release or rollback."""
+    has_lost_evaluation_set: bool = False
+    """Until the operator gives another, or removes it."""
     stand_in: str | None = None
     """Weights that have taken a lost baseline's place, and know other answers or none. To beat them shows nothing."""
 

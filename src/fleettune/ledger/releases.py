@@ -44,7 +44,7 @@ def apply(state: State, record: r.AboutReleases) -> str | None:
         case r.Reissue():
             return _reissue(state, cluster, record.version)
         case r.EvaluationSet():
-            cluster.evaluation_set = record.examples
+            cluster.evaluation_set, cluster.has_lost_evaluation_set = record.examples, False
             return None
 
 

@@ -142,7 +142,7 @@ class Marker:
 
     @classmethod
     def for_sets(cls, base: BaseModel, adapter: Adapter) -> "Marker":
-        """As the verdict, `evaluate` and `ask` compute, so that they agree. Only a real model is worth rounding."""
+        """As the verdict and `evaluate` compute, so that they agree. Only a real model is worth rounding."""
         return cls(base, adapter, exact=base.config.is_small)
 
     def answer(self, prompt: Sequence[int], most_tokens: int, end_ids: Collection[int] = ()) -> list[int]:

@@ -20,6 +20,14 @@ def replace_file(path: Path, data: bytes, mode: int = 0o666) -> None:
     sync_folder_of(path)
 
 
+def append_line(path: Path, line: str) -> None:
+    """It begins with the line break, so that a line which a crash cut short spoils no later one."""
+    with path.open("a") as file:
+        print(f"\n{line}", end="", file=file, flush=True)
+        os.fsync(file.fileno())
+    sync_folder_of(path)
+
+
 def erase_file(path: Path) -> None:
     """Removes it, and any draft that a crash has left."""
     for each in (path, path.with_suffix(".draft")):

@@ -1,7 +1,9 @@
 """An operator's commands beside a restore, a long delay, and the sweep."""
 
 import asyncio
+import os
 from copy import deepcopy
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -15,13 +17,14 @@ from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
 from fleettune.ledger.state import Version
-from fleettune.ops.operator import rollbacks, session
+from fleettune.ops.operator import fleet, rollbacks, session
 from fleettune.ops.operator.commands.tasks import retire
 from fleettune.ops.operator.notes import drop_void_advances
 from fleettune.ops.operator.retirements import note_retirements, retirements_since
 from fleettune.ops.operator.rollbacks import rollbacks_since
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire.fingerprint import WIDTH, encode_centre
+from tests.support.set_aside import Fleet
 from tests.support.states import Script
 
 GOOD, BAD = Version(1, 1, "version-c1.1.good"), Version(2, 2, "version-c1.2.bad")
@@ -44,6 +47,27 @@ def test_a_restore_keeps_a_rollback_that_came_after_its_backup(tmp_path):
     restored.write(r.Restored(1, rollbacks=rollbacks_since(deployment, restored.state)))
     cluster = restored.state.clusters["c1"]
     assert cluster.head.weights == cluster.released.weights == GOOD.weights
+
+
+@pytest.mark.parametrize("goes_past_monday", [False, True])
+def test_a_rollback_in_another_history_holds_only_if_the_backup_has_work_that_it_set_aside(tmp_path, goes_past_monday):
+    tuesday, deployment = Fleet(), SimpleNamespace(authority=tmp_path)
+    tuesday.night(8), tuesday.judge("released")
+    other, target = deepcopy(tuesday), tuesday.good if goes_past_monday else tuesday.cluster.released
+    tuesday.night(8), tuesday.judge("released")
+    other.propose(r.Restored(1))
+    other.night(8), other.judge("released")
+    other.propose(r.Rollback("c1", target.number))
+    rollbacks.note(deployment, "c1", target.weights).add(other.state)
+    assert rollbacks_since(deployment, tuesday.state) == [r.Rollback("c1", target.number)] * goes_past_monday
+
+
+async def test_a_revocation_is_synced_with_its_folder_before_the_ledger_hears_of_it(tmp_path, monkeypatch):
+    synced, ledger = [], Mock(state=Script("eve").state, propose=AsyncMock(side_effect=StoreUnavailable))
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(Path(f"/proc/self/fd/{descriptor}").resolve()))
+    with pytest.raises(StoreUnavailable):
+        await fleet.revoke(deployment := SimpleNamespace(authority=tmp_path), ledger, "eve")
+    assert synced[:2] == [tmp_path / "revoked.txt", tmp_path] and fleet.ever_revoked(deployment) == ["eve"]
 
 
 FOUNDS_C3 = r.Regroup(1, {}, [r.NewCluster(b"3", None)], "")

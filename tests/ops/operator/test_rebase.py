@@ -88,3 +88,15 @@ def test_a_higher_rank_goes_on_from_the_adapter_and_from_the_devices_place(tmp_p
         assert not site.history("van", "refused", "abandoned")
         shutil.copytree(tmp_path / "van/.fleettune", tmp_path / "devices/van")
         site.run("audit", "--devices", "devices", "--servers", "servers")
+
+
+def test_a_rebase_that_was_killed_after_its_backup_runs_again_unless_the_ledger_has_changed(tmp_path):
+    with running_site(tmp_path, "recipe.version_rank=4") as site:
+        site.stop("up")
+        site.up("--only", "store")
+        site.run("backup", "stale")
+        site.run("enroll", "van")
+        site.run("backup", "before")
+        site.edit("version_rank = 4", "version_rank = 8")
+        assert "already holds a backup" in site.run("rebase", "stale", code=1)
+        assert "The rank is now 8" in site.run("rebase", "before")

@@ -78,6 +78,10 @@ def review(
     verdict = by_set or (by_devices if is_gated else ungated)
     if verdict.outcome == "released" and verdict is not ungated and cluster.baseline.weights == cluster.stand_in:
         verdict = verdict._replace(outcome="unmeasured", why="the release to compare it with is lost")
+    if verdict.outcome == "released" and cluster.has_lost_evaluation_set:
+        verdict = Verdict(
+            "unmeasured", "its evaluation set is lost: run `fleettune evaluation-set`, with it or --remove"
+        )
     dissent = ""
     if {verdict.outcome, by_devices.outcome} == {"held", "released"} and by_set:
         dissent = f"the devices would have {by_devices.outcome} it: {by_devices.why}"

@@ -21,7 +21,7 @@ from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import Roster
 from fleettune.wire.enrollment import digest, write_token
-from fleettune.wire.files import replace_file
+from fleettune.wire.files import append_line, replace_file
 from fleettune.wire.identity import Credentials, derive_key
 
 _NAME = re.compile(r"[\w.-]{1,40}", re.ASCII)
@@ -66,8 +66,7 @@ async def revoke(deployment: Deployment, ledger: Ledger, name: str) -> str:
     if name not in ledger.state.devices:
         await enact(ledger, records.Withdraw(name), "give a device's whole name, or a depot's")
         return f"The tokens for {name} are withdrawn. Devices that have joined with them are still enrolled."
-    with _revoked_file(deployment).open("a") as file:
-        print(name, file=file)
+    append_line(_revoked_file(deployment), name)
     note_revoked_keys(deployment, ledger.state, name)
     await ledger.propose(records.Withdraw(name))
     await enact(ledger, records.Revoke(name), "check the name")
@@ -80,7 +79,7 @@ async def revoke(deployment: Deployment, ledger: Ledger, name: str) -> str:
 def ever_revoked(deployment: Deployment) -> list[str]:
     """Kept outside the ledger as well, so that restoring an older backup lets nobody back in."""
     with suppress(FileNotFoundError):
-        return sorted(set(_revoked_file(deployment).read_text().splitlines()))
+        return sorted(set(_revoked_file(deployment).read_text().splitlines()) - {""})
     return []
 
 

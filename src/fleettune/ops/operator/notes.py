@@ -5,7 +5,6 @@ done. That counts like any other, until the command ends or the ledger shows tha
 """
 
 import json
-import os
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from copy import deepcopy
@@ -16,7 +15,7 @@ from fleettune.errors import UserError
 from fleettune.ledger import rules
 from fleettune.ledger.records import Envelope
 from fleettune.ledger.state import State
-from fleettune.wire.files import erase_file, replace_file
+from fleettune.wire.files import append_line, erase_file, replace_file
 
 _ADVANCE = ".advance"
 
@@ -46,9 +45,7 @@ class Note(NamedTuple):
 
 def add_note(path: Path, state: State, *facts: object) -> None:
     try:
-        with path.open("a") as file:
-            print(f"\n{json.dumps([state.number, *facts])}", end="", file=file, flush=True)
-            os.fsync(file.fileno())
+        append_line(path, json.dumps([state.number, *facts]))
     except OSError as error:
         raise UserError(
             f"It is done, but {path} cannot be written ({error.strerror}): "

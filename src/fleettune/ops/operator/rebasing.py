@@ -1,5 +1,6 @@
 """`fleettune rebase`: moves a deployment to the base model that its file now names."""
 
+from contextlib import aclosing
 from copy import copy
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from fleettune.model.parts import identity_of
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.recovery import back_up, running_servers
 from fleettune.ops.operator.session import enact
+from fleettune.store import backup
 from fleettune.store.client import Store
 from fleettune.store.context import is_amid_rebase
 from fleettune.store.follower import Ledger
@@ -55,7 +57,8 @@ async def change_model(
             "Nothing would measure a night: remove held_back = 0 and batch = 1 from the file, since only "
             "privacy.epsilon needed them. If you do want no votes, write held_back = 0 again after the rebase."
         )
-    await back_up(store, backup_folder)
+    if not await _is_backed_up(store, ledger.state, backup_folder):
+        await back_up(store, backup_folder)
     if only_raises_rank(ledger.state.terms, record.terms):
         await enact(ledger, record, _ADVICE)
         return f"The rank is now {recipe.version_rank}, and every adapter is kept. To go back, restore {backup_folder}."
@@ -70,6 +73,24 @@ async def change_model(
         f"The model is changed, and {devices} devices stay enrolled. To go back, restore {backup_folder}.\n"
         f"{ledger.state.answers.examples_before_rebase:,} saved examples are set aside with the old adapters. {again}"
     )
+
+
+async def _is_backed_up(store: Store, state: State, folder: Path) -> bool:
+    """Whether the folder has a sound backup of the ledger as it is, as a rebase that was interrupted leaves it."""
+    try:
+        taken = backup.verified(folder)
+    except UserError:
+        return False
+    if (
+        taken.store != store.identity
+        or not (await store.log.extent()).first - 1 <= taken.last_sequence <= state.sequence
+    ):
+        return False
+    async with aclosing(store.log.follow(taken.last_sequence)) as entries:
+        for _ in range(taken.last_sequence, state.sequence):
+            if records.decode((await anext(entries)).data).record != records.Tick():
+                return False
+    return True
 
 
 async def _delete_old_blobs(store: Store, state: State) -> None:

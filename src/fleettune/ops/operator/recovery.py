@@ -40,6 +40,8 @@ class Contents:
     lost_versions: list[int]
     bare_versions: list[int]
     """It has their weights, but not their lead."""
+    lost_evaluation_sets: list[str]
+    """By their tasks."""
     enroll_again: list[str] = field(default_factory=list)
     """After a restore: the devices that it shut out, since their keys may have been replaced."""
 
@@ -132,5 +134,8 @@ def _contents(state: State, taken: backup.Backup) -> Contents:
         versions={name: cluster.head.number for name, cluster in state.clusters.items() if not cluster.ended},
         lost_updates={saved.leg.update_id: saved.leg.assignment.device for saved in lost},
         lost_versions=sorted({version.number for version in versions if version.weights in missing}),
+        lost_evaluation_sets=[
+            state.title(name) for name, each in state.clusters.items() if each.evaluation_set in missing
+        ],
         bare_versions=sorted({version.number for version in versions if version.weights not in missing}),
     )

@@ -1,10 +1,11 @@
 """The operator's rollbacks: what they leave in other clusters, and how a restore keeps them."""
 
+from collections.abc import Sequence
 from itertools import takewhile
 from pathlib import Path
 
 from fleettune.ledger.release_records import Rollback
-from fleettune.ledger.state import State, Version
+from fleettune.ledger.state import Cluster, State, Version
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.notes import Note, notes_since
 from fleettune.wire.calls import KEPT_PASSED
@@ -35,7 +36,7 @@ def note(deployment: Deployment, cluster: str, weights: str) -> Note:
         own = state.clusters[cluster]
         numbers = [each.number for each in own.versions if each.weights == weights]
         made_in = min(numbers + [each.version for each in own.reviews if each.weights == weights])
-        return _model(state), cluster, weights, made_in, own.head.lineage
+        return _model(state), cluster, weights, made_in, own.head.lineage, [each.began_in for each in own.stints]
 
     return Note(_file(deployment), facts)
 
@@ -46,8 +47,8 @@ def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
     One to a version from before an earlier rollback takes that rollback back.
     """
     standing: list[tuple[str, str, int]] = []
-    for model, name, weights, made_in, number in notes_since(_file(deployment), state):
-        if model == _model(state) and name in state.clusters:
+    for model, name, weights, made_in, number, *stints in notes_since(_file(deployment), state):
+        if model == _model(state) and name in state.clusters and _bears_on(state.clusters[name], made_in, *stints):
             standing = [each for each in standing if each[0] != name or each[2] <= made_in] + [(name, weights, number)]
     targets = {
         name: each.number
@@ -56,6 +57,12 @@ def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
         if each.weights == weights
     }
     return [Rollback(name, version) for name, version in targets.items()]
+
+
+def _bears_on(cluster: Cluster, made_in: int, stints: Sequence[int] = ()) -> bool:
+    """False if all that a backup has trained since the target is of another history than the rollback's stints."""
+    later = [each.began_in for each in cluster.stints if each.began_in > made_in and each.examples]
+    return not (stints and later) or any(each in stints or each < min(stints) for each in later)
 
 
 def _model(state: State) -> str:

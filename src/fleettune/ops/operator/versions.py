@@ -161,7 +161,7 @@ async def ask(
     deployment: Deployment, store: Store, state: State, kept: KeptVersion, question: str, most_tokens: int, plain: bool
 ) -> str:
     base = base_of(deployment, state)
-    model = Marker.for_sets(base, await read(deployment, store, base, kept.version))
+    model = Marker(base, await read(deployment, store, base, kept.version))
     encoder = Encoder(base.folder, bare_pairs=state.bare_pairs)
     return encoder.answer_in(
         await asyncio.to_thread(model.answer, encoder.prompt(question, plain), most_tokens, encoder.end_ids())
