@@ -10,6 +10,8 @@ from fleettune.device import limits as limits_module
 from fleettune.device import servers as servers_module
 from fleettune.device.memory import resident_bytes
 from fleettune.device.servers import Servers
+from fleettune.device.trainer import Trainer
+from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ops.status.stages import stage_of
 from fleettune.split.slot import Slot
@@ -145,3 +147,9 @@ async def test_a_wrong_clock_is_named(tmp_path, monkeypatch, caplog, years):
         with pytest.raises(TimeoutError), caplog.at_level(logging.WARNING):
             await night(servers.device("a", []))
         assert "set the clock" in caplog.text
+
+
+@pytest.mark.parametrize("kind", ["Zebra TC52x handheld (Android 13)", "", "a\tb"])
+def test_a_kind_that_coordinators_would_refuse_is_refused_as_the_device_starts(tmp_path, kind):
+    with pytest.raises(UserError, match="1 to 32 printable"):
+        Trainer(tmp_path, kind=kind)

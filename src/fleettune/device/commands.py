@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from fleettune.device.field_option import field_option
+from fleettune.device.terminal import Formatter, escaped
 from fleettune.errors import UserError
 from fleettune.hooks import run_hook
 from fleettune.model.fields import Fields
@@ -174,7 +175,8 @@ def device(
 
     if not (state := state or next((each / ".fleettune" for each in (data, inbox) if each), None)):
         raise UserError("Say where the examples are: --state for a queue, --inbox or --data.")
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%F %T")
+    (handler := logging.StreamHandler()).setFormatter(Formatter("%(asctime)s %(message)s", "%F %T"))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
     is_stopping = False
 
     def tell(released: "Released") -> None:
@@ -291,11 +293,11 @@ def add(
 
     added = Queue(state, queue_mb).add_file(file, task, batch, fields, skip_broken)
     for words in added.broken.in_words("left out as broken, because"):
-        click.echo(words, err=True)
+        click.echo(escaped(words), err=True)
     if added.examples or not added.was_there:
         click.echo(f"Added {added.examples:,} examples.")
     else:
-        click.echo(f"The batch {batch} was added before, so nothing was added now.")
+        click.echo(f"The batch {escaped(batch or '')} was added before, so nothing was added now.")
 
 
 @click.command()
@@ -323,7 +325,7 @@ def queue(action: str, names: tuple[str, ...], state: Path, as_json: bool) -> No
     unfinished = {name or "(no batch)": each for name, each in by_name.items() if each.keys() & _UNFINISHED}
     for name, counts in (unfinished | {"In all": sum(by_name.values(), Counter[str]())}).items():
         words = ", ".join(f"{count:,} {kind.replace('_', ' ')}" for kind, count in counts.items())
-        click.echo(f"{name}: {words or 'no examples'}.")
+        click.echo(f"{escaped(name)}: {words or 'no examples'}.")
     return None
 
 

@@ -76,6 +76,8 @@ def test_a_report_gives_the_servers_rate(tmp_path):
     assert like["limits"]["servers"]["seconds"] == pytest.approx(like["tokens"] / 20_000 / 10 / 0.85)
     assert "--server-gflops" not in like["assumed"]
     assert "name the report.json" in said("--like", tmp_path)
+    (tmp_path / "report.json").write_text(json.dumps({"nights": [{"tokens_merged": 14_932}]}))
+    assert "only `fleettune emulate` measures" in said("--like", tmp_path / "report.json")
 
 
 def test_impossible_inputs_are_refused_with_what_to_do():

@@ -16,6 +16,7 @@ from fleettune.coordinator.releases.metrics import Examination, Results, collaps
 from fleettune.coordinator.releases.own_metrics import own_metrics
 from fleettune.device.examples.files import NO_FIELDS, read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
+from fleettune.device.terminal import escaped
 from fleettune.device.training.choosing import choose
 from fleettune.device.training.gradient import Sketcher
 from fleettune.errors import UserError
@@ -62,7 +63,7 @@ def usable_examples(path: Path, fields: Fields, encoder: Encoder) -> list[Exampl
     if not usable:
         raise UserError(f"{path} has no usable example: {causes[0] if causes else f'give each line {SHAPES}'}.")
     for cause in causes:
-        click.echo(cause, err=True)
+        click.echo(escaped(cause), err=True)
     return usable
 
 
@@ -72,7 +73,7 @@ def label_table(labels: Mapping[str, Recall]) -> list[str]:
     lines = [
         f"  {x.right / x.examples:6.0%}  {x.before / x.examples:6.0%}  {x.examples:8}  {label}" for label, x in rows
     ]
-    return ["  recall  before  examples  label", *lines] if lines else []
+    return ["  recall  before  examples  label", *map(escaped, lines)] if lines else []
 
 
 async def evaluate(

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from fleettune.device.field_option import field_option
+from fleettune.device.terminal import escaped
 from fleettune.errors import UserError
 from fleettune.model.fields import Fields
 from fleettune.ops.launch.children import ONE_THREAD
@@ -267,15 +268,14 @@ def ask(
         if number is not None:
             raise UserError("A device has one version of each task: leave out --version.")
         logging.basicConfig(level=logging.INFO, format="%(message)s")
-        return click.echo(asking.ask(state, question, task, most_tokens=tokens, plain=plain))
+        return click.echo(escaped(asking.ask(state, question, task, most_tokens=tokens, plain=plain)))
     if not deployment_file.exists():
         raise UserError(f"There is no {deployment_file}: give --cluster FILE, or on a device --state FOLDER.")
     from fleettune.ops.operator import session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> str:
-        return await versions.ask(
-            deployment, store, ledger.state, versions.find(ledger.state, task, number), question, tokens, plain
-        )
+        kept = versions.find(ledger.state, task, number)
+        return escaped(await versions.ask(deployment, store, ledger.state, kept, question, tokens, plain))
 
     click.echo(session.on_ledger(deployment_file, work))
 

@@ -11,6 +11,7 @@ import click
 
 from fleettune.device.commands import finder_option, replace_option
 from fleettune.device.field_option import field_option
+from fleettune.device.terminal import escaped
 from fleettune.model.fields import Fields
 from fleettune.ops.operator.options import model_path
 
@@ -98,8 +99,9 @@ def check(
     else:
         sys.stdout.reconfigure(errors="backslashreplace")  # type: ignore[union-attr]
         click.echo(f"With the tokenizer of {'the small model' if model == SMALL_MODEL else model}.")
-        click.echo("\n".join([*preview.in_words(), *privacy.values()]))
+        click.echo(escaped("\n".join([*preview.in_words(), *privacy.values()])))
         if passed_over:
             more = f" and {len(passed_over) - 5:,} more" if len(passed_over) > 5 else ""
-            click.echo(f"Not read, since they are not .jsonl or .json files: {', '.join(passed_over[:5])}{more}.")
+            names = escaped(", ".join(passed_over[:5]))
+            click.echo(f"Not read, since they are not .jsonl or .json files: {names}{more}.")
     raise SystemExit(int(not preview.is_sound))
