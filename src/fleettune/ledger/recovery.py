@@ -29,6 +29,8 @@ def do_without(state: State, missing: set[str]) -> None:
             del cluster.pending[saved.number]
             _give_up(state, cluster, saved)
         _keep_bare_weights(cluster, missing)
+        for lost in (each for each in cluster.offers if each.weights in missing):
+            cluster.note_former(lost)  # or devices would take it for another history's, and delete their sound copies
         cluster.keep_only(lambda _, kept: kept.weights not in missing)
         cluster.former_releases = [each for each in cluster.former_releases if each.weights not in missing]
         if cluster.trial and cluster.trial.version.weights in missing:
