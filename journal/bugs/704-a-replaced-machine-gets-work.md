@@ -6,9 +6,9 @@
 
 **Cause.** The roster kept the latest heartbeat of each name, and an aggregator owned whatever its name did.
 
-**Fix.** Each process has a term: where the log stood when its server first started on that machine, and when it started itself. Only the later term is heard, and whoever hears the earlier tells it to stop. A cluster belongs to a name and a term, so a new process takes it over, and the ledger rejects the old one's versions. See [the design](../sums-carry-their-passes.md#terms).
+**Fix.** Each process has a term: where the log stood when its server first started on that machine, and when it started itself. Only the later term is heard, and whoever hears the earlier tells it to stop. `up` does not start it again, as it did every 10 s at first. A cluster belongs to a name and a term, so a new process takes it over, and the ledger rejects the old one's versions. See [the design](../sums-carry-their-passes.md#terms).
 
-**Left.** An old machine that starts its servers afresh while its successor is down is heard until that is back. This cannot be told from an operator who has gone back to it.
+**Left.** An old machine on which `up` is started afresh while its successor is down is heard until that is back. This cannot be told from an operator who has gone back to it.
 
 **Test.** `tests/store/test_succession.py`, and the promise check's night `replaced`.
 

@@ -1,5 +1,6 @@
 """A leg that loses its split server is saved as far as its passes are stored, and no further."""
 
+import shutil
 import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -95,6 +96,19 @@ async def test_no_example_is_in_the_replica_twice_or_lost_after_a_kill_in_mid_le
         device, gone = servers.ledger.state.devices["a"], (file == "replaced") * 3 * leg.assignment.plan.batch
         assert (device.pull, device.position) == (EXAMPLES + gone, EXAMPLES)
         assert again.progress == {"examples": (EXAMPLES, EXAMPLES)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost disk knew which rows the leg had")
+async def test_no_example_is_in_the_replica_twice_after_a_disk_is_lost_in_mid_leg(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        leg = await killed_in_mid_leg(servers)
+        await servers.until(lambda: leg.stored_steps == 3)
+        shutil.rmtree(tmp_path / "a")
+        await servers.ledger.propose(records.CloseRound(1, "told to"))
+        await servers.until(lambda: servers.ledger.state.reviewed)
+        await servers.open_round(["a"])
+        await night(servers.device("a", sums(EXAMPLES)))
+    assert servers.ledger.state.devices["a"].pull + leg.stored_examples == EXAMPLES
 
 
 async def test_a_leg_that_has_expired_is_replayed_without_moving_the_replica(tmp_path):

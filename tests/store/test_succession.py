@@ -1,5 +1,6 @@
 """Of two processes under one server's name, the replaced one gets no work, owns nothing, and stops."""
 
+import asyncio
 import itertools
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -11,6 +12,7 @@ from fleettune.aggregator.takeover import Standby
 from fleettune.errors import first_of
 from fleettune.ledger.records import ServerTerm, Takeover
 from fleettune.ledger.versioning import with_version
+from fleettune.ops.operator import machine
 from fleettune.store import presence
 from fleettune.store.presence import LOST_AFTER_S, Member, Roster, beat
 from fleettune.store.succession import Replaced, take_term
@@ -76,3 +78,12 @@ async def test_a_server_keeps_its_machines_term_over_a_restart_and_stops_for_a_n
             await beat(rig.store, msgspec.structs.replace(second, boot=1, term=term))
             await rig.until(lambda: False, timeout_s=60)
     assert "Another machine has taken the name split-1" in str(first_of(ended.value))
+    assert ended.group_contains(Replaced)
+
+
+async def test_up_does_not_start_a_replaced_server_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(machine, "RETRY_S", 0)
+    supervised = Mock(folder=tmp_path, keep_running=AsyncMock(side_effect=Replaced.of("split-1")))
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(machine.Machine._keep(Mock(_is_up=True), supervised), 0.2)
+    assert supervised.keep_running.call_count == 1

@@ -49,7 +49,7 @@ class Standby:
                 await self._take(name, owner or "nobody")
             elif heir == me == owner and clusters[name].owner_term != self._context.term:
                 if self._context.term.is_replaced_by(clusters[name].owner_term):
-                    raise Replaced(me)
+                    raise Replaced.of(me)
                 await self._take(name, "an earlier process of this name")
 
     async def _take(self, name: str, former: str) -> None:

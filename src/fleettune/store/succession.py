@@ -24,8 +24,11 @@ TERM_FILE = "term"
 
 
 class Replaced(UserError):
-    def __init__(self, name: str) -> None:
-        super().__init__(f"Another machine has taken the name {name}: keep this one off, or stop the other first.")
+    """The server must not be started again unasked: it would have the name whenever its successor was down."""
+
+    @classmethod
+    def of(cls, name: str) -> "Replaced":
+        return cls(f"Another machine has taken the name {name}: keep this one off, or stop the other first.")
 
 
 def replaced_subject(boot: int) -> str:
@@ -59,4 +62,4 @@ async def stop_when_replaced(store: Store, name: str, boot: int) -> NoReturn:
     told = asyncio.Event()
     await store.bus.subscribe(replaced_subject(boot), lambda _: told.set())
     await told.wait()
-    raise Replaced(name)
+    raise Replaced.of(name)

@@ -11,6 +11,7 @@ from pathlib import Path
 import psutil
 
 from fleettune.ops.launch.deployment import Deployment, Server
+from fleettune.ops.operator.machine import RETRY_S
 from fleettune.store.succession import TERM_FILE
 from tests.promises.rig import faults
 from tests.promises.rig.faults import Blow, Fault
@@ -91,16 +92,17 @@ def vanish(fleet: Fleet, blow: Blow) -> None:
 
 
 def replace_machine(fleet: Fleet, blow: Blow) -> None:
-    """It freezes, a new one gets its name and its address, and it wakes. It must then stop by itself, and say why."""
+    """It freezes, a new one gets its name and its address, and it wakes. Its servers must then stop for good."""
     with fleet.processes.reserve(host := blow.target):
-        old = fleet.processes[host]
+        old = psutil.Process(fleet.processes[host].pid)
         with paused(fleet.processes.of(host)):
             fleet.lan.hand_over(host)
             for file in Path("servers", f"{host}.pid"), *Path("servers").glob(f"{host}-*/{TERM_FILE}"):
                 file.unlink()  # a new disk has none of these. The logs stay, as evidence
             fleet.power_on(host)
             time.sleep(blow.seconds)
-        assert old.wait(60) and "Another machine has taken" in Path("logs", f"{host}.log").read_text()
+        assert wait(lambda: not old.children(), 60) and not wait(old.children, 2 * RETRY_S)
+        assert "Another machine has taken" in Path("logs", f"{host}.log").read_text()
 
 
 def _cut_link(fleet: Fleet, blow: Blow, worker: Worker) -> dict:

@@ -33,7 +33,7 @@ from fleettune.store.link import Link
 from fleettune.store.node import StoreNode, run_store_node
 from fleettune.store.presence import BEAT_S
 from fleettune.store.snapshots import check_is_whole
-from fleettune.store.succession import stop_when_replaced, take_term
+from fleettune.store.succession import Replaced, stop_when_replaced, take_term
 from fleettune.store.tls import tls_context
 from fleettune.threads import WatchedThreads, exit_if_the_loop_hangs
 from fleettune.wire.identity import Credentials, Signer, load_seal_key
@@ -63,7 +63,7 @@ def serve(deployment_file: Path, name: str, wiring: Wiring | None = None) -> Non
         uvloop.run(_run_monitored(deployment, server, wiring or Wiring(server.port, deployment.store_addresses)))
     except* UserError as errors:
         log.error("%s", first_of(errors))
-        os._exit(os.EX_CONFIG)
+        os._exit(os.EX_NOPERM if errors.subgroup(Replaced) else os.EX_CONFIG)
 
 
 async def _run_monitored(deployment: Deployment, server: Server, wiring: Wiring) -> None:

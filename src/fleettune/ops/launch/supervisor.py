@@ -17,6 +17,7 @@ from fleettune.model.heap import HUGE_PAGES, MANY_ARENAS, ONE_ARENA
 from fleettune.ops.launch.children import Child
 from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.logs import LOG_FILE
+from fleettune.store.succession import Replaced
 
 log = logging.getLogger(__name__)
 
@@ -56,8 +57,8 @@ class Supervised:
             code = await child.wait()
             if self.child is not child:
                 continue
-            if code == os.EX_CONFIG:
-                raise UserError(f"{self.server.name}: {await asyncio.to_thread(self._last_message, logged)}")
+            if error := {os.EX_CONFIG: UserError, os.EX_NOPERM: Replaced}.get(code):
+                raise error(f"{self.server.name}: {await asyncio.to_thread(self._last_message, logged)}")
             if code == os.EX_OK:  # somebody asked it to drain
                 continue
             self.child, self.crashes = None, self.crashes + 1

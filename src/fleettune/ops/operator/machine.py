@@ -31,6 +31,7 @@ from fleettune.store.context import running
 from fleettune.store.presence import BEAT_S
 from fleettune.store.segments import longest_check_s
 from fleettune.store.server import DATA_FOLDER
+from fleettune.store.succession import Replaced
 from fleettune.wire.identity import Authority
 
 log = logging.getLogger(__name__)
@@ -140,7 +141,7 @@ class Machine:
                     if not self._is_up:
                         raise
                     log.error("%s", error)
-                    await asyncio.sleep(RETRY_S)
+                    await (asyncio.Event().wait() if isinstance(error, Replaced) else asyncio.sleep(RETRY_S))
 
     async def _stop(self, servers: Iterable[Server]) -> None:
         leaving = list(servers)
