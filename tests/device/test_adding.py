@@ -170,3 +170,12 @@ def test_a_process_that_is_forked_while_a_thread_writes_can_add(tmp_path, monkey
 
 def test_no_statement_has_the_returning_clause_which_sqlite_3_34_lacks():
     assert not [path for path in Path(device.__file__).parent.rglob("*.py") if " RETURNING " in path.read_text()]
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+def test_a_small_queue_takes_more_for_as_long_as_all_is_saved(tmp_path, is_named):
+    machine = Machine(tmp_path, leg_size=500)
+    for day in range(12):
+        numbers = range(500 * day, 500 * day + 500)
+        Queue(machine.state, most_mb=0.25).add(numbered(numbers), batch=f"day {day}" if is_named else None)
+        assert machine.night() == list(numbers)

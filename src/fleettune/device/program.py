@@ -348,6 +348,8 @@ class Device:
                 self._report(backlog, reply.finished)
                 self._placing.release()
                 return reply.finished
+            if hello.retrains and reply.commanded_in > hello.commanded_in:  # which may have made an order lapse
+                raise Erased
             if reply.HasField("position"):
                 self._catch_up(reply, backlog)
             elif reply.HasField("token_limit"):
@@ -367,7 +369,6 @@ class Device:
                 self._base = self._download.complete(reply.fetch_layers)
             else:
                 waited_s, ticket = time.monotonic() - started, pb.Ticket.FromString(reply.ticket.body)
-                backlog.permit.check()
                 rows = backlog.commit_leg(position, ticket)
                 self._disk.record(self._night, "chosen", leg=ticket.leg, position=position, rows=rows)
                 self._legs.run(self._night, self._base, reply, backlog, self._placing.leg_stop, waited_s)

@@ -32,7 +32,7 @@ from fleettune.device.examples.erasing import erasing
 from fleettune.device.examples.files import NO_FIELDS, Numbered, read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.held_back import IS_CONFIRMED
-from fleettune.device.examples.retention import erase_oldest_texts, erase_texts
+from fleettune.device.examples.retention import erase_oldest_texts, erase_texts, forget_oldest_batch
 from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.device.state_folder import adopt, give_to_the_device, require_room
 from fleettune.errors import UserError
@@ -201,17 +201,17 @@ class Queue:
                 return Added(0, broken)
             name = printable(batch) if batch else None
             with self._database.writing() as db:
+                queue = _earlier(db, name, task, spool.content, is_name_unique) if name else 0
+                if queue and has_texts(db, queue, spool):
+                    return Added(0, broken, was_there=True)
+                self._make_room(db, spool.size)
                 if name is None:
                     queue, length, chain = self._own_queue(db, task)
-                elif queue := _earlier(db, name, task, spool.content, is_name_unique):
-                    if has_texts(db, queue, spool):
-                        return Added(0, broken, was_there=True)
-                    self._make_room(db, spool.size)
+                elif queue:
                     return Added(give_texts_back(db, queue, name, spool), broken, was_there=True)
                 else:  # a batch's rows are the same on every disk that it is added to
                     new = f"INSERT INTO queues (kind, name, task, salt) VALUES ({Kind.ADDED}, ?, ?, ?)"
                     queue, length, chain = inserted(db, new, name, task, spool.content), 0, hashed(name, spool.content)
-                self._make_room(db, spool.size)
                 chain = _insert(db, queue, length, chain, spool)
             if name is None:
                 _writing[os.getpid(), self._database.path, task] = queue, chain
@@ -248,7 +248,7 @@ class Queue:
             return int(one(db, f"PRAGMA {what}") * one(db, "PRAGMA page_size"))
 
         while measure("page_count") - measure("freelist_count") + size > self._most_bytes:
-            if not erase_oldest_texts(db):
+            if not (erase_oldest_texts(db) or forget_oldest_batch(db)):
                 raise self._full()
         require_room(self._folder, max(0, size - measure("freelist_count")))
 

@@ -111,7 +111,7 @@ class Backlog:
         self.has_moved = False
         """Whether a file has changed since it was read, so that some of its rows are left out."""
         with database.writing() as db:
-            if again := retrain(db, retrains):
+            if again := retrain(db, retrains, night):
                 log.info("The operator has asked for %d examples to be trained again.", again)
             self._last = one(db, "SELECT coalesce(max(id), 0) FROM rows")
             db.execute(f"UPDATE queues SET is_open = 0 WHERE kind = {Kind.ADDED} AND is_open")
@@ -255,6 +255,7 @@ class Backlog:
             replayed=self.taught.leg if ticket.is_replay else 0,
         )
         with self._database.writing() as db:
+            self.permit.check()
             saving.commit_leg(db, leg)
             if not ticket.is_replay:
                 saving.note_rows(db, leg.number, start=position, rows=rows, held_back=leg.held_back)

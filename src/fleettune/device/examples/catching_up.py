@@ -97,14 +97,14 @@ def _take(db: sqlite3.Connection, span: Span, queue: int, since: int, is_whole: 
     if span.gaps and gaps != span.gaps:
         settle(db, f"{rows} AND +state <= {Row.SKIPPED}", Row.PARKED, span.position, since)
         return
-    rows += f" AND (+state < {Row.SKIPPED if span.gaps else Row.DROPPED} OR +state > {Row.DROPPED})"
+    rows += f" AND (+state < {Row.SKIPPED if span.gaps else Row.DROPPED} OR +state > {Row.DROPPED} OR position < 0)"
     _mark_saved(db, rows, span.held_back if is_whole else 0, span.position, since)
 
 
 def _mark_saved(db: sqlite3.Connection, rows: str, held_back: int, position: int, since: int) -> None:
     """So many of them count as held back, though a bookmark does not say which were."""
     held_back -= one(db, f"SELECT count(*) FROM rows WHERE {rows} AND +state = {Row.HELD_BACK}")
-    rows += f" AND +state < {Row.DROPPED}"
+    rows += f" AND (+state < {Row.DROPPED} OR position < 0)"  # those are dropped only while they are untrained
     settle(db, f"id IN (SELECT id FROM rows WHERE {rows} LIMIT {max(0, held_back)})", Row.HELD_BACK, position, since)
     settle(db, rows, Row.SAVED, position, since)
 

@@ -148,6 +148,12 @@ _TO_FORMAT_4 = (
     # Nothing says when the other dropped rows were trained, so only a return to the very beginning undoes them.
     f"""UPDATE rows SET position = 1
     WHERE state = {Row.DROPPED} AND position = 0 AND ({OF_FILES} OR id IN (SELECT row FROM texts))""",
+    # Of a row that is trained again: the saved row for which it was ordered. Of its queue: whether the order lapsed.
+    "ALTER TABLE rows ADD COLUMN copy_of INTEGER",
+    "ALTER TABLE queues ADD COLUMN has_lapsed INTEGER NOT NULL DEFAULT 0",
+    f"""UPDATE rows SET copy_of = source FROM (
+        SELECT id AS copy, lag(id, 1, origin) OVER (PARTITION BY origin ORDER BY id) AS source FROM rows WHERE origin
+    ) WHERE id = copy AND (SELECT state FROM rows AS its WHERE its.id = source) = {Row.SAVED}""",
     "CREATE TABLE vanished (row INTEGER PRIMARY KEY /* see `vanishing.py` */)",
 )
 

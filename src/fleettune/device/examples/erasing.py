@@ -21,7 +21,7 @@ _PASSES = calls.FORWARD, calls.BACKWARD, calls.PREDICT
 
 
 class Erased(Exception):
-    """Examples have been erased since those in memory were read, so none of those may be used."""
+    """Examples have been erased or withdrawn since those in memory were read, so none of those may be used."""
 
 
 @contextmanager

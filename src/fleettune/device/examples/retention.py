@@ -26,6 +26,7 @@ REMEMBERED_ROWS = 100_000
 may be away for a night."""
 ERASED_AT_ONCE = 1 << 20
 """In bytes of text. A transaction needs as much room for its journal as it erases."""
+_IS_RETRAINED = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.RETRAINED})"
 _WITH_TEXT = "rows.id IN (SELECT row FROM texts)"
 
 
@@ -52,6 +53,23 @@ def _forget_rows(db: sqlite3.Connection, night: int, is_whole: bool) -> None:
             WHERE NOT ({is_needed}) AND EXISTS (SELECT 1 FROM rows WHERE queue = queues.id)
         ) WHERE later >= {REMEMBERED_ROWS} + (SELECT most_lines FROM device)"""
     ).fetchall()
+    _forget(db, forgotten)
+
+
+def forget_oldest_batch(db: sqlite3.Connection) -> bool:
+    """The rows of the oldest added queue of which all are trained, held back or dropped. False if there is none.
+
+    Call once no such row has a text. Its writer, if it has one, goes on in a new queue.
+    """
+    oldest = db.execute(
+        f"""SELECT id FROM queues WHERE kind != {Kind.FILE}
+        AND (SELECT min(+state) FROM rows WHERE queue = queues.id) >= {Row.DROPPED} ORDER BY id LIMIT 1"""
+    ).fetchall()
+    _forget(db, oldest)
+    return bool(oldest)
+
+
+def _forget(db: sqlite3.Connection, forgotten: list[tuple[int]]) -> None:
     settled_at = f"SELECT iif(min(state >= {Row.DROPPED} AND position > 0), max(position), NULL) FROM rows"
     db.executemany(f"UPDATE queues SET settled_at = ({settled_at} WHERE queue = queues.id) WHERE id = ?", forgotten)
     db.executemany("DELETE FROM rows WHERE queue = ?", forgotten)
@@ -88,19 +106,31 @@ def erase_oldest_texts(db: sqlite3.Connection) -> bool:
     return oldest is not None and bool(_erase_some(db, f"coalesce(round, 0) = {oldest}"))
 
 
-def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain]) -> int:
-    """Adds again the rows that this disk saved in each order's legs, once. Returns how many.
+def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain], night: int) -> int:
+    """Adds again the rows that this disk saved in each order's legs, once. Returns how many more wait for that.
 
-    Those that wait are left out while their order does not stand, as after a release or a restore has undone it.
+    Those that wait are left out while their order does not stand, as after a release or a restore has undone it, and
+    while it is not for them.
     """
     names = [f"round {order.round} of {order.cluster}, by order {order.number}" for order in orders]
-    standing = f"SELECT id FROM queues WHERE kind = {Kind.RETRAINED} AND name IN (SELECT value FROM json_each(?))"
+    untrained = f"SELECT count(*) FROM rows WHERE {_IS_RETRAINED} AND +state <= {Row.SKIPPED}"
+    before = one(db, untrained)
+    db.execute("CREATE TEMP TABLE wanted (row INTEGER PRIMARY KEY)")
+    # The ledger drops an order for an old round, whether or not that is still set aside.
+    db.execute(
+        f"""UPDATE queues SET has_lapsed = name NOT IN (SELECT value FROM json_each(?1)) WHERE kind = {Kind.RETRAINED}
+        AND (has_lapsed OR CAST(ltrim(name, 'round ') AS INTEGER) > {night - TEXT_ROUNDS})""",
+        [json.dumps(names)],
+    )
+    for order, name in zip(orders, names, strict=True):
+        _add_again(db, order, name)
+        _list_wanted(db, order, name)
     for change in (
-        f"state = {Row.DROPPED}, position = -1 WHERE origin AND +state <= {Row.SKIPPED} AND queue NOT IN ({standing})",
-        f"state = {Row.WAITING}, position = NULL WHERE position = -1 AND queue IN ({standing})",
+        f"state = {Row.DROPPED}, position = -1 WHERE +state <= {Row.SKIPPED} AND id NOT IN wanted",
+        f"state = {Row.WAITING}, position = NULL WHERE position = -1 AND id IN wanted",
     ):
-        db.execute(f"UPDATE rows SET {change}", [json.dumps(names)])
-    added = sum(_add_again(db, order, name) for order, name in zip(orders, names, strict=True))
+        db.execute(f"UPDATE rows SET {change} AND {_IS_RETRAINED}")
+    db.execute("DROP TABLE wanted")
     # A line whose file has gone, as in a new export, is read from any file that has the same.
     is_lost = f"""origin AND +state <= {Row.SKIPPED} AND EXISTS
         (SELECT 1 FROM rows AS its WHERE its.id = rows.origin AND its.{OF_FILES} AND NOT its.{OF_PRESENT_FILES})"""
@@ -111,12 +141,29 @@ def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain]) -> int:
                 WHERE {OF_PRESENT_FILES} AND digest IN (SELECT digest FROM rows WHERE {is_lost}) GROUP BY 1
             ) WHERE digest = wanted AND {is_lost}"""
         )
-    return added
+    return int(max(0, one(db, untrained) - before))
 
 
-def _add_again(db: sqlite3.Connection, order: pb.Retrain, name: str) -> int:
+def _list_wanted(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
+    """An order is not for a row that a restore has taken out of its legs. Nor is it for one that an earlier order
+    added, if that has lapsed: the training that it stood in for may be in the adapter again."""
+    db.execute(
+        f"""WITH RECURSIVE copies (row, source) AS (
+            SELECT id, copy_of FROM rows WHERE queue IN (SELECT id FROM queues WHERE name = ?) AND {_IS_RETRAINED}
+        ), sources (row, source) AS (
+            SELECT * FROM copies UNION ALL SELECT row, copy_of FROM sources JOIN rows ON id = source WHERE copy_of
+        )
+        INSERT OR IGNORE INTO wanted SELECT row FROM copies
+        EXCEPT SELECT row FROM copies JOIN rows ON id = source WHERE state != {Row.SAVED} OR leg NOT BETWEEN ? AND ?
+        EXCEPT SELECT row FROM sources JOIN rows ON id = source
+        WHERE queue IN (SELECT id FROM queues WHERE has_lapsed)""",
+        [name, order.number, order.last_leg],
+    )
+
+
+def _add_again(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
     if one(db, f"SELECT 1 FROM queues WHERE name = ? AND kind = {Kind.RETRAINED}", name):
-        return 0
+        return
     saved = db.execute(
         "SELECT task, rows.id, digest, coalesce(origin, rows.id) FROM rows JOIN queues ON queues.id = queue "
         f"WHERE state = {Row.SAVED} AND cluster = ? AND round >= ? AND leg BETWEEN ? AND ? ORDER BY 1, 2",
@@ -126,8 +173,7 @@ def _add_again(db: sqlite3.Connection, order: pb.Retrain, name: str) -> int:
         queue = inserted(db, f"INSERT INTO queues (kind, name, task) VALUES ({Kind.RETRAINED}, ?, ?)", name, task)
         chain = hashed(name, task)
         for seq, (_, row, digest, origin) in enumerate(rows):
-            new = "INSERT INTO rows (queue, seq, digest, chain, origin, cluster) VALUES (?, ?, ?, ?, ?, ?)"
-            copy = inserted(db, new, queue, seq, digest, chain := chained(chain, digest), origin, order.cluster)
+            new = "INSERT INTO rows (queue, seq, digest, chain, origin, cluster, copy_of) VALUES (?, ?, ?, ?, ?, ?, ?)"
+            copy = inserted(db, new, queue, seq, digest, chain := chained(chain, digest), origin, order.cluster, row)
             db.execute("INSERT INTO texts SELECT ?, json FROM texts WHERE row = ?", [copy, row])
         db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [seq + 1, chain, queue])
-    return len(saved)
