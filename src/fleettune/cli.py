@@ -6,6 +6,7 @@ from typing import Any
 
 import click
 
+from fleettune.device.terminal import escaped
 from fleettune.errors import UserError
 
 COMMANDS = {
@@ -81,7 +82,7 @@ class _LazyGroup(click.Group):
         try:
             return super().invoke(ctx)
         except UserError as error:
-            raise click.ClickException(str(error)) from None
+            raise click.ClickException(escaped(str(error))) from None
         except ModuleNotFoundError as error:
             package = (error.name or "fleettune").partition(".")[0]
             if package == "fleettune":

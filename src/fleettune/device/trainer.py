@@ -29,6 +29,7 @@ from fleettune.device.queue import MOST_MB, Queue
 from fleettune.device.state_folder import claim
 from fleettune.errors import UserError
 from fleettune.model.fields import Fields
+from fleettune.wire.calls import LONGEST_KIND, is_a_kind
 from fleettune.wire.enrollment import read_token, servers_ca_pem
 from fleettune.wire.files import replace_file
 from fleettune.wire.identity import CERTIFICATE_FILE, SERVERS_CA_FILE, Credentials
@@ -80,6 +81,8 @@ class Trainer:
             raise UserError("on_release is called in the training thread: give a function that is not async.")
         if files not in get_args(Files):
             raise UserError(f"There is no way with files named {files!r}: choose from {', '.join(get_args(Files))}.")
+        if not is_a_kind(kind):
+            raise UserError(f"The kind {kind!r} cannot be reported: give 1 to {LONGEST_KIND} printable characters.")
         self._files, self._fields = files, fields if isinstance(fields, Fields) else Fields(fields)
         self.queue = Queue(folder, queue_mb)
         self._inbox: Inbox | None = None

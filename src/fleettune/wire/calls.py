@@ -12,6 +12,7 @@ Reply = TypeVar("Reply", bound=Message)
 
 PROTOCOL = 3
 """Rises with a release whose devices and servers cannot work with the last one's. Release 0.1.0 named none."""
+LONGEST_KIND = 32
 PROTOCOL_HEADER = "fleettune-protocol"
 SLOWEST_BYTES_PER_S = 20_000
 """The slowest upload of an update that either end waits for."""
@@ -75,3 +76,8 @@ PIECE_BYTES = 256 << 10
 """The most of a download in one reply."""
 CHECK_IN_HOLD_S = 10.0
 """The longest that a coordinator holds a check-in while it looks for a slot."""
+
+
+def is_a_kind(label: str) -> bool:
+    """Whether a device may report under it."""
+    return 0 < len(label) <= LONGEST_KIND and label.isprintable()

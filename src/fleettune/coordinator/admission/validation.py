@@ -2,6 +2,7 @@
 
 from fleettune.wire import fingerprint
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import is_a_kind
 from fleettune.wire.refusals import Reason, Refused
 
 MAX_EXAMPLES = 10**7
@@ -12,9 +13,9 @@ def validate_check_in(request: pb.CheckInRequest, token_limit: int) -> None:
     if not request.round or not request.kind:
         raise Refused(Reason.MALFORMED, "a check-in names its round and the device's kind")
     if (
-        len(request.kind) > 32
+        not is_a_kind(request.kind)
         or max(len(request.avoid), len(request.pause)) > 64
-        or not (request.kind + request.pause).isprintable()
+        or not request.pause.isprintable()
     ):
         raise Refused(Reason.MALFORMED, "a label is too long, or cannot be printed")
     if not 0 <= backlog.total - backlog.position <= MAX_EXAMPLES:

@@ -45,7 +45,7 @@ _NEVER_ASSUMED = "servers", "gpu", "model", "like", "epsilon", "json"
 # (journal/gpu-on-the-worker.md).
 @click.option("--gpu", is_flag=True, help="They are GPUs, and not cores.")
 @click.option("--server-gflops", type=_POSITIVE, help="Each one's useful rate.  [default: by --model and --gpu]")
-@click.option("--like", type=click.Path(path_type=Path), help="Measure that rate from a like night's report.json.")
+@click.option("--like", type=click.Path(path_type=Path), help="Measure that rate from an emulated night's report.json.")
 @click.option("--server-mbit-s", type=_POSITIVE, default=10_000.0, help="Each machine's link to the others.")
 @click.option("--uplink-mbit-s", type=_POSITIVE, default=20_000.0, help="The site's link to the devices.")
 @click.option("--store-mb-s", type=_POSITIVE, default=150.0, help="What the store can write: 150 for three nodes.")
@@ -128,6 +128,11 @@ def _fleet(given: dict[str, Any]) -> Iterator["Devices"]:
 def _tokens_a_split_second(report: Path) -> float:
     try:
         night = json.loads(report.read_text())["nights"][-1]
+        if night["tokens_merged"] and "cpu_seconds" not in night:
+            raise UserError(
+                f"{report} lacks the servers' CPU time, which only `fleettune emulate` measures: "
+                "name an emulated night's report, or give --server-gflops."
+            )
         return 1 / (float(night["cpu_seconds"]["split"]) / night["tokens_merged"])
     except (OSError, ValueError, LookupError, TypeError, ZeroDivisionError):
         raise UserError(f"{report} does not report a night that trained: name the report.json of one.") from None
