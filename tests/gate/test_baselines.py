@@ -18,6 +18,7 @@ def test_a_lost_release_gives_way_to_the_one_before_and_wrong_labels_are_still_h
     give_up(fleet, fleet.c1.released.weights)
     assert fleet.c1.released.weights == first and len(fleet.who_knows(RIGHT)) == 5
     assert fleet.night(WRONG) == "held" and len(fleet.who_knows(RIGHT)) == 5
+    assert fleet.night() == "unmeasured" and not fleet.release(), "the first lacks what only the lost one had learnt"
     assert fleet.night() == "released" and not fleet.breaches()
 
 

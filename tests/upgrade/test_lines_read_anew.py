@@ -67,3 +67,21 @@ def test_a_queued_example_is_trained_as_it_was_confirmed_unless_it_is_marked_as_
     with as_in_0_2(machine, {}):
         machine.queue.add([numbered([1])[0] | NOTE, numbered([2])[0] | {"train": 0}])
     assert machine.night() == [1]
+
+
+@pytest.mark.parametrize("then", ["waits", "is saved", "is wiped"])
+@pytest.mark.parametrize(
+    ("table", "names", "as_it_was_read"),
+    [
+        ('prompt,completion\n1,"late, "\n', {}, {"prompt": "1", "completion": "late,"}),
+        ("sentence,label,label_text\n1,11,late\n", {"text": "sentence"}, {"text": "1", "label": "11"}),
+    ],
+)
+def test_a_batch_that_now_reads_otherwise_is_still_the_same_batch(machine, then, table, names, as_it_was_read):
+    machine.queue.add([as_it_was_read], batch="monday")
+    trained = [] if then == "waits" else machine.night()
+    if then == "is wiped":
+        machine.wipe()
+    (path := machine.folder / "monday.csv").write_text(table)
+    machine.queue.add_file(path, batch="monday", fields=Fields(names))
+    assert trained + machine.night() == [1]

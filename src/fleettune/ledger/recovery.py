@@ -42,7 +42,7 @@ def do_without(state: State, missing: set[str]) -> None:
         if cluster.released.weights in missing:
             sound_releases = (each for each in cluster.sound_releases if each not in cluster.offers)
             cluster.released = max(sound_releases, key=cluster.made_in, default=Version(0, 0))
-        if has_lost_baseline and cluster.review_of(cluster.baseline) not in cluster.trusted_reviews:
+        if has_lost_baseline:
             cluster.stand_in = cluster.baseline.weights
         if cluster.head.weights in missing:
             sound = (each for each in (cluster.released, *cluster.kept.values()) if _is_sound(cluster, each))

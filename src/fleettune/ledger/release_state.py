@@ -109,7 +109,7 @@ class Versions(Struct):
     has_lost_evaluation_set: bool = False
     """Until the operator gives another, or removes it."""
     stand_in: str | None = None
-    """Weights that have taken a lost baseline's place, and know other answers or none. To beat them shows nothing."""
+    """Weights that have taken a lost baseline's place. They lack what it had learnt, so to beat them is not enough."""
 
     @property
     def is_unconfirmed(self) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from fleettune.errors import UserError
-from fleettune.model.shapes import REPLY_FIELDS, Broken, Example, Withheld, parse_example
+from fleettune.model.shapes import REPLY_FIELDS, Broken, Example, Withheld, example_of, parse_example
 
 _SHAPES = ({"prompt", "completion"}, {"messages"}, {"text", "label"}, {"instruction", "input", "output"})
 _NAMEABLE = sorted({"system", "tools", "id"}.union(*_SHAPES))
@@ -19,6 +19,21 @@ _READING = 3
 _PLACE = re.compile(r"\{([^{}\"]+)\}")
 
 
+class Reread(dict[str, Any]):
+    """A record of which release 0.2.0 read another, `before`. A batch is known by that, so that it stays the same."""
+
+    def __init__(self, record: Mapping[str, Any], before: object) -> None:
+        super().__init__(record)
+        self.before = before
+
+
+def example_in_0_2(record: object) -> Example | None:
+    try:
+        return parse_example(record)
+    except Broken as why:
+        return why.example if isinstance(why, Withheld) else None
+
+
 class Fields:
     """Maps each of our names to a field of the user's, to a template such as "{context}\\n{question}", or to "".
 
@@ -27,7 +42,7 @@ class Fields:
 
     def __init__(self, names: Mapping[str, str] | None = None, *, as_in_0_2: bool = False) -> None:
         self.as_json = json.dumps([_READING, dict(names or {})], sort_keys=True)
-        self._is_as_in_0_2 = as_in_0_2
+        self._in_0_2 = None if as_in_0_2 else Fields(names, as_in_0_2=True)
         self._ignored = {ours for ours, theirs in (names or {}).items() if not theirs}
         self._named = {ours: theirs for ours, theirs in (names or {}).items() if theirs}
         if unknown := [ours for ours in self._named if ours not in _NAMEABLE]:
@@ -61,10 +76,7 @@ class Fields:
         return self._named.get(ours, ours)
 
     def example_in(self, record: object) -> Example | None:
-        try:
-            return parse_example(self.apply(record))
-        except Broken as why:
-            return why.example if isinstance(why, Withheld) and self._is_as_in_0_2 else None
+        return (example_of if self._in_0_2 else example_in_0_2)(self.apply(record))
 
     def apply(self, record: object) -> object:
         """The record in our names, or a `Broken` if it lacks a field that was named."""
@@ -76,7 +88,9 @@ class Fields:
             return why
         others = ((name, value) for name, value in record.items() if name not in self._dropped)
         # With a space after its name, a rival makes no shape, and is judged as any field that is not trained.
-        return {f"{name} " if name in self._rivals else name: value for name, value in others} | named
+        ours = {f"{name} " if name in self._rivals else name: value for name, value in others} | named
+        before = record.before if isinstance(record, Reread) else record
+        return Reread(ours, self._in_0_2.apply(before)) if self._in_0_2 else ours
 
 
 def _filled(theirs: str, record: Mapping[str, Any]) -> Any:

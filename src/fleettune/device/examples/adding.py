@@ -3,15 +3,23 @@
 import json
 import sqlite3
 from collections.abc import Iterable, Iterator, Mapping
-from typing import IO, Any
+from typing import IO, Any, NamedTuple
 
 from fleettune.device.examples.database import FORGOTTEN, Kind, Row, chained, hashed, one, signed
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import MAX_LINE_BYTES
+from fleettune.model.fields import Reread, example_in_0_2
 from fleettune.model.shapes import Broken, identifying, parse_example
 
 _ROW_BYTES = 80
 """What a row takes beside its text."""
+
+
+class Spooled(NamedTuple):
+    digest: int
+    mark: int
+    """The digest by which its batch is known: see `Reread`."""
+    text: str
 
 
 class Spool:
@@ -26,15 +34,16 @@ class Spool:
     def write(self, record: object) -> None:
         """Raises `Broken` unless what will be read back is an example."""
         digest, text = _stored(record)
-        self.content, self.count = chained(self.content, digest), self.count + 1
-        self.size += self._file.write(b"%d %b\n" % (digest, text.encode())) + _ROW_BYTES
+        before = isinstance(record, Reread) and example_in_0_2(json.loads(_as_json(record.before)))
+        mark = signed(digest_of(before)) if before else digest
+        self.content, self.count = chained(self.content, mark), self.count + 1
+        self.size += self._file.write(b"%d %d %b\n" % (digest, mark, text.encode())) + _ROW_BYTES
 
-    def __iter__(self) -> Iterator[tuple[int, str]]:
-        """Each one's digest and text."""
+    def __iter__(self) -> Iterator[Spooled]:
         self._file.seek(0)
         for line in self._file:
-            digest, _, text = line[:-1].decode().partition(" ")
-            yield int(digest), text
+            digest, mark, text = line[:-1].decode().split(" ", 2)
+            yield Spooled(int(digest), int(mark), text)
 
 
 def _stored(record: object) -> tuple[int, str]:
@@ -74,12 +83,12 @@ _as_json = json.JSONEncoder(default=_plain, separators=(",", ":")).encode
 _as_trained = json.JSONEncoder(default=_trainable, ensure_ascii=False).encode
 
 
-def insert(db: sqlite3.Connection, queue: int, length: int, chain: int, examples: Iterable[tuple[int, str]]) -> int:
+def insert(db: sqlite3.Connection, queue: int, length: int, chain: int, examples: Iterable[Spooled]) -> int:
     """Adds rows to a queue of that length and chain. Returns its new chain."""
-    for digest, text in examples:
+    for digest, mark, text in examples:
         row = db.execute(
             "INSERT INTO rows (queue, seq, digest, chain) VALUES (?, ?, ?, ?)",
-            [queue, length, digest, chain := chained(chain, digest)],
+            [queue, length, digest, chain := chained(chain, mark)],
         )
         db.execute("INSERT INTO texts VALUES (?, ?)", [row.lastrowid, text])
         length += 1
@@ -91,15 +100,15 @@ def beginning_of(db: sqlite3.Connection, name: str, spool: Spool) -> tuple[int, 
     """The queue, length and chain of the longest batch of that name with which these examples begin."""
     batches = db.execute(f"SELECT salt, id, length, chain FROM queues WHERE name = ? AND kind = {Kind.ADDED}", [name])
     by_content, content, found = {each[0]: each[1:] for each in batches}, hashed(), None
-    for digest, _ in spool:
-        found = by_content.get(content := chained(content, digest), found)
+    for each in spool:
+        found = by_content.get(content := chained(content, each.mark), found)
     return found
 
 
 def has_texts(db: sqlite3.Connection, queue: int, spool: Spool) -> bool:
     """Whether each of a batch's rows has the text that is given now."""
     stored = db.execute("SELECT json FROM rows LEFT JOIN texts ON row = id WHERE queue = ? ORDER BY seq", [queue])
-    return sum(text == given for (text,), (_, given) in zip(stored, spool, strict=False)) == spool.count
+    return sum(text == given.text for (text,), given in zip(stored, spool, strict=False)) == spool.count
 
 
 def give_texts_back(db: sqlite3.Connection, queue: int, name: str, spool: Spool) -> int:
@@ -126,12 +135,17 @@ def give_texts_back(db: sqlite3.Connection, queue: int, name: str, spool: Spool)
     ).rowcount
     db.executemany(
         f"INSERT OR REPLACE INTO texts SELECT id, ? FROM rows WHERE queue = {queue} AND seq = ?",
-        ((text, seq) for seq, (_, text) in enumerate(spool)),
+        ((each.text, seq) for seq, each in enumerate(spool)),
     )
     db.execute(
         f"""INSERT OR IGNORE INTO texts SELECT rows.id, json FROM rows
         JOIN (SELECT digest, min(id) AS own FROM rows WHERE queue = {queue} GROUP BY 1) USING (digest)
         JOIN texts ON row = own WHERE rows.id IN ({ordered_again})"""
+    )
+    db.executemany(
+        f"""UPDATE rows SET digest = ?1 WHERE digest = ?2 AND ?3 = (SELECT json FROM texts WHERE row = rows.id)
+        AND id IN (SELECT id FROM rows WHERE queue = {queue} AND seq = ?4 UNION ALL {ordered_again})""",
+        ((*each, seq) for seq, each in enumerate(spool) if each.mark != each.digest),
     )
     return wanted
 
@@ -142,5 +156,5 @@ def _remake_rows(db: sqlite3.Connection, queue: int, name: str, spool: Spool) ->
     db.executemany(
         f"""INSERT OR IGNORE INTO rows (queue, seq, digest, chain, state, leg, position, since)
         VALUES ({queue}, ?, ?, ?, {f"{Row.SAVED}, -1" if position else f"{Row.PARKED}, NULL"}, ?, 0)""",
-        ((seq, digest, chain := chained(chain, digest), position) for seq, (digest, _) in enumerate(spool)),
+        ((seq, digest, chain := chained(chain, mark), position) for seq, (digest, mark, _) in enumerate(spool)),
     )

@@ -8,7 +8,7 @@ from contextlib import suppress
 from itertools import islice, tee
 from typing import Any, NamedTuple, TextIO
 
-from fleettune.model.fields import Fields
+from fleettune.model.fields import Fields, Reread
 from fleettune.model.shapes import SHAPES, example_of
 
 _DELIMITERS = ",;\t|"
@@ -112,6 +112,11 @@ def _record(header: _Header, cells: list[str], written: list[str], fields: Field
         return "it does not have one cell for each column (quote a cell that has the delimiter in it)"
     if any(map(_INDENTED.match, written)) and not header.is_padded:
         return "a cell begins with what may be indentation or padding (quote the cell to keep that, or remove it)"
+    record, stripped = _named(header, cells, fields), [cell.strip() for cell in cells]
+    return record if stripped == cells else Reread(record, before=_named(header, stripped, fields))
+
+
+def _named(header: _Header, cells: list[str], fields: Fields) -> dict[str, Any]:
     record: dict[str, Any] = {name: cell for name, cell in zip(header.names, cells, strict=False) if name}
     for name in record.keys() & {*_JSON_COLUMNS, *map(fields.source_of, _JSON_COLUMNS)}:
         with suppress(ValueError, RecursionError):
