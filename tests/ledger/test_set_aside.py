@@ -135,6 +135,18 @@ def test_a_hold_counts_nights_without_a_verdict_however_old_and_the_ledger_forge
     assert fleet.judge("held").set_aside == 21
 
 
+def test_a_rollback_counts_nights_that_await_approval_however_old_and_only_recent_ones_can_be_retrained():
+    fleet = Fleet()
+    for _ in range(20):
+        fleet.night(1)
+        fleet.judge("passed")
+    fleet.propose(r.Rollback("c1", fleet.good.number))
+    assert fleet.cluster.set_aside == 20
+    rounds = retraining.last_set_aside(fleet.cluster)
+    accepted = [each for each in rounds if not retraining.order(fleet.state, r.Retrain("c1", each), KEPT_ROUNDS)]
+    assert accepted == [each for each in rounds if each >= retraining.oldest_round(fleet.state, KEPT_ROUNDS)] != rounds
+
+
 @pytest.mark.parametrize("saw_it_merged", [False, True])
 def test_a_rebase_counts_every_saved_example_and_none_is_called_merged(saw_it_merged):
     fleet = Fleet()

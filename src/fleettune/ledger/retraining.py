@@ -7,9 +7,14 @@ from fleettune.ledger.records import Retrain
 from fleettune.ledger.state import Cluster, State
 
 
+def oldest_round(state: State, kept_rounds: int) -> int:
+    """Devices keep no text of earlier ones."""
+    return state.round.number - kept_rounds + 1
+
+
 def order(state: State, record: Retrain, kept_rounds: int) -> str | None:
     """Returns why not. It replaces any earlier order for that cluster and round."""
-    oldest = state.round.number - kept_rounds + 1
+    oldest = oldest_round(state, kept_rounds)
     if state.is_private:
         return "privacy.epsilon allows an example to be trained only once"
     if record.cluster not in state.clusters:

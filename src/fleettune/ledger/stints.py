@@ -30,8 +30,9 @@ def begin(state: State, cluster: Cluster, weights: str, why: str = "") -> int:
 
 
 def forget_before(cluster: Cluster, night: int) -> None:
-    """Keeps older stints only while a hold could still set them aside, or until that is as old."""
-    released = {each.began_in for each in _behind(cluster, cluster.baseline.weights)}
+    """Keeps older stints only while a hold or a rollback could still set them aside, or until that is as old."""
+    released = {each.began_in for each in _behind(cluster, cluster.released.weights)}
+    released &= {each.began_in for each in _behind(cluster, cluster.baseline.weights)}
     cluster.stints[:-1] = [
         each
         for each in cluster.stints[:-1]

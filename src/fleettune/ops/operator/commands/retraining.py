@@ -48,7 +48,8 @@ def retrain(
     """
     from fleettune.errors import UserError
     from fleettune.ledger.records import Retrain
-    from fleettune.ledger.retraining import last_set_aside
+    from fleettune.ledger.retraining import last_set_aside, oldest_round
+    from fleettune.ledger.rules import KEPT_ROUNDS
     from fleettune.ops.operator import session, versions
 
     async def work(_deployment: "Deployment", _store: "Store", ledger: "Ledger") -> None:
@@ -56,6 +57,11 @@ def retrain(
         latest = last_set_aside(state.clusters[cluster := versions.resolve(state, task)])
         if not (nights or latest):
             raise UserError(f"No example of {task} has been set aside, so there is nothing to train again.")
+        too_old = [each for each in latest[:-1] if each < oldest_round(state, KEPT_ROUNDS)]
+        if too_old and not nights:
+            how = "give those files to `fleettune add` on each device"
+            click.echo(f"Rounds up to {too_old[-1]} are too old for devices to train again: {how}.", err=True)
+            latest = latest[len(too_old) :]
         for night in sorted(set(nights or latest), reverse=True):  # only the oldest can be too old
             earlier = [each for each in state.retrains.values() if (each.cluster, each.round) == (cluster, night)]
             left_out = sorted(set(spared).union(*(each.except_devices for each in earlier)) - set(include))
