@@ -24,6 +24,7 @@ from fleettune.device.servers import KEEP_LINE_S
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.files import memory_file
 from fleettune.wire.identity import Authority, Credentials
 from tests.support.light import Light, check_in
 
@@ -44,7 +45,7 @@ class Trusting(Light):
         self._tls = tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         tls.check_hostname, tls.verify_mode, tls.minimum_version = False, ssl.CERT_NONE, ssl.TLSVersion.TLSv1_3
         tls.set_alpn_protocols(["h2"])
-        with os.fdopen(os.memfd_create("key"), "wb", buffering=0) as file:
+        with os.fdopen(memory_file("key"), "wb", buffering=0) as file:
             file.write(credentials.key_pem + credentials.certificate_pem)
             tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
 

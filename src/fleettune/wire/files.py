@@ -1,8 +1,11 @@
-"""Atomic file writes: after a crash or a power cut, a file has its old content or its new."""
+"""Atomic file writes: after a crash or a power cut, a file has its old content or its new. And files in memory."""
 
+import ctypes
 import os
 from contextlib import suppress
 from pathlib import Path
+
+_MFD_CLOEXEC = 1
 
 
 def replace_file(path: Path, data: bytes, mode: int = 0o666) -> None:
@@ -41,3 +44,10 @@ def sync_folder_of(path: Path) -> None:
         os.fsync(folder)
     finally:
         os.close(folder)
+
+
+def memory_file(name: str) -> int:
+    """Opens a new file that no disk holds. It asks the C library, since some builds of Python lack this call."""
+    if (descriptor := int(ctypes.CDLL(None, use_errno=True).memfd_create(name.encode(), _MFD_CLOEXEC))) < 0:
+        raise OSError(code := ctypes.get_errno(), os.strerror(code))
+    return descriptor

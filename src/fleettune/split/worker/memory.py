@@ -9,6 +9,7 @@ import numpy as np
 
 from fleettune.model.arrays import Floats
 from fleettune.split.worker import margins
+from fleettune.wire.files import memory_file
 
 
 class Block(NamedTuple):
@@ -29,7 +30,7 @@ class SharedMemory:
     """Only the head makes and frees blocks. Engines inherit the file, and map what their jobs name."""
 
     def __init__(self) -> None:
-        self.file = os.memfd_create("fleettune-worker")
+        self.file = memory_file("fleettune-worker")
         self.used_bytes = self._end = 0
         self._mapped: dict[Block, mmap.mmap] = {}
 

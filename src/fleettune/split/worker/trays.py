@@ -14,6 +14,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, BinaryIO
 
+from fleettune.wire.files import memory_file
+
 LEAST_BYTES = 64 << 10
 """Smaller activations cost less inside the messages (journal/feeding-the-engines.md)."""
 
@@ -81,7 +83,7 @@ class Trays:
         if size < LEAST_BYTES:
             yield Lease()
             return
-        facts = os.fstat(file := self._spare.pop() if self._spare else os.memfd_create("fleettune-tray"))
+        facts = os.fstat(file := self._spare.pop() if self._spare else memory_file("fleettune-tray"))
         lease = Lease((f"/proc/{os.getpid()}/fd/{file}", facts.st_dev, facts.st_ino))
         try:
             yield lease

@@ -9,6 +9,7 @@ from typing import Self
 import numpy as np
 
 from fleettune.lab.emulator.messages import Phase, Stage
+from fleettune.wire.files import memory_file
 
 OVER_CAP_CODE, RESTART_CODE = 12, 75
 
@@ -26,7 +27,7 @@ class StatusTable:
 
     @classmethod
     def create(cls, devices: int, nights: int) -> Self:
-        table = os.memfd_create("devices")
+        table = memory_file("devices")
         os.ftruncate(table, (1 + devices) * _ROW.itemsize)  # a spare row, since an empty file cannot be mapped
         return cls([table, *(os.eventfd(0) for _ in range(nights * len(Phase)))])
 
