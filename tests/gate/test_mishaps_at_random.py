@@ -34,11 +34,15 @@ class Machine:
         self.witnesses: dict[str, tuple[int, str]] = {}
         """By cluster: a night of which it had examples when it took its adapter, and their work, which that knows."""
         self.ever_offered, self.backup = set[str](), None
+        self.own_answers, self.has_forgotten = 0, False
+        rare = {self.kill: 3, self.forget: 1.5, self.change_task: 1.5, self.mishap: 3, self.roll_back: 1}
+        rare |= {self.retire: 0.3, self.back_up_or_restore: 1}
+        self.actions = {action: weight for action, weight in rare.items() if self.dice.random() < 0.6}
+        """Each seed does without some, or no history would be calm for long enough to push examples out."""
+        self.actions |= {self.go_on: 16, self.contact: 8, self.release: self.dice.choice([1, 3])}
 
     def step(self) -> None:
-        actions = {self.go_on: 12, self.contact: 10, self.kill: 3, self.forget: 0.5, self.change_task: 0.5}
-        actions |= {self.mishap: 3, self.release: 3, self.roll_back: 1, self.retire: 0.2, self.back_up_or_restore: 1}
-        self.dice.choices([*actions], [*actions.values()])[0]()
+        self.dice.choices([*self.actions], [*self.actions.values()])[0]()
         for name, cluster in self.state.clusters.items():
             offered = {each.sha256 for each in cluster.offers}
             self.imposed[name] &= offered
@@ -72,8 +76,10 @@ class Machine:
             is_idle = self.dice.random() < 0.25
             self.device.adopting.note_tasks([] if is_idle else [TASKS[name]], self.state.round.number)
             if not is_idle:
-                self.named = name
-                fleet.train_on("d0", f"own {TASKS[name]}:{self.dice.choice(['right', 'wrong', 'wrong'])}", name)
+                self.named, self.own_answers = name, self.own_answers + (self.dice.random() < 0.4)
+                fleet.train_on("d0", f"own {TASKS[name]}:{self.own_answers}", name)
+                if self.has_forgotten:  # it may now measure on these alone
+                    self.witnesses, self.has_forgotten = {}, False
 
     def watching(self, act) -> None:
         """Only the operator's word about those very weights costs it an adapter that its examples show to be better."""
@@ -119,8 +125,7 @@ class Machine:
         findings = self.device.folder.memo().findings
         shown = {(name, night) for name, each in findings.items() if each.is_worse for night in each.nights}
         self.witnesses = {name: each for name, each in self.witnesses.items() if (name, each[0]) in shown}
-        self.host.restart(), self.watching(self.device.wake)
-        self.witnesses = {}
+        self.has_forgotten = True
 
     def change_task(self) -> None:
         self.home = self.dice.choice([*TASKS])
@@ -191,7 +196,7 @@ class Machine:
 
 @pytest.mark.parametrize("seed", range(30))
 def test_a_device_uses_the_right_adapter_through_any_mishaps_and_commands(new_fleet, seed):
-    machine = Machine(new_fleet(devices=5, approval=seed % 3 == 0), seed)
+    machine = Machine(new_fleet(devices=5, approval=seed % 2 == 0), seed)
     for _ in range(4):
         for _ in range(45):
             machine.step()
