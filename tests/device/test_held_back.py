@@ -9,6 +9,8 @@ import pytest
 from fleettune.device.disk import Disk
 from fleettune.device.examples import backlog
 from fleettune.device.examples.held_back import how_many
+from fleettune.device.examples.holding_again import hold_again
+from fleettune.ledger.records import Restored
 from fleettune.model.tokens import Encoder
 from tests.support.examples import Machine, held_back_in, hold_back, numbered
 from tests.support.servers import running_servers, sums
@@ -35,6 +37,9 @@ async def test_a_few_are_kept_out_of_training_through_nights_and_a_wiped_disk(tm
         encoder = Encoder(servers.base.folder)
         assert [ids for ids, *_ in held.examples] == [list(encoder.encode(*pair).ids) for pair in pairs[98:102]]
         assert await night(40) == (38, 6)
+        Disk(tmp_path / "a").held_back.erase()  # as another model does, or three later releases
+        await servers.ledger.propose(Restored(state.epoch + 1))
+        assert await night(20) == (19, 7)
         shutil.rmtree(tmp_path / "a")
         assert await night(60) == (57, 3)
 
@@ -113,3 +118,18 @@ def test_a_device_with_a_few_examples_a_night_soon_holds_one_back_and_then_about
         held.append(how_many(a_night, 8, trained))
         trained += a_night - held[-1]
     assert any(held[:3]) and 10 <= sum(held) <= 20
+
+
+@pytest.mark.parametrize("is_forgotten", [False, True])
+@pytest.mark.parametrize("is_added", [False, True])
+def test_after_a_restore_the_backups_nights_are_held_back_again_unless_forgotten(tmp_path, is_added, is_forgotten):
+    machine = Machine(tmp_path, held_back=8)
+    machine.queue.add(numbered(range(200))) if is_added else machine.write("monday.jsonl", range(200))
+    machine.night()
+    held, backup = held_back_in(machine.state), machine.ledger.backup()
+    machine.write("tuesday.jsonl", range(200, 300)), machine.night()
+    machine.queue.erase() if is_forgotten else Disk(machine.state).held_back.erase()
+    machine.ledger.restore(backup), machine.night(most_legs=0)
+    for _ in range(2):
+        hold_again(Disk(machine.state).database, machine.ledger.era, machine.ledger.night, machine.backlog.tokens_of)
+        assert held_back_in(machine.state) == ([] if is_forgotten else held)

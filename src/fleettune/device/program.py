@@ -18,6 +18,7 @@ from fleettune.device.examples.database import Files
 from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.erasing import Erased
 from fleettune.device.examples.following import MOST_READINGS, follow
+from fleettune.device.examples.holding_again import hold_again
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source
@@ -323,6 +324,8 @@ class Device:
             for name in self._disk.inherit(self._servers.forerunners, backlog):
                 log.warning("This device was %s: what it saved then is not trained again.", name)
         self._adopting.note_tasks(waiting_tasks(self._disk.database), self._night)
+        if self._adopting.most_held_back:
+            hold_again(self._disk.database, hello.era, self._night, backlog.tokens_of)
         self._legs.recall(backlog)
         backlog.place(None)
         placed_by, is_due = None, True

@@ -173,6 +173,7 @@ class Queue:
                     both = f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK} AND cluster != '' AND {has_text}"
                     count += max(0, one(db, f"SELECT count(*) FROM held_back WHERE {IS_CONFIRMED}") - one(db, both))
                     db.execute("DELETE FROM held_back")
+                    db.execute(f"UPDATE rows SET leg = 0 WHERE state = {Row.HELD_BACK} AND leg > 0")  # not held again
                 count += erase_texts(self._database)
             try:
                 with self._database.reading() as db:

@@ -280,18 +280,13 @@ class Backlog:
             clusters = db.execute(f"SELECT DISTINCT cluster {saved}").fetchall()
             samples = {name: sorted(row for (row,) in db.execute(sample, [name])) for (name,) in clusters}
         for cluster, rows in samples.items():
-            encoder = self._encoder()
-            encoded = (self._encode(text, encoder) for text in self._texts.of(rows))
-            yield (
-                cluster,
-                [(np.array(each.ids), each.answer, each.ignored) for each in encoded if isinstance(each, Encoded)],
-            )
+            yield cluster, self.tokens_of(rows)
 
-    def named_tasks(self) -> set[str]:
-        """Of all the new rows that wait, but for those with no name."""
-        with self._database.reading() as db:
-            waiting = f"SELECT queue FROM rows WHERE state = {Row.WAITING} AND {_IS_NEW}"
-            return {task for (task,) in db.execute(f"SELECT DISTINCT task FROM queues WHERE id IN ({waiting})")} - {""}
+    def tokens_of(self, rows: Sequence[int]) -> list[Tokens]:
+        """Of those whose text it still has, whatever their state."""
+        encoder = self._encoder()
+        encoded = (self._encode(text, encoder) for text in self._texts.of(rows))
+        return [(np.array(each.ids), each.answer, each.ignored) for each in encoded if isinstance(each, Encoded)]
 
     def summary(self, position: int) -> pb.Backlog:
         return pb.Backlog(

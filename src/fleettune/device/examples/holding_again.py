@@ -1,0 +1,29 @@
+"""A restore goes back to nights whose held-back tokens the device has erased. It makes them again from their text."""
+
+from collections.abc import Callable, Sequence
+from itertools import groupby
+
+from fleettune.device.examples.database import Database, Row, one
+from fleettune.device.examples.held_back import hold
+from fleettune.model.batch import Tokens
+from fleettune.wire.calls import KEPT_ROUNDS
+
+_LACKS_TOKENS = f"""state = {Row.HELD_BACK} AND leg > 0 AND cluster != ''
+    AND (round, cluster) NOT IN (SELECT night, cluster FROM held_back)"""
+"""A row has no leg once it is forgotten, or if only a bookmark tells of it, in which case it may have been trained."""
+
+
+def hold_again(database: Database, era: int, night: int, tokens_of: Callable[[Sequence[int]], list[Tokens]]) -> None:
+    """Does nothing once the device has saved a leg in this era. The next vote erases the nights that do not count."""
+    with database.reading() as db:
+        if not era or one(db, "SELECT 1 FROM rows WHERE leg > ? ORDER BY id DESC", era):
+            return
+        recent = f"SELECT round, cluster, since, id FROM rows WHERE {_LACKS_TOKENS} AND round > ? ORDER BY 1, 2, 3, 4"
+        lacking = db.execute(recent, [night - KEPT_ROUNDS]).fetchall()
+    legs = {place: [row[3] for row in rows] for place, rows in groupby(lacking, key=lambda row: row[:3])}
+    tokens = {place: tokens_of(rows) for place, rows in legs.items()}
+    with database.writing() as db:
+        unforgotten = {row[:3] for row in db.execute(recent, [night - KEPT_ROUNDS])}
+        for place in tokens.keys() & unforgotten:
+            number, cluster, position = place
+            hold(db, number, cluster, position, tokens[place])
