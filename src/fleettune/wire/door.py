@@ -26,7 +26,7 @@ LOOK_EVERY_S = 0.1
 _ACCEPTS_AT_ONCE = 64
 """A flood must leave the event loop time for its other work."""
 _KERNEL_QUEUE = 4096
-_FEW_AT_ONCE, _SHORT_KERNEL_QUEUE, _SHORT_OF_TIME_S = 4, 32, 1.0
+_FEW_AT_ONCE, _FEW_ACCEPTS, _SHORT_KERNEL_QUEUE, _SHORT_OF_TIME_S = 4, 2, 16, 1.0
 """For a server that paces its callers: see journal/standing-backlog.md."""
 _UNACKNOWLEDGED_MS = 120_000
 
@@ -165,7 +165,7 @@ class Door:
     def _accept(self, listener: socket.socket) -> None:
         if is_sparing := self._is_short_of_time and self._lobby.knocking:
             self._loop.remove_reader(listener.fileno())  # until the next look
-        for _ in range(_FEW_AT_ONCE if is_sparing else _ACCEPTS_AT_ONCE):
+        for _ in range(_FEW_ACCEPTS if is_sparing else _ACCEPTS_AT_ONCE):
             try:
                 outer, (host, *_) = listener.accept()
             except (BlockingIOError, ConnectionError):
