@@ -52,6 +52,7 @@ TINY = {
     "control_plane.all_at_once": Tiny("opening 20"),
     "control_plane.every_device": Tiny("", "measure = lambda _, whole=measure: whole(100)"),
     "control_plane.flood": Tiny("4", ONE_FLOOD),
+    "control_plane.jam": Tiny("8 --share=1"),
     "control_plane.status": Tiny("--devices=100 --records-a-second=200"),
     "control_plane.ten_times": Tiny(
         "--devices=100 --coordinators=1 --processes=1 --seconds=2", "LINE_S = AFTERWARDS_S = 1"

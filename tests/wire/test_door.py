@@ -4,6 +4,7 @@ import asyncio
 import ssl
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import ExitStack, asynccontextmanager, suppress
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -164,3 +165,27 @@ async def test_a_gate_shakes_hands_with_few_strangers_at_once(tmp_path):
     async with running_trio(tmp_path) as trio:
         await trio.connect()
         assert await count_greeted(trio.nodes[0].address.port, 300, PROTOCOL) < 300
+
+
+async def test_calls_whose_requests_broke_off_do_not_lock_their_device_out(authority, port):
+    async with besieged(authority, port, []):
+        van, address = Light(authority.issue("device", "van"), ""), f"127.0.0.1:{port}"
+        lines = []
+        while (await van.send(address, calls.HELLO, b"")).status == OK:
+            lines.append(line := await van.dial(address, "coordinator"))
+            line.send(calls.HELLO.path, b"\0", whole=False)
+        async with asyncio.timeout(60):
+            while (await van.send(address, calls.HELLO, b"")).status != OK:
+                await asyncio.sleep(0.05)
+
+
+async def test_a_device_with_business_that_hangs_up_leaves_no_extra_place(authority, port):
+    own, limits = authority.issue("coordinator", "coordinator"), Limits(4096, 600, PLACES, 600)
+    handlers = {calls.HELLO: AsyncMock(return_value=pb.HelloReply())}
+    async with serving(address := f"127.0.0.1:{port}", own, handlers, limits, has_business=bool) as door:
+        await (van := Light(authority.issue("device", "van"), "")).send(address, calls.HELLO, b"")
+        while not door._on_business:
+            await asyncio.sleep(0.01)
+        door._timer.cancel()  # the callers come before its next look
+        van.hang_up()
+        assert await count_greeted(port, 10 * PLACES) <= PLACES

@@ -82,7 +82,7 @@ class Door:
         self._trusted: dict[str, Guest] = {}
         self._latest: dict[str, Guest] = {}
         """Each device's. Its other connections have no claim to a place."""
-        self._on_business = 0
+        self._on_business: set[str] = set()
         self._free, self._held_back_at, self._late_at, self._looked_at = free, -math.inf, -math.inf, math.inf
         self._yet_to_call: dict[str, Splice] = {}
 
@@ -129,7 +129,7 @@ class Door:
         self._lobby.send_away(now := time.monotonic())
         if self._free:
             self._pace(listener, now)
-        self._on_business = sum(map(self._has_business, self._latest))
+        self._on_business = {*filter(self._has_business, self._latest)}
         self._let_in()
         if wanted := self._lobby.queued:
             idle = [each for each in self._guests.values() if not self._has_claim(each, now)]
@@ -177,7 +177,7 @@ class Door:
             self._lobby.enter(Arrival(outer, host))
 
     def _let_in(self) -> None:
-        while self._lobby.queued and len(self._guests) < self._places + self._on_business:
+        while self._lobby.queued and len(self._guests) < self._places + len(self._on_business):
             if not self._would_serve_another():
                 return
             caller, number = self._lobby.take(newest=self._is_short_of_time), str(next(self._numbers))
@@ -211,6 +211,7 @@ class Door:
         self._yet_to_call.pop(number, None)
         if self._latest.get(guest.name) is guest:
             del self._latest[guest.name]
+            self._on_business.discard(guest.name)
         self._let_in()
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
 from typing import Any, NamedTuple
@@ -36,6 +35,8 @@ UNREAD_BYTES = 128 << 10
 """How much a caller may send ahead of its admission."""
 MAX_STRANGERS = 256
 STRANGER_S = 10
+_reading: dict[asyncio.Task[Any] | None, asyncio.Timeout] = {}
+"""The calls whose requests have yet to arrive whole."""
 YOUNG_S = 60.0
 """An older connection has no claim to its place between calls, so calling again and again does not keep one."""
 
@@ -79,20 +80,26 @@ async def serving(
     tls = grpc.ssl_server_credentials(
         [(credentials.key_pem, credentials.certificate_pem)], credentials.devices_ca_pem, require_client_auth=True
     )
-    calling: Counter[str] = Counter()
+    calling: dict[str, set[asyncio.Task[Any]]] = {}
 
     def admit_few(device: str, call: Call) -> AbstractAsyncContextManager[object]:
-        """A call counts until gRPC has sent its reply, or a device that never read one could pile them up."""
-        if calling[device] >= CALLS_AT_ONCE:
+        """A call counts until gRPC has sent its reply, or a device that never read one could pile them up.
+
+        One too many ends those that are still being read: their connections may have broken without a word.
+        """
+        if len(own := calling.setdefault(device, set())) >= CALLS_AT_ONCE:
+            for each in own:
+                if (patience := _reading.get(each)) and not patience.expired():
+                    patience.reschedule(0)
             raise TryAgain("this device has too many calls at once")
-        calling[device] += 1
         task = asyncio.current_task()
         assert task is not None
-        task.add_done_callback(lambda _: end_call(device))
+        own.add(task)
+        task.add_done_callback(lambda _: end_call(device, task))
         return admit(device, call)
 
-    def end_call(device: str) -> None:
-        calling[device] -= 1
+    def end_call(device: str, task: asyncio.Task[Any]) -> None:
+        calling[device].remove(task)
         if not calling[device]:
             del calling[device]
 
@@ -200,10 +207,13 @@ def _answerer(
 
 async def _read(context: Any, read_s: float) -> object:
     try:
-        async with asyncio.timeout(read_s):
+        async with asyncio.timeout(read_s) as patience:
+            _reading[asyncio.current_task()] = patience
             return await context.read()
     except TimeoutError:
         raise TryAgain("the request was too long in arriving") from None
+    finally:
+        _reading.pop(asyncio.current_task(), None)
 
 
 def _parse(call: Call, data: object, meter: meters.CallMeter) -> Any:
