@@ -8,7 +8,7 @@
 
 **Fix.** `State.names` has the one name of each key, and the rule for a `Join` refuses the key under any other. `revoke` notes the keys beside the authority, so a restore of an older backup frees none. A device that hears of its revocation does not join again.
 
-A ledger of 0.2.0 may already have one key under two names. The key keeps the later, even if the earlier is revoked: an operator who met [bug 713](713-a-device-took-a-second-name.md) will have revoked the idle first name, and the two histories look alike.
+A ledger of 0.2.0 may already have one key under two names: see [bug 932](932-a-revoked-key-stayed-enrolled-after-an-upgrade.md).
 
 **Test.** `tests/security/test_one_name.py`.
 

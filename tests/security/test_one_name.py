@@ -9,8 +9,8 @@ from fleettune.device.joining import join
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
-from fleettune.ledger.enrollment import UNKNOWN_KEY
-from fleettune.ledger.state import State
+from fleettune.ledger.enrollment import UNKNOWN_KEY, name_keys
+from fleettune.ledger.state import Device, State
 from fleettune.wire.enrollment import read_token
 from tests.ledger.test_tokens import write
 from tests.support.site import restore, running_site
@@ -32,6 +32,19 @@ def test_no_order_of_joins_revocations_and_restores_gives_a_key_two_names_or_adm
             state.names = {}  # as in a ledger of release 0.2.0
             write(state, r.Restored(state.epoch + 1, enrolled_again=[name]))
     assert state.names == first_names and UNKNOWN_KEY not in first_names
+
+
+@pytest.mark.parametrize("is_revoked_before_the_upgrade", [True, False])
+def test_a_revoked_key_that_took_a_second_name_under_an_earlier_release_is_shut_out(is_revoked_before_the_upgrade):
+    first = Device(keys=("lost", "key"), joined=1, revoked=is_revoked_before_the_upgrade)
+    state = State(devices={"first": first, "second": (second := Device(keys=("key",), joined=2))})
+    name_keys(state, {})
+    if not is_revoked_before_the_upgrade:
+        assert not second.is_shut_out("key")
+        write(state, r.Revoke("first"))
+    assert second.is_shut_out("key")
+    write(state, r.Invite("token", "second", False, 1, 1000))
+    assert write(state, r.Join("token", "second", "key")) and not write(state, r.Join("token", "second", "new"))
 
 
 @pytest.fixture(scope="module")

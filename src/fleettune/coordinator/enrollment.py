@@ -18,6 +18,7 @@ from fleettune.ledger.state import Invitation, State
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.caller import is_caller_of_another_release
 from fleettune.wire.enrollment import depot_of, digest, name_in_depot
 from fleettune.wire.identity import Signer
 from fleettune.wire.refusals import Reason, Refused, TryAgain
@@ -33,6 +34,8 @@ class EnrollmentService:
 
     async def join(self, _: str, request: pb.JoinRequest) -> pb.JoinReply:
         """A repeat, after a lost reply, gets the same name and uses up nothing."""
+        if is_caller_of_another_release():  # it would not say which names it has had
+            raise Refused(Reason.WRONG_MODEL, "it runs another release of Fleettune, and needs the servers' first")
         if digest(request.secret) not in self._ledger.state.invitations:
             await self._ledger.up_to_date()
         state, token, key_digest = self._ledger.state, digest(request.secret), digest(request.public_key)

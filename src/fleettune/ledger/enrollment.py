@@ -77,6 +77,15 @@ def name_keys(state: State, revoked_keys: dict[str, str]) -> None:
     devices = sorted(state.devices.items(), key=lambda each: each[1].joined)
     names = {key: name for name, device in devices for key in device.keys if key != UNKNOWN_KEY}
     state.names = revoked_keys | state.names | names
+    shut_out_revoked_keys(state)
+
+
+def shut_out_revoked_keys(state: State) -> None:
+    """Under any second name that an earlier release gave them. That name stays, and can be enrolled with a new key."""
+    revoked = {key for device in state.devices.values() if device.revoked for key in device.keys}
+    for device in state.devices.values():
+        if not (device.revoked or revoked.isdisjoint(device.keys[-1:])):
+            replace_key(state, device, UNKNOWN_KEY)
 
 
 def why_not_join(state: State, record: Join, now: float) -> str | None:

@@ -151,6 +151,7 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
         return Rejected("no such device")
     device.revoked = True
     enrollment.withdraw_known_to(state, record.device)
+    enrollment.shut_out_revoked_keys(state)
     releases.strike_off(state, record.device)
     lineage.shut_out(state, record.device)
     return None
