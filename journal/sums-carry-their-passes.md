@@ -36,4 +36,5 @@ It catches a sum that is left out or doubled, an unheard pass, a stale layer and
 | The wall clock | Not taken. It may be hours out |
 | A record for each name in the ledger | Not taken. Split servers do not read it, and lent machines would grow it without end |
 | Each server listens for its successor | Not taken. A thousand split servers would hear a million beats a second |
-| The machine's first start and then the process's, both as places in the log | Chosen |
+| The machine's first start and then the process's, both as places in the log | Not enough. A machine that is given its name back loses to its stand-in |
+| The same, renewed at each start at which the machine has the server's address | Chosen |

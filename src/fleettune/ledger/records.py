@@ -377,7 +377,7 @@ class ServerTerm(msgspec.Struct, frozen=True, array_like=True, order=True):
     """Orders the processes that have had one server's name: see `store/succession.py`."""
 
     machine: int = 0
-    """Where the log stood when the server first started on that machine."""
+    """Where the log stood when that machine last took the name."""
     process: int = 0
     """Where it stood when this process started."""
 

@@ -1,12 +1,15 @@
 """Which of two processes has a server's name: the one with the later term. The other is not heard, and stops.
 
-A machine keeps its part of the term in the server's folder. So one that was replaced stays so, even if it restarts.
+A machine keeps its part of the term in the server's folder, and renews it only while it has the server's address. So
+one that was replaced stays so even if it restarts, and one that is given the address back is the successor.
 """
 
 import asyncio
 import logging
 import secrets
+import socket
 from contextlib import suppress
+from ipaddress import ip_address
 from pathlib import Path
 from typing import NoReturn
 
@@ -35,14 +38,26 @@ def replaced_subject(boot: int) -> str:
     return f"replaced.{boot}"
 
 
-async def take_term(store: Store, folder: Path) -> ServerTerm:
+def has_address(host: str) -> bool:
+    """Whether others reach this machine by that name. Loopback shows nothing, and behind NAT this cannot be seen."""
+    with suppress(OSError):
+        for family, _, _, _, address in socket.getaddrinfo(host.strip("[]"), 0, type=socket.SOCK_STREAM):
+            with suppress(OSError), socket.socket(family) as probe:
+                probe.bind(address)
+                if not ip_address(address[0]).is_loopback:
+                    return True
+    return False
+
+
+async def take_term(store: Store, folder: Path, host: str) -> ServerTerm:
     """It is later than that of any process which has been heard, since each writes to the log before it beats.
 
     A restore takes the log back, so a machine's part also counts the stores that there have been.
     """
     sequence, file = await patiently(store.log.last_sequence), folder / TERM_FILE
-    with suppress(OSError, ValueError):
-        return ServerTerm(int(file.read_bytes()), sequence)
+    if not await asyncio.to_thread(has_address, host):
+        with suppress(OSError, ValueError):
+            return ServerTerm(int(file.read_bytes()), sequence)
     machine = len(await patiently(store.history)) * EPOCH + sequence
     try:
         folder.mkdir(parents=True, exist_ok=True)

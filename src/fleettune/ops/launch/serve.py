@@ -102,7 +102,7 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
 async def _run_role(deployment: Deployment, server: Server, wiring: Wiring, monitor: Monitor) -> None:
     role = import_module(f"fleettune.{server.role}.server")
     context = context_of(deployment, server, wiring, await Store.connect(wiring.store, deployment.keys_of(server)))
-    context = replace(context, term=await take_term(context.store, deployment.folder(server)))
+    context = replace(context, term=await take_term(context.store, deployment.folder(server), server.host))
     monitor.examine = partial(examine_server, context)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, context.stopping.set)
     try:
