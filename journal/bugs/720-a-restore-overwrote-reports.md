@@ -6,7 +6,7 @@
 
 **Cause.** The folder is named by the round's number, which a restore uses again.
 
-**Fix.** A file beside the folder records when its night opened. A report that is not known to be of the same night moves to `reports/earlier/` first. That holds for `on_night` and for the dashboard, and the documented path stays the newest night's.
+**Fix.** A file beside the folder records when its night opened, closed and was judged. (The first fix recorded only the opening, which a backup from mid-round shares.) A report that is not known to be of the same night moves to `reports/earlier/` first. That holds for `on_night` and for the dashboard, and the documented path stays the newest night's.
 
 **Test.** `test_each_night_that_had_a_number_keeps_one_report`.
 

@@ -3,6 +3,7 @@
 import errno
 import os
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -62,3 +63,12 @@ async def test_nodes_that_cannot_read_their_blobs_say_so_and_serve_once_two_can(
         forbidden[:] = [f"n0/{folder}"]
         assert await blobs.get(key) == b"kept" and await blobs.keys() == [key]
         assert "Permission denied" in (await blobs_health(nodes.nodes[0])).text
+
+
+async def test_a_blob_whose_copies_cannot_be_opened_can_be_put_again(tmp_path):
+    async with running_blob_nodes(tmp_path) as nodes:
+        key = await (blobs := nodes.client()).put("half.1", b"kept")
+        assert await blobs.scrub() == []
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(replica.Folder, "_open", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+            assert await blobs.put("half.1", b"kept") == key

@@ -45,9 +45,10 @@ async def test_an_archives_new_file_and_folders_are_synced_under_their_names(tmp
     assert {each.name for each in synced} >= {"new", "archive", Path(added.file).name}
 
 
-async def test_an_archive_whose_last_file_is_damaged_is_not_called_up_to_date(tmp_path):
+@pytest.mark.parametrize("end", [-9, 0])
+async def test_an_archive_whose_last_file_is_damaged_is_not_called_up_to_date(tmp_path, end):
     file = Path((await archive(store_of(2), tmp_path)).file)
-    file.write_bytes(file.read_bytes()[:-9])
+    file.write_bytes(file.read_bytes()[:end])
     with pytest.raises(UserError, match="is damaged"):
         await archive(store_of(2), tmp_path)
     file.unlink()

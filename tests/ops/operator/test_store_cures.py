@@ -98,3 +98,10 @@ def test_an_audit_just_after_a_trim_says_that_nothing_is_checked(tmp_path, monke
     monkeypatch.setattr(session, "on_store", lambda *_: Archived(None, 0, gap=True))
     result = CliRunner().invoke(audit)
     assert result.exit_code == 0 and result.output.count("NOT CHECKED") == 5
+
+
+async def test_a_command_reaches_the_store_though_one_nodes_folder_cannot_be_read(tmp_path, monkeypatch):
+    monkeypatch.setattr(session, "check_format", Mock(side_effect=PermissionError))
+    monkeypatch.setattr(session.Store, "connect", connect := AsyncMock())
+    async with session.store_of(Mock(operator_keys=tmp_path, of_role=lambda _: [Mock()])) as store:
+        assert store is connect.return_value

@@ -105,11 +105,11 @@ def _claimed(path: Path) -> Iterator[BinaryIO]:
 
 
 def _check_is_whole(path: Path) -> None:
-    try:
-        with gzip.open(path) as file:
-            file.seek(0, os.SEEK_END)
-    except (gzip.BadGzipFile, EOFError, zlib.error):
-        raise UserError(f"{path} is damaged: move it away, and run this again before any trim.") from None
+    with suppress(gzip.BadGzipFile, EOFError, zlib.error), gzip.open(path) as file:
+        file.seek(0, os.SEEK_END)
+        if path.stat().st_size:  # gzip reads a file of no bytes as one of no lines
+            return
+    raise UserError(f"{path} is damaged: move it away, and run this again before any trim.")
 
 
 async def _state_before(store: Store, number: int) -> State:

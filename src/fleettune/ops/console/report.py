@@ -15,16 +15,17 @@ from fleettune.ops.transcript import lines
 def write_night(reports: Path, nights: Nights, number: int) -> Path:
     """Writes one night's report into a folder of its own, which it returns.
 
-    A restore uses rounds' numbers again, so a night is known by when it opened. Another's report moves to `earlier/`.
+    A restore uses rounds' numbers again, so a night is known by its times. Another's report moves to `earlier/`.
     """
-    folder, opened = tables.report_folder(reports, number), b"%r\n" % nights.night(number).of(lines.Opened)[0].t
-    mark = reports / f".{folder.name}.opened"
-    if (folder / "report.json").exists() and not (mark.exists() and mark.read_bytes() == opened):
+    folder, night = tables.report_folder(reports, number), nights.night(number)
+    times = b"%r\n" % [line.t for line in night.lines if isinstance(line, lines.Opened | lines.Closed | lines.Review)]
+    mark = reports / f".{folder.name}.times"
+    if (folder / "report.json").exists() and not (mark.exists() and mark.read_bytes() == times):
         (earlier := reports / "earlier").mkdir(exist_ok=True)
         places = (earlier / f"{folder.name}.{copy}" for copy in count(1))
         folder.rename(next(place for place in places if not place.exists()))
     folder.mkdir(parents=True, exist_ok=True)
-    mark.write_bytes(opened)
+    mark.write_bytes(times)
     write_report(folder, nights, {"name": f"round {number}", "nights": [night_figures(nights, number)]})
     return folder
 

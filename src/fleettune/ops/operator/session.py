@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
@@ -35,7 +35,8 @@ async def store_of(deployment: Deployment, disk_troubles: set[str] | None = None
     if not deployment.operator_keys.is_dir():
         raise UserError(f"There is no {deployment.operator_keys}: run this where you ran `fleettune init`.")
     for node in deployment.of_role("store"):
-        check_format(deployment.folder(node))
+        with suppress(OSError):  # the other nodes do without one whose disk cannot be read
+            check_format(deployment.folder(node))
     try:
         async with running(*(_note_disk_troubles(node, disk_troubles) for node in deployment.of_role("store"))):
             connecting = Store.connect(deployment.store_addresses, deployment.operator_keys)

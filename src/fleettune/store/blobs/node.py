@@ -168,8 +168,10 @@ class BlobNode:
         shelf, replica, name = self._shelf, self._replica, request.name
         match request.verb:
             case "put":
-                if not (replica and replica.has(name) and await replica.check_copy(name)):
-                    await self._put(name, request.size, pieces)
+                with suppress(OSError):  # a copy that cannot be read is written anew
+                    if replica and replica.has(name) and await replica.check_copy(name):
+                        return Reply()
+                await self._put(name, request.size, pieces)
             case "delete":
                 await shelf.delete(request.names)
             case "has" if replica and not replica.has(name):
