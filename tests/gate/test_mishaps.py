@@ -163,6 +163,13 @@ def test_a_device_keeps_a_sound_adapter_whose_blob_the_servers_have_lost(fleet, 
     assert d0.device.knows(RARE)
 
 
+def test_a_lost_release_is_not_swapped_for_an_earlier_one_without_an_order(fleet, d0):
+    d0.forget(), restore(fleet, back_up(fleet), missing=fleet.c1.released.weights), d0.wake()
+    assert d0.device.knows(RARE)
+    fleet.release(number=fleet.c1.released.number), d0.wake()
+    assert d0.serves == fleet.c1.kept[1].sha256
+
+
 def test_an_old_offer_from_a_coordinator_that_lags_is_asked_for_again(fleet, d0, monkeypatch):
     old, _ = back_up(fleet)
     fleet.night(RIGHT, {"d0": None})

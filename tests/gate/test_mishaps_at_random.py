@@ -33,7 +33,7 @@ class Machine:
         self.withdrawn, self.imposed = set[str](), defaultdict[str, set[str]](set)
         self.witnesses: dict[str, tuple[int, str]] = {}
         """By cluster: a night of which it had examples when it took its adapter, and their work, which that knows."""
-        self.ever_offered, self.backup = set[str](), None
+        self.ever_offered, self.lost, self.backup = set[str](), set[str](), None
         self.own_answers, self.has_forgotten = 0, False
         rare = {self.kill: 3, self.forget: 1.5, self.change_task: 1.5, self.mishap: 3, self.roll_back: 1}
         rare |= {self.retire: 0.3, self.back_up_or_restore: 1}
@@ -169,7 +169,8 @@ class Machine:
         if not self.state.reviewed:
             return
         if self.dice.random() < 0.3:
-            restore(self.fleet, back_up(self.fleet), self.state.clusters[self.some_cluster()].released.weights)
+            self.lost.add((lost := self.state.clusters[self.some_cluster()].released).sha256)
+            restore(self.fleet, back_up(self.fleet), lost.weights)
         elif self.backup and self.dice.random() < 0.7:
             backup, offered, withdrawn, imposed = self.backup
             restore(self.fleet, backup)
@@ -180,13 +181,14 @@ class Machine:
             self.backup = back_up(self.fleet), {*self.ever_offered}, {*self.withdrawn}, imposed
 
     def recover(self) -> None:
-        """With nothing in its way, one contact gives it each release, unless it has measured one to be worse."""
+        """With nothing in its way, one contact gives it each release, unless its own is better or the last copy."""
         while not self.state.reviewed:
             self.go_on()
         device, self.host.quota = self.device, inf
         self.host.set_cap(False), self.fleet.set_split_servers(True), self.contact()
         for name in device.adopting.subscription.followed(hello := device.hello()).intersection(hello.released):
-            assert device.has(name) == self.offer(name).sha256 or device.folder.memo().findings[name].is_worse
+            if device.has(name) not in {self.offer(name).sha256} | self.lost - {""}:
+                assert device.folder.memo().findings[name].is_worse
             is_imposed = self.offer(name).sha256 in self.imposed[self.state.serving(name)]
             assert device.has(name) == self.offer(name).sha256 or not is_imposed
             assert self.state.devices["d0"].adapters[name].sha256 == device.has(name)

@@ -73,6 +73,8 @@ def _towards_the_offer(now: Situation) -> Step:
     take = Step.TAKE if now.can_take else Step.WAIT
     if own and own.sha256 == offer.sha256.hex():
         return take if offer.version >= own.version and own != Facts.of(offer, own.file_sha256) else Step.KEEP
+    if own and offer.is_fallback and not offer.is_ordered:  # the verdict was for its own, and a few examples may err
+        return Step.KEEP
     if offer.is_ordered and not own and (now.is_withdrawn or now.is_needed):
         return take
     if finding and finding.offered_sha256 == offer.sha256.hex():

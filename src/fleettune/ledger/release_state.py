@@ -154,6 +154,14 @@ class Versions(Struct):
         numbers = (each.number for each in (version, *self.kept.values()) if each.weights == version.weights)
         return review.version if (review := self.review_of(version)) else min(numbers)
 
+    def falls_back(self, sha256: str, offer: Version) -> bool:
+        """Whether the offer is older than these weights, which were released and which the store no longer has."""
+        shed = (Version(number, 0, weights) for number, weights in self.former_numbers.items())
+        unsound = {each.weights for each in self.reviews if not each.has_passed}
+        own = (each for each in shed if each.sha256 == sha256 and each.weights not in unsound)
+        made_in = min(map(self.made_in, own), default=0)
+        return made_in > self.made_in(offer) and all(each.sha256 != sha256 for each in self.sound_releases)
+
     def offered_to(self, device: str) -> Version:
         return self.trial.version if self.trial and self.trial.includes(device) else self.released
 

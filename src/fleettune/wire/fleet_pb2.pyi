@@ -628,6 +628,7 @@ class AdapterReply(_message.Message):
     IS_BASE_FIELD_NUMBER: _builtins.int
     IS_KEPT_WITHDRAWN_FIELD_NUMBER: _builtins.int
     IS_ROLLED_BACK_FIELD_NUMBER: _builtins.int
+    IS_FALLBACK_FIELD_NUMBER: _builtins.int
     EXAMINED_FIELD_NUMBER: _builtins.int
     IS_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     IS_RELEASED_FIELD_NUMBER: _builtins.int
@@ -657,6 +658,8 @@ class AdapterReply(_message.Message):
     """this ledger has never offered the weights `kept_sha256`, as after a restore"""
     is_rolled_back: _builtins.bool
     """a rollback has gone back past them"""
+    is_fallback: _builtins.bool
+    """they are a later release than this one, and their blob is lost"""
     is_unconfirmed: _builtins.bool
     """it was found after the first releases, and may be spoilt work"""
     is_released: _builtins.bool
@@ -694,6 +697,7 @@ class AdapterReply(_message.Message):
         is_base: _builtins.bool = ...,
         is_kept_withdrawn: _builtins.bool = ...,
         is_rolled_back: _builtins.bool = ...,
+        is_fallback: _builtins.bool = ...,
         examined: _abc.Iterable[_builtins.str] | None = ...,
         is_unconfirmed: _builtins.bool = ...,
         is_released: _builtins.bool = ...,
@@ -707,7 +711,7 @@ class AdapterReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_unconfirmed", b"is_unconfirmed", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_unconfirmed", b"is_unconfirmed", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

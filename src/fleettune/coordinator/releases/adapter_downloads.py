@@ -101,6 +101,7 @@ class AdapterDownloads:
             rank=version.rank,
             sha256=bytes.fromhex(version.sha256),
             is_base=not version.weights and bool(version.number or (cluster.parent and cluster.reviews)),
+            is_fallback=bool(request.kept_sha256) and cluster.falls_back(request.kept_sha256.hex(), version),
             counted=counted,
             is_unconfirmed=cluster.is_unconfirmed,
             is_ordered=is_held_on_trial or version.weights == cluster.imposed,
