@@ -72,3 +72,19 @@ async def test_a_blob_whose_copies_cannot_be_opened_can_be_put_again(tmp_path):
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(replica.Folder, "_open", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
             assert await blobs.put("half.1", b"kept") == key
+
+
+@pytest.mark.parametrize("place", ["nodes", "folder"])
+async def test_a_file_that_cannot_be_opened_is_mended_from_a_peer_or_else_named(tmp_path, monkeypatch, place):
+    async with running_blob_nodes(tmp_path, blobs=place) as nodes:
+        key = await (blobs := nodes.client()).put("half.1", b"kept")
+        assert await blobs.scrub() == []
+        path = next(tmp_path.rglob(f"{key}*"))
+        (loop := tmp_path / "loop").symlink_to(path.name)  # which not even root can open
+        loop.replace(path)
+        if place == "nodes":
+            assert await blobs.scrub() == [] and path.read_bytes() == b"kept"
+            return
+        monkeypatch.setattr(quorum, "PATIENCE_S", 0.2)
+        with pytest.raises(StoreUnavailable, match=f"cannot read {path}"):
+            await blobs.get(key)

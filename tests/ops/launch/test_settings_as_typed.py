@@ -59,3 +59,12 @@ def test_a_file_from_which_epsilon_is_removed_has_the_usual_votes_batch_and_epoc
     written = as_toml(Deployment.of(machines | {"privacy": {"epsilon": 4.0}}, tmp_path, ""))
     (file := tmp_path / "cluster.toml").write_text(written.replace("\nepsilon = 4.0", ""))
     assert Deployment.load(file) == Deployment.of(machines, tmp_path, "")
+
+
+def test_no_name_for_loopback_opens_a_server_to_the_network(tmp_path):
+    for host in "Localhost", "localhost.localdomain", "fleet.localhost":
+        servers = loaded(tmp_path, MACHINES.replace("127.0.0.1", host)).servers.values()
+        assert {each.listen_host for each in servers} == {"127.0.0.1"}
+    for host in "ip6-localhost", "ip6-loopback", "localhost6":
+        with pytest.raises(UserError, match="for loopback"):
+            loaded(tmp_path, MACHINES.replace("127.0.0.1", host))

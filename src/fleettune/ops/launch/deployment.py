@@ -24,7 +24,7 @@ from fleettune.model.noise import USUAL_DELTA, Guarantee
 from fleettune.model.recipe import MOST_EPOCHS, Recipe
 from fleettune.model.tokens import SMALL_MODEL_LIMIT
 from fleettune.ops.launch.former_keys import with_current_keys
-from fleettune.ops.launch.hosts import check_host
+from fleettune.ops.launch.hosts import check_host, is_localhost
 from fleettune.ops.launch.reading import read_toml, validated
 from fleettune.split.settings import SERVERS_A_GPU
 from fleettune.split.settings import Settings as SplitSettings
@@ -120,7 +120,7 @@ class Server:
         try:
             return self.host if ipaddress.ip_address(self.host).is_loopback else "0.0.0.0"
         except ValueError:
-            return LOOPBACK if self.host == "localhost" else "0.0.0.0"
+            return LOOPBACK if is_localhost(self.host) else "0.0.0.0"
 
 
 def _shortened(host: str) -> str:

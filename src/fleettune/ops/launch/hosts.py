@@ -4,6 +4,9 @@ import re
 from contextlib import suppress
 from ipaddress import IPv6Address
 
+is_localhost = re.compile(r"(.+\.)?localhost(\.localdomain)?\.?", re.IGNORECASE).fullmatch
+_is_ipv6_localhost = re.compile(r"ip6-(localhost|loopback)|localhost6(\.localdomain6)?", re.IGNORECASE).fullmatch
+
 
 def check_host(host: str, has_store: bool) -> None:
     """Raises `ValueError` for a host at which its servers could not be reached, or would be opened too widely."""
@@ -11,6 +14,8 @@ def check_host(host: str, has_store: bool) -> None:
         raise ValueError(f"{host!r} is not a host: write an address, or a DNS name in ASCII")
     if re.fullmatch(r"([^:]*|\[.*\]):\d*", host):
         raise ValueError(f"the host {host!r} has a port: leave that out, and set port under [[machines]]")
+    if _is_ipv6_localhost(host):
+        raise ValueError(f"the host {host!r} cannot be used: write 127.0.0.1 for loopback")
     if re.search(r"[:\[\]]", host) and (has_store or not _is_remote_ipv6_in_brackets(host)):
         raise ValueError(
             f"the host {host!r} cannot be used: write a DNS name or an IPv4 address, such as 127.0.0.1 for loopback. "

@@ -119,7 +119,10 @@ class Folder:
 
     def _open(self, name: str) -> BinaryIO:
         self._check_is_there()
-        return (self.root / name).open("rb")
+        try:
+            return (self.root / name).open("rb")
+        except OSError as error:
+            raise OSError(error.errno, f"it cannot read {self.root / name} ({error.strerror})") from None
 
     def _stores(self) -> list[str]:
         self._check_is_there()

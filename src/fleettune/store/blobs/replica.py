@@ -95,9 +95,15 @@ class Replica:
     async def check_copy(self, copy: str) -> bool:
         """Whether it is sound. One that is damaged stays on the disk until a sound one takes its place."""
         size = OWED
-        with suppress(FileNotFoundError):
+        try:
             found, pieces = await self._folder.get(copy)
             size = found if await has_hash(copy.partition("@")[0], pieces) else OWED
+        except FileNotFoundError:
+            pass
+        except OSError:  # it may be sound, so it is not noted as owed
+            if (data := await self._from_a_peer(copy)) is None:
+                raise
+            await self.put(copy, size := len(data), _whole(data))
         if size == OWED and self._size_of(copy) != OWED:
             logger.error("The copy %s is damaged or gone, and will be fetched from a peer.", copy)
         self._note(copy, size)
@@ -185,17 +191,20 @@ class Replica:
 
     async def _fetch(self, copies: Iterable[str]) -> None:
         for copy in copies:
-            for peer in sorted(self._peers, key=lambda peer: peer.troubled_at):
-                if self.has(copy) or copy in self._arriving:
-                    break
-                reply = await peer.call(Request("get", NODES, name := copy.partition("@")[0]))
-                if reply.status is Status.OK and await has_hash(name, _whole(reply.data)):
-                    try:
-                        await self.put(copy, len(reply.data), _whole(reply.data))
-                    except OSError:  # its disk is full, or takes no writes, which its probe reports
-                        return
-                elif reply.status is Status.OK:
-                    await peer.call(Request("check", NODES, name))
+            if not (self.has(copy) or copy in self._arriving) and (data := await self._from_a_peer(copy)) is not None:
+                try:
+                    await self.put(copy, len(data), _whole(data))
+                except OSError:  # its disk is full, or takes no writes, which its probe reports
+                    return
+
+    async def _from_a_peer(self, copy: str) -> bytes | None:
+        for peer in sorted(self._peers, key=lambda peer: peer.troubled_at):
+            reply = await peer.call(Request("get", NODES, name := copy.partition("@")[0]))
+            if reply.status is Status.OK and await has_hash(name, _whole(reply.data)):
+                return reply.data
+            if reply.status is Status.OK:
+                await peer.call(Request("check", NODES, name))
+        return None
 
     def _is_wanted(self, copy: str) -> bool:
         return _store_of(copy) in self.stores_in_use
