@@ -147,3 +147,10 @@ def test_a_round_does_not_wait_for_a_device_of_another_release(has_reported):
     script.write(r.Outdated("old", True))
     assert why_close(script, 6) == "1 of 2 devices are done, and 1 cannot train"
     assert not timing.awaits_callers(script.state, FleetCensus.of(script.state), Settings(), 0)
+
+
+def test_a_round_waits_for_a_fleet_that_was_outdated_when_it_last_called():
+    script = Script("a", "b")
+    for name in "ab":
+        script.write(r.Outdated(name, True))
+    assert why_close(script, 600) is None

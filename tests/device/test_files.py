@@ -107,3 +107,9 @@ def test_a_column_that_is_named_as_the_messages_holds_json(tmp_path):
     assert read(tmp_path, "day.csv", b'chat\n"[{""role"": ""user""}]"\n', messages="chat") == [
         (2, {"messages": [{"role": "user"}]})
     ]
+
+
+@pytest.mark.parametrize("rows", ['"Torn\tclaims\nNote was ""\tnone\n12"\tlong\n', '"Torn\nWet\tnone\n12"\tlong\n'])
+def test_a_tsvs_cell_with_tabs_and_line_breaks_does_not_show_that_its_writer_quotes(tmp_path, rows):
+    with pytest.raises(OSError, match="two ways"):
+        read(tmp_path, "day.tsv", f"text\tlabel\n{rows}".encode())

@@ -1,6 +1,7 @@
 """Every field and role of a line is used, or is harmless, or has the line refused."""
 
 import json
+from collections import namedtuple
 
 import pytest
 
@@ -254,6 +255,28 @@ def test_naming_one_field_drops_no_other_unasked(names, line, lost):
 def test_a_line_whose_train_is_0_or_no_is_broken(mark):
     with pytest.raises(Broken, match="should not be learnt"):
         parse_example(PAIR | mark)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("choices", [{"label": "A", "text": "dry"}]), ("train", 0), ("context", 7)]
+)
+def test_reaching_inside_a_field_drops_none_beside_it_unasked(name, value):
+    line, names = {"ask": {"stem": "Wet?", name: value}, "completion": "No"}, {"prompt": "ask.stem"}
+    with pytest.raises(Broken, match=f"ask.{name}"):
+        parse_example(Fields(names).apply(line))
+    for passed_over in "ask", f"ask.{name}":
+        assert parse_example(Fields(names | {passed_over: ""}).apply(line)) == PAIR
+
+
+@pytest.mark.parametrize("value", [float("nan"), b"Wet"])
+def test_a_template_takes_no_value_that_is_missing_or_not_text(value):
+    with pytest.raises(Broken, match="note"):
+        parse_example(Fields({"prompt": "{note}?"}).apply({"note": value, "completion": "No"}))
+
+
+def test_a_named_tuple_that_begins_with_its_answer_is_not_taken_for_a_pair():
+    with pytest.raises(Broken, match="label"):
+        parse_example(Fields().apply(namedtuple("Row", "label text")("No", "Wet?")))
 
 
 def test_a_misnamed_field_is_refused():

@@ -2,6 +2,7 @@
 
 import json
 from contextlib import contextmanager
+from functools import partial
 
 import pytest
 
@@ -85,3 +86,32 @@ def test_a_batch_that_now_reads_otherwise_is_still_the_same_batch(machine, then,
     (path := machine.folder / "monday.csv").write_text(table)
     machine.queue.add_file(path, batch="monday", fields=Fields(names))
     assert trained + machine.night() == [1]
+
+
+@pytest.mark.parametrize("files", ["append", "replace", "unique"])
+@pytest.mark.parametrize("later_files", [0, 30])
+def test_a_device_that_is_wiped_at_the_upgrade_parks_a_file_that_now_begins_otherwise(machine, files, later_files):
+    machine.files = files
+    append(machine, "log.jsonl", [numbered([1])[0] | NOTE, *numbered([2, 3])])
+    with as_in_0_2(machine, {}):
+        assert machine.night() == [1, 2, 3]
+        for number in range(100, 100 + later_files):
+            append(machine, f"{number}.jsonl", numbered([number]))
+        machine.night()
+    machine.wipe()
+    assert (machine.night(), machine.counts["unsure"] >= 2) == ([], True)
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_a_batch_whose_line_is_now_skipped_as_broken_is_still_the_same_batch(machine, is_wiped):
+    append(machine, "../monday.jsonl", [*numbered([1]), numbered([2])[0] | NOTE, *numbered([3])])
+    add = partial(machine.queue.add_file, machine.folder / "monday.jsonl", skip_broken=True)
+    with as_in_0_2(machine, {}):
+        add(batch="monday")
+        assert machine.night() == [1, 2, 3]
+    if is_wiped:
+        machine.wipe()
+    add(batch="monday")
+    assert machine.night() == []
+    assert add(batch="tuesday").examples == 2 and machine.night() == [1, 3] and add(batch="tuesday").was_there
+    assert add(batch="tuesday", fields=Fields({"remark": ""})).examples == 1 and machine.night() == [2]

@@ -168,10 +168,12 @@ class Disk:
 
     def _catch_up(self, db: sqlite3.Connection, position: int, encrypted: bytes, followed: Followed) -> None:
         bookmark = Bookmark.decrypt(encrypted, self._bookmark_key)
-        is_behind = position > one(db, "SELECT position FROM device")
+        is_behind = position > (since := one(db, "SELECT position FROM device"))
         if bookmark or not from_0_1.catch_up(db, position, encrypted, self._bookmark_key):
             known = bookmark or (Bookmark.of_anything(position) if is_behind else saving.bookmark_of_rows(db, position))
             catching_up.catch_up(db, position, known, followed.files, followed.is_whole)
+            openings = known.older.openings if since < known.forgotten_through else 0
+            catching_up.park_lines_read_otherwise(db, followed.sources if is_behind else {}, openings, since)
         pass_on(db)
         settle_alike(db, followed.files)
         if is_behind and one(db, "SELECT is_private FROM device"):

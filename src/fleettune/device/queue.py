@@ -37,7 +37,7 @@ from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.device.state_folder import adopt, give_to_the_device, require_room
 from fleettune.errors import UserError
 from fleettune.model.fields import Fields
-from fleettune.model.shapes import Broken
+from fleettune.model.shapes import Broken, Withheld
 from fleettune.wire.task_names import TASK_NAME
 
 MOST_MB = 1024
@@ -229,6 +229,8 @@ class Queue:
                     spool.write(record)
                 except Broken as why:
                     broken.add(str(why), source, number)
+                    if isinstance(why, Withheld):
+                        spool.keep_place_of(record, why)
                 if file.tell() > self._most_bytes:
                     raise self._full()
             if broken.total() and not (skip_broken and spool.count):

@@ -1,8 +1,9 @@
 """A user's own names for the fields of a line, as `--field` gives them."""
 
 import json
+import math
 import re
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from fleettune.errors import UserError
@@ -14,6 +15,7 @@ _DECIDING = {"prompt", "completion", "messages", "conversations", "label_text"}
 """Fields that would win over those of another shape."""
 _OTHER_ANSWERS = {"label": ["label_text"], "output": REPLY_FIELDS}
 """Naming the answer passes these over."""
+_ANSWERS = {"completion", "label", *REPLY_FIELDS}
 _READING = 3
 """Rises when a line may give another example than before, so that a device can find the lines that it has saved."""
 _PLACE = re.compile(r"\{([^{}\"]+)\}")
@@ -42,7 +44,7 @@ class Fields:
 
     def __init__(self, names: Mapping[str, str] | None = None, *, as_in_0_2: bool = False) -> None:
         self.as_json = json.dumps([_READING, dict(names or {})], sort_keys=True)
-        self._in_0_2 = None if as_in_0_2 else Fields(names, as_in_0_2=True)
+        self.in_0_2 = None if as_in_0_2 else Fields(names, as_in_0_2=True)
         self._ignored = {ours for ours, theirs in (names or {}).items() if not theirs}
         self._named = {ours: theirs for ours, theirs in (names or {}).items() if theirs}
         if unknown := [ours for ours in self._named if ours not in _NAMEABLE]:
@@ -63,6 +65,10 @@ class Fields:
             self._rivals -= {"label_text", *["prompt"] * (shapes[0] & self._named.keys() == {"output"})}
             self._rivals |= {"text"} - shapes[0]
             self._dropped.update(*(others for ours, others in _OTHER_ANSWERS.items() if ours in self._named))
+        asked = (x for ours, x in self._named.items() if ours not in (*_ANSWERS, "id") and not as_in_0_2)
+        paths = [name for theirs in asked for name in _PLACE.findall(theirs) or [theirs]]
+        self._opened = {path[:at] for path in paths for at, letter in enumerate(path) if letter == "."}
+        """The fields inside which a part of the prompt lies."""
         self.sources = frozenset(sources | self._ignored)
         """The user's names."""
 
@@ -76,27 +82,42 @@ class Fields:
         return self._named.get(ours, ours)
 
     def example_in(self, record: object) -> Example | None:
-        return (example_of if self._in_0_2 else example_in_0_2)(self.apply(record))
+        return (example_of if self.in_0_2 else example_in_0_2)(self.apply(record))
 
     def apply(self, record: object) -> object:
         """The record in our names, or a `Broken` if it lacks a field that was named."""
+        if self.in_0_2 and (first := next(iter(getattr(record, "_fields", ())), "")) in _ANSWERS:
+            return Broken(f'it begins with its "{first}", and a pair begins with its prompt')
         if not (self._dropped and isinstance(record, Mapping)):
             return record
         try:
-            named = {ours: _filled(theirs, record) for ours, theirs in self._named.items()}
+            named = {ours: _filled(theirs, record, bool(self.in_0_2)) for ours, theirs in self._named.items()}
         except Broken as why:
             return why
         others = ((name, value) for name, value in record.items() if name not in self._dropped)
         # With a space after its name, a rival makes no shape, and is judged as any field that is not trained.
         ours = {f"{name} " if name in self._rivals else name: value for name, value in others} | named
+        ours |= self._beside_the_prompt(record) if self._opened else ()
         before = record.before if isinstance(record, Reread) else record
-        return Reread(ours, self._in_0_2.apply(before)) if self._in_0_2 else ours
+        return Reread(ours, self.in_0_2.apply(before)) if self.in_0_2 else ours
+
+    def _beside_the_prompt(self, fields: Mapping[str, Any], above: str = "") -> Iterator[tuple[str, Any]]:
+        """What else the opened fields hold, under names with dots."""
+        for name, value in fields.items():
+            if (path := f"{above}{name}") in self.sources:
+                continue
+            if path in self._opened and isinstance(value, Mapping):
+                yield from self._beside_the_prompt(value, f"{path}.")
+            elif above and path not in self._opened:
+                yield path, value
 
 
-def _filled(theirs: str, record: Mapping[str, Any]) -> Any:
+def _filled(theirs: str, record: Mapping[str, Any], is_strict: bool) -> Any:
     def as_text(place: re.Match[str]) -> str:
         if (value := _found(place[1], record)) is None:
             raise Broken(f'its "{place[1]}" is null')
+        if is_strict and (isinstance(value, bytes) or (isinstance(value, float) and math.isnan(value))):
+            raise Broken(f'its "{place[1]}" is NaN or bytes, and not text')
         return value if isinstance(value, str) else json.dumps(value, ensure_ascii=False, default=str)
 
     if _PLACE.search(theirs):

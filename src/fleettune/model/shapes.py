@@ -250,7 +250,8 @@ def _check_unused(unused: Mapping[Any, Any], example: Example) -> None:
 
 def _check_is_not_withheld(unused: Mapping[Any, Any], example: Example) -> None:
     for name, value in unused.items():
-        if str(name).casefold() in ("train", "training") and str(value).strip().casefold() in _SPELLINGS_OF_NO:
+        is_mark = str(name).casefold().rpartition(".")[2] in ("train", "training")
+        if is_mark and str(value).strip().casefold() in _SPELLINGS_OF_NO:
             raise Withheld(f'its "{name}" marks an answer that should not be learnt', example)
     trained = [*strings({**example, "id": None})]
     for name, value in unused.items() if "text" not in example else ():  # a lone text has only notes beside it

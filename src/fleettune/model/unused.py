@@ -32,7 +32,7 @@ _WORDS_WITHOUT_SPACES = re.compile(r"(?:[\u0e00-\u109f\u1780-\u17ff\u3040-\u30ff
 
 def may_matter(name: str, value: object, trained: list[str]) -> bool:
     """Ids, dates, single words, known notes and repeats of the `trained` texts do not."""
-    kind, whole = name.strip().casefold(), "\n".join(trained)
+    kind, whole = name.strip().casefold().rpartition(".")[2], "\n".join(trained)
     is_note = NOTE_FIELD.fullmatch(kind) and kind not in ("source", "title")  # an answer may depend on those two
     if not is_given(value) or kind == "rejected" or is_note:
         return False

@@ -42,6 +42,8 @@ def why_close(state: State, census: FleetCensus, now: float, settings: Settings)
         awaited and (census.enrolled - awaited) / census.enrolled < settings.close_at_share
     ):
         return None
+    if census.unable and not census.reported:  # all were outdated when they last called, and may be upgraded by now
+        return None
     if not (census.unfinished or census.unable):
         return "every device is done"
     tally = f"{done - census.unable:,} of {census.enrolled:,} devices are done"

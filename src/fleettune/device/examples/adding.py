@@ -9,7 +9,7 @@ from fleettune.device.examples.database import FORGOTTEN, Kind, Row, chained, ha
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import MAX_LINE_BYTES
 from fleettune.model.fields import Reread, example_in_0_2
-from fleettune.model.shapes import Broken, identifying, parse_example
+from fleettune.model.shapes import Broken, Withheld, identifying, parse_example
 
 _ROW_BYTES = 80
 """What a row takes beside its text."""
@@ -20,6 +20,7 @@ class Spooled(NamedTuple):
     mark: int
     """The digest by which its batch is known: see `Reread`."""
     text: str
+    """Empty for a line that is left out."""
 
 
 class Spool:
@@ -33,10 +34,17 @@ class Spool:
 
     def write(self, record: object) -> None:
         """Raises `Broken` unless what will be read back is an example."""
-        digest, text = _stored(record)
+        self._write(record, *_stored(record))
+        self.count += 1
+
+    def keep_place_of(self, record: object, why: Withheld) -> None:
+        """Release 0.2.0 took this line, so its batch is known by it."""
+        self._write(record, signed(digest_of(why.example)), "")
+
+    def _write(self, record: object, digest: int, text: str) -> None:
         before = isinstance(record, Reread) and example_in_0_2(json.loads(_as_json(record.before)))
         mark = signed(digest_of(before)) if before else digest
-        self.content, self.count = chained(self.content, mark), self.count + 1
+        self.content = chained(self.content, mark)
         self.size += self._file.write(b"%d %d %b\n" % (digest, mark, text.encode())) + _ROW_BYTES
 
     def __iter__(self) -> Iterator[Spooled]:
@@ -87,10 +95,11 @@ def insert(db: sqlite3.Connection, queue: int, length: int, chain: int, examples
     """Adds rows to a queue of that length and chain. Returns its new chain."""
     for digest, mark, text in examples:
         row = db.execute(
-            "INSERT INTO rows (queue, seq, digest, chain) VALUES (?, ?, ?, ?)",
-            [queue, length, digest, chain := chained(chain, mark)],
+            "INSERT INTO rows (queue, seq, digest, chain, state) VALUES (?, ?, ?, ?, ?)",
+            [queue, length, digest, chain := chained(chain, mark), Row.WAITING if text else Row.DROPPED],
         )
-        db.execute("INSERT INTO texts VALUES (?, ?)", [row.lastrowid, text])
+        if text:
+            db.execute("INSERT INTO texts VALUES (?, ?)", [row.lastrowid, text])
         length += 1
     db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [length, chain, queue])
     return chain
@@ -135,8 +144,12 @@ def give_texts_back(db: sqlite3.Connection, queue: int, name: str, spool: Spool)
     ).rowcount
     db.executemany(
         f"INSERT OR REPLACE INTO texts SELECT id, ? FROM rows WHERE queue = {queue} AND seq = ?",
-        ((each.text, seq) for seq, each in enumerate(spool)),
+        ((each.text, seq) for seq, each in enumerate(spool) if each.text),
     )
+    wanted += db.execute(  # those that were left out as broken, and are not now
+        f"""UPDATE rows SET state = {Row.WAITING}
+        WHERE queue = {queue} AND +state = {Row.DROPPED} AND position IS NULL AND id IN (SELECT row FROM texts)"""
+    ).rowcount
     db.execute(
         f"""INSERT OR IGNORE INTO texts SELECT rows.id, json FROM rows
         JOIN (SELECT digest, min(id) AS own FROM rows WHERE queue = {queue} GROUP BY 1) USING (digest)

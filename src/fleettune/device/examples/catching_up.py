@@ -4,12 +4,28 @@ A row is called saved only where a hash proves it. One that may or may not be sa
 """
 
 import sqlite3
+from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import replace
 
 from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
-from fleettune.device.examples.database import FORGOTTEN, OF_FILES, OF_PRESENT_FILES, Files, Kind, Row, one
+from fleettune.device.examples.database import (
+    CHAIN_MASK,
+    FORGOTTEN,
+    OF_FILES,
+    OF_PRESENT_FILES,
+    Files,
+    Kind,
+    Row,
+    chained,
+    one,
+    signed,
+)
+from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.following import settle_alike
 from fleettune.device.examples.saving import GAPS, commit_leg, name_of, outside, queues_with
+from fleettune.device.examples.sources import Source
+from fleettune.model.fields import Fields
 
 UNTRAINED = f"+state < {Row.SKIPPED}"
 _IS_GAP = f"+state IN ({', '.join(map(str, GAPS))})"
@@ -58,6 +74,29 @@ def seek(db: sqlite3.Connection, files: Files, is_whole: bool, since: int = 0) -
     if left != sought:
         db.execute("UPDATE device SET sought = ?", [left.to_bytes()])
         settle_alike(db, files)
+
+
+def park_lines_read_otherwise(db: sqlite3.Connection, sources: Mapping[int, Source], openings: int, since: int) -> None:
+    """Call after `catch_up`. A file that release 0.2.0 saved may now begin with another example, and match no hash."""
+    position, stored = db.execute("SELECT position, sought FROM device").fetchone()
+    heads = {span.head for span in Bookmark.from_bytes(stored).spans if span.name % 2 and not span.start}
+    for queue, source in sources.items() if heads or openings else ():
+        first, last = _chains_in_0_2(source)
+        now = one(db, "SELECT chain FROM queues WHERE id = ?", queue)
+        then = {first, (first + last) & CHAIN_MASK}  # the second has the salt of `replace`
+        if last != now and any(each in heads or openings & filter_bits(each) == filter_bits(each) for each in then):
+            settle(db, f"queue = {queue} AND +state <= {Row.SKIPPED}", Row.PARKED, position, since)
+
+
+def _chains_in_0_2(source: Source) -> tuple[int, int]:
+    """At its first row and its last."""
+    first, last, fields = 0, 0, source.fields.in_0_2 or source.fields
+    with suppress(OSError):
+        for _, record in source.numbered(Fields()):
+            if example := fields.example_in(record):
+                last = chained(last, signed(digest_of(example)))
+                first = first or last
+    return first, last
 
 
 def settle(db: sqlite3.Connection, which: str, state: Row, position: int, since: int) -> int:

@@ -46,7 +46,9 @@ def read_table(file: TextIO, fields: Fields, longest: int) -> Iterator[tuple[int
             number, text = header.line + lines_read + 1, "".join(islice(same_lines, rows.line_num - lines_read))
             written, lines_read = _as_written(text, header.delimiter), rows.line_num
             quoted = {at: cell for at, cell in enumerate(row) if written[at].lstrip(" ").startswith('"')}
-            if quoted and _may_be_unquoted(text, header) and not any('"' in cell for cell in quoted.values()):
+            if header.delimiter == "\t" and any("\t" in cell and "\n" in cell for cell in row):
+                first_in_doubt = first_in_doubt or number
+            elif quoted and _may_be_unquoted(text, header) and not any('"' in cell for cell in quoted.values()):
                 is_in_doubt = header.delimiter == "\t" or any("\n" in cell for cell in row)
                 first_in_doubt = first_in_doubt or number * is_in_doubt
             elif quoted and len(row) >= header.width:
