@@ -31,6 +31,14 @@ def test_retrained_examples_are_ordered_again_only_while_their_first_night_is_se
     assert machine.night() == [11, 13, 15]
 
 
+def test_an_order_is_for_retrained_examples_whose_first_night_was_set_aside_again_before_it(tmp_path):
+    (machine := with_two_nights(tmp_path, "queue")).queue.add(numbered([21]))
+    assert machine.night() == [11, 13, 15, 21]
+    (order := order_for(machine, 3)).also_set_aside.extend(each.number for each in machine.ledger.retrains)
+    machine.ledger.retrains = [order]
+    assert (machine.night(), machine.night()) == ([11, 13, 15, 21], [])
+
+
 def test_retrained_examples_are_ordered_again_after_their_first_order_has_grown_too_old_to_keep(tmp_path):
     (machine := with_two_nights(tmp_path, "files")).ledger.night += KEPT_ROUNDS - 1
     machine.night()

@@ -103,6 +103,24 @@ def test_an_order_to_retrain_is_not_for_what_is_set_aside_after_it():
     assert list(retraining.standing(fleet.state, "ann"))
 
 
+def test_an_order_names_the_earlier_nights_that_have_been_set_aside_ever_since_it_was_given():
+    def named():
+        ((_, legs),) = retraining.standing(fleet.state, "ann")
+        return retraining.also_set_aside(fleet.cluster, legs.start)
+
+    fleet = Fleet()
+    first = fleet.cluster.stint_of(fleet.night(20)[0].number).began_in
+    held = fleet.judge("held")
+    fleet.night(30), fleet.judge("held")
+    fleet.propose(order := r.Retrain("c1", fleet.state.round.number))
+    assert named() == [first]
+    for command in r.Release("c1", held.version), r.Rollback("c1", fleet.good.number):
+        fleet.propose(command)
+        assert named() == []
+    fleet.propose(order)
+    assert named() == [first]
+
+
 def test_the_operators_release_brings_a_held_night_back():
     fleet = Fleet()
     leg, _ = fleet.night(20)

@@ -49,6 +49,8 @@ class Stint(Struct):
     """The round in which that last happened."""
     awaits_order: bool = False
     """Whether the operator has not run `retrain` since. An order from before then was not about it."""
+    ordered_since: list[int] = []
+    """The later stints, by `began_in`, for which the operator has run `retrain` since."""
 
 
 class Trial(Struct):

@@ -34,6 +34,9 @@ def order(state: State, record: Retrain, kept_rounds: int) -> str | None:
     state.retrains = kept | {next(same, state.number): record}
     for stint in stints_then:
         stint.awaits_order = False
+        for each in state.clusters[record.cluster].stints:
+            if each.why_set_aside and each.began_in < stint.began_in:
+                each.ordered_since = sorted({*each.ordered_since, stint.began_in})
     return None
 
 
@@ -43,6 +46,12 @@ def standing(state: State, device: str) -> Iterator[tuple[Retrain, range]]:
         for stint, following in pairwise(state.clusters[each.cluster].stints):
             if stint.round == each.round and stint.examples and stint.why_set_aside and not stint.awaits_order:
                 yield each, range(stint.began_in, following.began_in)
+
+
+def also_set_aside(cluster: Cluster, ordered: int) -> list[int]:
+    """The earlier stints that have been set aside ever since the order for that one. All go by `began_in`."""
+    aside = (each for each in cluster.stints if each.examples and each.why_set_aside)
+    return [each.began_in for each in aside if ordered in each.ordered_since]
 
 
 def last_set_aside(cluster: Cluster) -> list[int]:

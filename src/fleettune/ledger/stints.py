@@ -24,6 +24,7 @@ def begin(state: State, cluster: Cluster, weights: str, why: str = "") -> int:
             stint.why_set_aside = ""
         elif why and not stint.why_set_aside:
             stint.why_set_aside, stint.set_aside_in, stint.awaits_order = why, state.round.number, True
+            stint.ordered_since = []
             set_aside += stint.examples
     cluster.stints.append(Stint(state.number, state.round.number, weights))
     return set_aside

@@ -867,6 +867,7 @@ class Retrain(_message.Message):
     ROUND_FIELD_NUMBER: _builtins.int
     LAST_LEG_FIELD_NUMBER: _builtins.int
     HAS_ENDED_FIELD_NUMBER: _builtins.int
+    ALSO_SET_ASIDE_FIELD_NUMBER: _builtins.int
     number: _builtins.int
     cluster: _builtins.str
     round: _builtins.int
@@ -874,6 +875,10 @@ class Retrain(_message.Message):
     """it is for the legs from `number` to this"""
     has_ended: _builtins.bool
     """the cluster has, so the examples go to another"""
+    @_builtins.property
+    def also_set_aside(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """Earlier orders' numbers. What it retrained under those is in no live version either, though they no longer stand."""
+
     def __init__(
         self,
         *,
@@ -882,10 +887,11 @@ class Retrain(_message.Message):
         round: _builtins.int = ...,
         last_leg: _builtins.int = ...,
         has_ended: _builtins.bool = ...,
+        also_set_aside: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "has_ended", b"has_ended", "last_leg", b"last_leg", "number", b"number", "round", b"round"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["also_set_aside", b"also_set_aside", "cluster", b"cluster", "has_ended", b"has_ended", "last_leg", b"last_leg", "number", b"number", "round", b"round"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

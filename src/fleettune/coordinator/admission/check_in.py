@@ -93,6 +93,7 @@ class CheckInService:
                     cluster=order.cluster,
                     round=order.round,
                     has_ended=state.clusters[order.cluster].ended,
+                    also_set_aside=retraining.also_set_aside(state.clusters[order.cluster], legs.start),
                 )
                 for order, legs in retraining.standing(state, name)
             ],

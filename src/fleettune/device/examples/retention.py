@@ -146,7 +146,8 @@ def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain], night: int) ->
 
 def _list_wanted(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
     """An order is not for a row that a restore has taken out of its legs. Nor is it for one that an earlier order
-    added, if that has lapsed: the training that it stood in for may be in the adapter again."""
+    added, if that has lapsed: the training that it stood in for may be in the adapter again, unless this order
+    says that it is set aside."""
     db.execute(
         f"""WITH RECURSIVE copies (row, source) AS (
             SELECT id, copy_of FROM rows WHERE queue IN (SELECT id FROM queues WHERE name = ?) AND {_IS_RETRAINED}
@@ -156,8 +157,9 @@ def _list_wanted(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
         INSERT OR IGNORE INTO wanted SELECT row FROM copies
         EXCEPT SELECT row FROM copies JOIN rows ON id = source WHERE state != {Row.SAVED} OR leg NOT BETWEEN ? AND ?
         EXCEPT SELECT row FROM sources JOIN rows ON id = source
-        WHERE queue IN (SELECT id FROM queues WHERE has_lapsed)""",
-        [name, order.number, order.last_leg],
+        WHERE queue IN (SELECT id FROM queues WHERE has_lapsed
+            AND NOT EXISTS (SELECT 1 FROM json_each(?) WHERE name LIKE '%, by order ' || value))""",
+        [name, order.number, order.last_leg, json.dumps([*order.also_set_aside])],
     )
 
 
