@@ -1,9 +1,12 @@
 """Text that is erased is in no file, and is never used again."""
 
 import asyncio
+import os
 import random
 import re
 import shutil
+import subprocess
+import sys
 
 import pytest
 
@@ -48,6 +51,29 @@ def test_erasing_takes_little_room_however_much_text_there_is(tmp_path, monkeypa
         machine.night()
         machine.ledger.night += retention.TEXT_ROUNDS
     assert forget_examples(machine.state) == 30 and 0 < max(sizes) < 2 << 20
+
+
+def test_forgetting_makes_no_file_outside_the_state_folder(tmp_path):
+    machine, elsewhere = Machine(tmp_path), tmp_path / "elsewhere"
+    machine.queue.add(each | {"note": "x" * 20_000} for each in numbered(range(200)))
+    machine.night(most_legs=1)
+    (machine.state / "examples.db.draft").write_text("left by a crash")
+    elsewhere.mkdir()
+    os.utime(elsewhere, (0, 0))
+    forget = f"from fleettune.device.queue import Queue; Queue({str(machine.state)!r}).erase()"
+    subprocess.run([sys.executable, "-c", forget], env=os.environ | {"SQLITE_TMPDIR": str(elsewhere)}, check=True)
+    assert elsewhere.stat().st_mtime == 0 and not list(machine.state.glob("examples.db?*"))
+    assert machine.night() == list(range(50, 200))
+
+
+async def test_a_device_that_starts_with_a_new_rule_erases_what_it_held_back_before_any_call(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=4)
+        await servers.open_round(["a"])
+        await asyncio.to_thread(servers.device("a", sums(40), replace=["email"]).night)
+        for rules in ["email"], ["email", "phone"]:
+            servers.device("a", [], replace=rules)
+            assert bool(held_back_in(tmp_path / "a")) == ("phone" not in rules)
 
 
 class Forgetter:

@@ -8,6 +8,7 @@ import pytest
 
 from fleettune.device.disk import forget_examples
 from fleettune.device.examples import inbox
+from fleettune.device.examples.database import Database
 from fleettune.device.examples.inbox import Inbox
 from tests.device.test_queue import drop
 from tests.support.examples import Machine, numbered
@@ -28,14 +29,45 @@ def write(file, numbers) -> None:
 
 
 @pytest.mark.parametrize("first_name", ["day.jsonl", ".day.jsonl"])
-def test_a_file_that_is_made_while_the_device_runs_is_deleted_only_once_it_is_closed(tmp_path, folder, first_name):
+def test_a_file_that_is_made_while_the_device_runs_is_deleted_only_once_it_is_surely_closed(
+    tmp_path, folder, first_name, monkeypatch
+):
     taker = Inbox(folder, (machine := Machine(tmp_path)).queue)
-    with (folder / first_name).open("w") as file:
-        write(file, [1])
+    with (folder / first_name).open("a") as file:
+        with (folder / first_name).open("a") as other:
+            write(other, [1])
         (folder / first_name).rename(folder / "day.jsonl").read_text()
-        assert taker.take() == 1
+        taker.take()
         write(file, [2])
-    assert (taker.take(), machine.night(), list(folder.rglob("*.jsonl"))) == (0, [1, 2], [])
+    assert (taker.take(), machine.night()) == (0, [1, 2])
+    monkeypatch.setattr(inbox, "boot_id", lambda: "later")
+    assert (taker.take(), machine.night(), list(folder.rglob("*.jsonl"))) == (0, [], [])
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("day.csv", 'prompt,completion\n1,yes\n2,"yes"\n3,yes\n'),
+        ("day.json", json.dumps(numbered([1, 2, 3]))),
+        ("day.jsonl", "\n".join(map(json.dumps, numbered([1, 2, 3])))),
+    ],
+    ids=["table", "array", "lines"],
+)
+def test_a_file_that_is_read_after_each_character_gives_only_its_whole_examples(tmp_path, folder, name, text):
+    taker = Inbox(folder, (machine := Machine(tmp_path)).queue)
+    with (folder / name).open("w") as file:
+        for character in text:
+            print(character, end="", file=file, flush=True)
+            left_over = taker.take()
+    with Database(machine.state).reading() as db:
+        assert [json.loads(each) for (each,) in db.execute("SELECT json FROM texts")] == numbered([1, 2, 3])
+    assert (left_over, machine.night()) == (0, [1, 2, 3])
+
+
+def test_a_closed_table_needs_no_line_break_at_its_end(tmp_path):
+    (folder := tmp_path / "inbox").mkdir()
+    (folder / "day.csv").write_text("prompt,completion\n1,yes")
+    assert (Inbox(folder, (machine := Machine(tmp_path)).queue).take(), machine.night()) == (0, [1])
 
 
 def test_a_file_that_the_device_did_not_see_made_is_kept_and_followed_until_a_reboot(tmp_path, folder, monkeypatch):

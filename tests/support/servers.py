@@ -87,6 +87,7 @@ class Servers:
         link: Link | None = None,
         memory_bytes: int = 1 << 25,
         limits: Limits | None = None,
+        replace: Sequence[str] = (),
     ) -> Device:
         coordinators = [
             context.address for context in self.contexts.values() if context.credentials.role == "coordinator"
@@ -106,6 +107,7 @@ class Servers:
             "scanner",
             link or self.link(name),
             limits,
+            replace=replace,
         )
 
     async def until(self, condition) -> None:

@@ -100,6 +100,7 @@ class Device:
         self._legs = Legs(self._servers, link, self._disk, self._limits, self._adopting.subscription)
         self._servers.keep_up = lambda number: self._adopting.keep_up(number, getattr(self, "_base", None))
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
+        self._disk.hear_of_rules(replace)  # it may be paused for long, and `fetch` does not know its rules
         self._servers.on_rules = lambda rules: self._disk.hear_of_rules([*rules, *replace])
         self._replacer: Replacer | None = None
         self._night = self._token_limit = self._missing = 0

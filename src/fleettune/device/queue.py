@@ -176,8 +176,7 @@ class Queue:
                     db.execute(f"UPDATE rows SET leg = 0 WHERE state = {Row.HELD_BACK} AND leg > 0")  # not held again
                 count += erase_texts(self._database)
             try:
-                with self._database.reading() as db:
-                    db.execute("VACUUM")  # pages that are still in use may have stale copies of what was moved off them
+                self._database.rewrite()
             except OSError as error:
                 raise UserError(
                     f"The examples are erased, but {self._database.path} may still have traces of them "
@@ -286,9 +285,9 @@ def _noting(records: Numbered, errors: list[OSError]) -> Numbered:
         raise
 
 
-def records_in(path: Path, fields: Fields) -> Numbered:
+def records_in(path: Path, fields: Fields, may_grow: bool = False) -> Numbered:
     try:
-        yield from read_file(path, fields)
+        yield from read_file(path, fields, may_grow)
     except OSError as error:
         raise NotExamples(f"{why_unreadable(path.name, error)}, so nothing was added.") from None
 

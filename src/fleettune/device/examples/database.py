@@ -162,7 +162,7 @@ class Database:
     """Raises `OSError` where the disk fails, and `UserError` if the file is damaged or of an unknown format."""
 
     def __init__(self, folder: Path) -> None:
-        self.path = folder / FILE
+        self.path, self._draft = folder / FILE, folder / f"{FILE}.draft"
 
     @contextmanager
     def reading(self) -> Iterator[sqlite3.Connection]:
@@ -193,9 +193,25 @@ class Database:
             if one(db, "PRAGMA quick_check(1)") != "ok":
                 raise damaged(self.path)
 
+    def rewrite(self) -> None:
+        """Drops the stale copies that pages in use may have of what was moved off them.
+
+        A plain `VACUUM` would copy all text to the temporary folder, which may be small, or on an unencrypted disk.
+        """
+        with self.reading() as db:
+            db.executescript("BEGIN EXCLUSIVE; PRAGMA locking_mode = EXCLUSIVE; COMMIT")  # held until it is closed
+            self._draft.unlink(missing_ok=True)
+            self._draft.touch(0o600, exist_ok=False)
+            try:
+                db.execute("VACUUM INTO CAST(? AS TEXT)", [os.fsencode(self._draft)])
+                with closing(sqlite3.connect(self._draft)) as compact:
+                    compact.backup(db)
+            finally:
+                self._draft.unlink()
+
     def _create(self) -> None:
         """It gets its name only once it is whole, so an empty file is a damaged one."""
-        folder, draft = os.open(self.path.parent, os.O_RDONLY), self.path.with_name(f"{FILE}.draft")
+        folder, draft = os.open(self.path.parent, os.O_RDONLY), self._draft
         try:
             fcntl.flock(folder, fcntl.LOCK_EX)
             if self.path.exists():

@@ -30,10 +30,11 @@ _NOT_UTF_8 = "it is not UTF-8 (save the file in that encoding)"
 Numbered = Iterator[tuple[int, object]]
 
 
-def read_file(path: Path, fields: Fields = NO_FIELDS) -> Numbered:
+def read_file(path: Path, fields: Fields = NO_FIELDS, may_grow: bool = False) -> Numbered:
     """Each record with the number of its line, or of its item in an array: a dict in our names, or a `Broken`.
 
-    Blank lines are passed over. Raises `OSError`, perhaps midway, if the file as a whole cannot be read.
+    Blank lines are passed over. Raises `OSError`, perhaps midway, if the file as a whole cannot be read. If it
+    `may_grow`, a table's row is whole only with its line break.
     """
     if is_other_format(path):
         raise OSError("only JSON and CSV are read, so write it as one of those")
@@ -44,7 +45,7 @@ def read_file(path: Path, fields: Fields = NO_FIELDS) -> Numbered:
             encoding = json.detect_encoding(data.read(4))
             data.seek(0)
             file = io.TextIOWrapper(data, encoding, "surrogateescape")
-            for number, record in _table(file, fields) if is_table(path) else _json(file):
+            for number, record in _table(file, fields, may_grow) if is_table(path) else _json(file):
                 is_record = isinstance(record, dict | Broken)
                 yield number, fields.apply(record) if is_record else Broken("it is not a JSON object", spelt(record))
         except (EOFError, zlib.error, UnicodeError) as error:
@@ -131,7 +132,9 @@ def _bytes(line: str) -> bytes:
     return line.encode(errors="surrogateescape")
 
 
-def _table(file: TextIO, fields: Fields) -> Numbered:
+def _table(file: TextIO, fields: Fields, may_grow: bool) -> Numbered:
     for number, text, record in read_table(file, fields, MAX_LINE_BYTES):
+        if may_grow and not text.endswith("\n"):
+            raise OSError("it may still be open, and its last row has no line break: end it with one")
         why = _NOT_UTF_8 if _UNDECODED.search(text) else record
         yield number, Broken(why, _bytes(text)) if isinstance(why, str) else record

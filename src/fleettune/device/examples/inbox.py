@@ -9,7 +9,7 @@ from pathlib import Path
 
 from fleettune.device.examples.files import NO_FIELDS, Numbered
 from fleettune.device.examples.sources import Source, is_data_file, with_tasks, written_at
-from fleettune.device.examples.writers import Writers, boot_id
+from fleettune.device.examples.writers import boot_id, has_writer
 from fleettune.device.queue import NotExamples, Queue, QueueFull, records_in
 from fleettune.model.fields import Fields
 from fleettune.wire.files import sync_folder_of
@@ -17,6 +17,8 @@ from fleettune.wire.files import sync_folder_of
 log = logging.getLogger(__name__)
 
 TAKEN, KEPT, REJECTED = ".taken", ".kept", "rejected"
+_NO_BATCH = "_empty"
+"""Follows the stamp of a kept file that had no example yet, and so is taken anew if it grows."""
 
 
 @dataclass
@@ -32,15 +34,13 @@ class Inbox:
     tasks: Mapping[str, str] = field(default_factory=dict)
     fields: Fields = NO_FIELDS
     _said: set[str] = field(default_factory=set)
-    _writers: Writers = field(default_factory=Writers)
-
-    def __post_init__(self) -> None:
-        self._writers.watch(self.folder)
+    _maybe_unfinished: dict[Path, str] = field(default_factory=dict)
+    """The rejected files that may have been open, with their stamps then."""
 
     def take(self) -> int:
         """Returns how many files are left over: rejected, unfinished, of another kind, or waiting for room."""
         taken, troubles, too_large = self.folder / TAKEN, set[str](), math.inf
-        self._writers.catch_up()
+        self._retake_grown()
         kept, unfinished = sorted(self.folder.glob(f"{KEPT}/*/*")), 0
         for path in kept:
             try:
@@ -53,9 +53,8 @@ class Inbox:
                 if not (path.is_file() and is_data_file(path)):
                     raise OSError(f"{path.name} is not a .jsonl, .json or .csv file.")
                 is_in_the_way = path.parent != taken and (taken / path.name).exists()
-                if 0 < (size := path.stat().st_size) < too_large and not (is_in_the_way or self._writers.has_any(path)):
+                if 0 < (size := path.stat().st_size) < too_large and not (is_in_the_way or has_writer(path)):
                     taken.mkdir(exist_ok=True)
-                    self._writers.watch(taken)
                     self._add(path.replace(taken / path.name))
             except (QueueFull, OSError) as error:
                 troubles.add(str(error))
@@ -70,14 +69,19 @@ class Inbox:
 
     def _add(self, path: Path) -> None:
         (source,), stamp = with_tasks([Source(path.name, list)], self.tasks), _stamp(path)
+        may_grow = not _is_closed(path, stamp)
         try:
-            added = self.queue.add_dropped(self._records(path, stamp), path.name, source.task)
+            added = self.queue.add_dropped(self._records(path, stamp, may_grow), path.name, source.task)
+            if may_grow and not (added.examples or added.was_there):
+                stamp += _NO_BATCH
         except NotExamples as why:
             (rejected := self.folder / REJECTED).mkdir(exist_ok=True)
             while (rejected / path.name).exists():
                 rejected /= "again"
                 rejected.mkdir(exist_ok=True)
             path.rename(rejected / path.name)
+            if may_grow:
+                self._maybe_unfinished[rejected / path.name] = stamp
             log.warning("%s It is kept in %s.", why, rejected)
         else:
             is_kept = not self._delete_if_finished(path, stamp)
@@ -87,29 +91,46 @@ class Inbox:
             kept = f" It stays in {KEPT}, since this device cannot tell whether it is still being written." * is_kept
             log.info("Took %s examples from %s%s.%s", f"{added.examples:,}", path.name, again, kept)
 
+    def _retake_grown(self) -> None:
+        for path, stamp in list(self._maybe_unfinished.items()):
+            try:
+                if stamp != _stamp(path) and not (place := self.folder / TAKEN / path.name).exists():
+                    path.rename(place)
+                    del self._maybe_unfinished[path]
+            except OSError:
+                del self._maybe_unfinished[path]
+
     def _look_again(self, path: Path) -> None:
-        stamp = _stamp(path, boot=path.parent.name.partition("_")[0])
-        if stamp != path.parent.name:
-            count = self.queue.add_rest(self._records(path, _stamp(path)), path.name)
+        stamp = path.parent.name
+        if (now := _stamp(path, boot=stamp.partition("_")[0])) != stamp.removesuffix(_NO_BATCH):
+            if stamp.endswith(_NO_BATCH):
+                if not (place := self.folder / TAKEN / path.name).exists():
+                    path.rename(place)
+                return
+            count = self.queue.add_rest(self._records(path, _stamp(path), not _is_closed(path, stamp)), path.name)
             log.info("Took %s more examples from %s.", f"{count:,}", path.name)
+            stamp = now
         self._delete_if_finished(path, stamp)
 
-    def _records(self, path: Path, stamp: str) -> Numbered:
-        yield from records_in(path, self.fields)
+    def _records(self, path: Path, stamp: str, may_grow: bool) -> Numbered:
+        yield from records_in(path, self.fields, may_grow)
         if stamp != _stamp(path):
             raise OSError(f"{path.name} is still growing: write each file hidden, and then rename it.")
 
     def _delete_if_finished(self, path: Path, stamp: str) -> bool:
         """The queue has all that the file had at that stamp. Returns False if it is kept."""
-        boot = stamp.partition("_")[0]
-        is_closed = boot != boot_id() or self._writers.has_any(path) is False
-        if is_finished := is_closed and stamp == _stamp(path, boot):
+        is_closed, boot = _is_closed(path, stamp), stamp.partition("_")[0]
+        if is_finished := is_closed and stamp.removesuffix(_NO_BATCH) == _stamp(path, boot):
             path.unlink()
             sync_folder_of(path)
         elif path.parent != (place := self.folder / KEPT / stamp):
             place.mkdir(parents=True, exist_ok=True)
             sync_folder_of(path.rename(place / path.name))
         return is_finished
+
+
+def _is_closed(path: Path, stamp: str) -> bool:
+    return stamp.partition("_")[0] != boot_id() or has_writer(path) is False
 
 
 def _stamp(path: Path, boot: str = "") -> str:
