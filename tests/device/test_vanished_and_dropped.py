@@ -51,6 +51,7 @@ def as_of_0_2(machine: Machine) -> None:
         for column in "is_called_new", "copy_of":
             db.execute(f"ALTER TABLE rows RENAME {column} TO unused_{column}")
         db.execute("DROP TABLE vanished")
+        db.execute("DROP TABLE forgotten")
         db.execute("PRAGMA user_version = 3")
 
 

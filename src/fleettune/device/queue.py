@@ -137,6 +137,10 @@ class Queue:
                 GROUP BY 1, 2, 3 ORDER BY min(queue)"""
             ):
                 counts.setdefault(name, Counter())[word or _STATES[state]] += count
+            for name, count in db.execute(
+                "SELECT coalesce(name, ''), count FROM forgotten LEFT JOIN queues ON id = queue WHERE is_undone"
+            ):
+                counts.setdefault(name, Counter())["erased"] += count
         return counts
 
     def settle(self, train: bool, names: Sequence[str] = ()) -> int:
@@ -257,7 +261,7 @@ class Queue:
     def _full(self) -> QueueFull:
         return QueueFull(
             f"Nothing was added, since the queue in {self._folder} would pass {self._most_bytes / 2**20:g} MB of "
-            "unsaved examples: wait for a round, or raise that limit."
+            "unsaved examples and names of batches: wait for a round, or raise that limit."
         )
 
     @contextmanager

@@ -125,8 +125,9 @@ def give_texts_back(db: sqlite3.Connection, queue: int, name: str, spool: Spool)
 
     Returns how many of them had none, and are not known to be trained.
     """
-    if not one(db, "SELECT 1 FROM rows WHERE queue = ? AND seq = 0", queue):
+    if one(db, "SELECT count(*) FROM rows WHERE queue = ?", queue) < spool.count:
         _remake_rows(db, queue, name, spool)
+        db.execute("DELETE FROM forgotten WHERE queue = ?", [queue])
     ordered_again = f"""SELECT id FROM rows WHERE queue IN (SELECT id FROM queues WHERE kind = {Kind.RETRAINED})
         AND digest IN (SELECT digest FROM rows WHERE queue = {queue})"""
     is_erased = f"""id IN (SELECT id FROM rows WHERE queue = {queue} UNION ALL {ordered_again})

@@ -107,6 +107,8 @@ class Backlog:
         self.waiting = dict[str, int]()
         """For each cluster, how many rows are to be trained there. "" has those that fit none, or are not placed."""
         self.counts = Counter(broken=followed.broken, unread=followed.unread, skipped=0, trimmed=0, erased=0)
+        self._undone = 0
+        """How many of the erased ones have no row, and were last found unreported."""
         self._homes = json.dumps([order.cluster for order in retrains if not order.has_ended])
         self.has_moved = False
         """Whether a file has changed since it was read, so that some of its rows are left out."""
@@ -184,6 +186,9 @@ class Backlog:
                 f"FROM rows JOIN queues ON queues.id = queue WHERE state IN {UNSURE} AND {_IS_THERE}"
             ).fetchone()
             self._count_vanished(db)
+            undone = one(db, "SELECT coalesce(sum(count), 0) FROM forgotten WHERE position IS NULL")
+            self.counts["erased"] += max(0, undone - self._undone)
+            self._undone = undone
             never_trained = f"SELECT id FROM rows WHERE {AMONG} AND {_IS_NEW} ORDER BY id"
             new = [row for (row,) in db.execute(never_trained, [json.dumps(window.rows.tolist())])]
         self.waiting = {name: count - to_hold[name] for name, count in counts.items()}

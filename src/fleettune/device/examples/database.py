@@ -155,6 +155,9 @@ _TO_FORMAT_4 = (
         SELECT id AS copy, lag(id, 1, origin) OVER (PARTITION BY origin ORDER BY id) AS source FROM rows WHERE origin
     ) WHERE id = copy AND (SELECT state FROM rows AS its WHERE its.id = source) = {Row.SAVED}""",
     "CREATE TABLE vanished (row INTEGER PRIMARY KEY /* see `vanishing.py` */)",
+    # How many rows of an added queue were forgotten with each position. Once a restore has undone them, that is the
+    # position of the update before which the servers were told so.
+    "CREATE TABLE forgotten (queue INTEGER, count INTEGER, position INTEGER, is_undone INTEGER NOT NULL DEFAULT 0)",
 )
 
 

@@ -53,27 +53,38 @@ def _forget_rows(db: sqlite3.Connection, night: int, is_whole: bool) -> None:
             WHERE NOT ({is_needed}) AND EXISTS (SELECT 1 FROM rows WHERE queue = queues.id)
         ) WHERE later >= {REMEMBERED_ROWS} + (SELECT most_lines FROM device)"""
     ).fetchall()
-    _forget(db, forgotten)
+    _forget(db, forgotten, Row.WAITING)
 
 
 def forget_oldest_batch(db: sqlite3.Connection) -> bool:
-    """The rows of the oldest added queue of which all are trained, held back or dropped. False if there is none.
+    """The trained, held back and dropped rows of the oldest added queue in which none waits. False if there is none.
 
     Call once no such row has a text. Its writer, if it has one, goes on in a new queue.
     """
     oldest = db.execute(
-        f"""SELECT id FROM queues WHERE kind != {Kind.FILE}
-        AND (SELECT min(+state) FROM rows WHERE queue = queues.id) >= {Row.DROPPED} ORDER BY id LIMIT 1"""
+        f"""SELECT id FROM queues WHERE kind != {Kind.FILE} AND (
+            SELECT min(+state) >= {Row.SKIPPED} AND max(+state) >= {Row.DROPPED} FROM rows WHERE queue = queues.id
+        ) ORDER BY id LIMIT 1"""
     ).fetchall()
-    _forget(db, oldest)
+    _forget(db, oldest, Row.DROPPED)
     return bool(oldest)
 
 
-def _forget(db: sqlite3.Connection, forgotten: list[tuple[int]]) -> None:
-    settled_at = f"SELECT iif(min(state >= {Row.DROPPED} AND position > 0), max(position), NULL) FROM rows"
-    db.executemany(f"UPDATE queues SET settled_at = ({settled_at} WHERE queue = queues.id) WHERE id = ?", forgotten)
-    db.executemany("DELETE FROM rows WHERE queue = ?", forgotten)
-    db.executemany(f"DELETE FROM queues WHERE id = ? AND (kind = {Kind.FILE} OR name IS NULL)", forgotten)
+def _forget(db: sqlite3.Connection, queues: list[tuple[int]], first: Row) -> None:
+    """Their rows in that state or a later one. They stay counted, in case a restore wants them again."""
+    its = "FROM rows WHERE queue = ?1"
+    chosen, is_settled = f"{its} AND +state >= {first}", f"+state >= {Row.DROPPED} AND position > 0"
+    for statement in (
+        f"""INSERT INTO forgotten (queue, count, position) SELECT ?1, count(*), position {chosen} AND {is_settled}
+        AND (SELECT kind FROM queues WHERE id = ?1) != {Kind.FILE} GROUP BY position""",
+        f"""UPDATE queues SET is_open = 0, settled_at = max(
+            (SELECT iif(min({is_settled}), max(position), NULL) {chosen}),
+            iif((SELECT count(*) {its}) < length, settled_at, 0)
+        ) WHERE id = ?1""",
+        f"DELETE {chosen}",
+        f"DELETE FROM queues WHERE id = ?1 AND (kind = {Kind.FILE} OR name IS NULL) AND NOT EXISTS (SELECT 1 {its})",
+    ):
+        db.executemany(statement, queues)
 
 
 def erase_texts(database: Database, which: str = "TRUE") -> int:

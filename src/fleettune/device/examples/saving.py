@@ -76,6 +76,7 @@ def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:
         settle_twins(db, leg.files)
     for reported in f"state = {Row.SKIPPED}", f"+state = {Row.AWAY} AND id IN (SELECT row FROM vanished)":
         db.execute(f"UPDATE rows SET position = ? WHERE {reported} AND position IS NULL", [position])
+    db.execute("UPDATE forgotten SET position = ? WHERE position IS NULL", [position])
     db.execute("UPDATE queues SET reported = broken WHERE reported != broken")
     bookmark = _with_rows(
         db, Bookmark.from_bytes(stored), [*leg.rows[:examples], *leg.held_back], position, leg.reading
@@ -123,6 +124,7 @@ def rewind(db: sqlite3.Connection, position: int, to: Row = Row.WAITING) -> None
         since, sought = 0, Bookmark()
     db.execute(f"UPDATE rows SET state = {to}, round = NULL, leg = NULL, position = NULL, since = NULL WHERE {undone}")
     db.execute("UPDATE queues SET settled_at = NULL WHERE settled_at > ?", [position])
+    db.execute("UPDATE forgotten SET is_undone = 1, position = NULL WHERE position > ?", [position])
     db.execute("UPDATE device SET position = ?", [position])
     commit_leg(db, None)
     # A bookmark does not say which of its rows were saved before that position, so they are all looked up again.
@@ -221,15 +223,16 @@ def _lies_in(db: sqlite3.Connection, old: Span, span: Span, queue: int) -> bool:
 def _spans(
     db: sqlite3.Connection, queue: int, start: int, stop: int, position: int, reading: int
 ) -> Iterable[tuple[Span, int]]:
-    """The stretches of those rows in which none waits, each with the latest position of its rows."""
+    """The stretches of those rows in which none waits or is missing, each with the latest position of its rows."""
     name, spans = name_of(*db.execute("SELECT kind, name, salt FROM queues WHERE id = ?", [queue]).fetchone()), []
     rows = db.execute(
-        "SELECT seq, state, position FROM rows WHERE queue = ? AND seq >= ? AND seq < ? ORDER BY seq",
+        "SELECT seq, state, position, seq - row_number() OVER (ORDER BY seq) FROM rows "
+        "WHERE queue = ? AND seq >= ? AND seq < ? ORDER BY seq",
         [queue, start, stop],
     )
-    for waits, stretch in groupby(rows, key=lambda row: row[1] < Row.SKIPPED or row[2] == FORGOTTEN):
+    for (waits, _), stretch in groupby(rows, key=lambda row: (row[1] < Row.SKIPPED or row[2] == FORGOTTEN, row[3])):
         length = gaps = held_back = newest = 0
-        for seq, state, its_position in stretch:  # noqa: B007
+        for seq, state, its_position, _ in stretch:  # noqa: B007
             length, gaps, held_back = length + 1, gaps + (state in GAPS), held_back + (state == Row.HELD_BACK)
             newest = max(newest, its_position or 0) if state > Row.DROPPED else newest
         if not waits:

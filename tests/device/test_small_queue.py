@@ -1,0 +1,55 @@
+"""A small queue forgets saved rows to make room, and still accounts for every example."""
+
+import pytest
+
+from fleettune.device.queue import Queue, QueueFull
+from tests.support.examples import Machine, Numbers, numbered
+
+
+def add_day(machine: Machine, day: int, is_named: bool = True) -> list[int]:
+    numbers = list(range(500 * day, 500 * day + 500))
+    Queue(machine.state, most_mb=0.25).add(numbered(numbers), batch=f"day {day}" if is_named else None)
+    return numbers
+
+
+def count(machine: Machine, word: str) -> int:
+    return sum(each[word] for each in machine.queue.counts().values())
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+def test_skipped_examples_do_not_keep_a_small_queue_full_and_are_trained_once_they_can_be(tmp_path, is_named):
+    skipped = {500 * day + at for day in range(12) for at in (0, 7, 300)}
+    machine = Machine(tmp_path, leg_size=500, encoder=Numbers(skipped))
+    for day in range(12):
+        assert sorted({*add_day(machine, day, is_named)} - skipped) == machine.night()
+    if is_named:
+        assert machine.queue.add(numbered(range(500)), batch="day 0") == 0
+        assert machine.queue.counts()["day 0"].total() == 500
+    machine.encoder = Numbers()
+    assert (machine.night(), machine.night()) == (sorted(skipped), [])
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+def test_forgotten_examples_that_a_restore_undoes_are_reported_as_erased(tmp_path, is_named):
+    machine = Machine(tmp_path, leg_size=500)
+    for day in range(12):
+        add_day(machine, day, is_named), machine.night()
+        if not day:
+            backup = machine.ledger.backup()
+    machine.ledger.restore(backup)
+    lost = 5500 - len(machine.night())
+    assert count(machine, "erased") == machine.backlog.counts["erased"] == lost
+    assert (machine.night(), machine.backlog.counts["erased"]) == ([], 0)
+    if is_named:
+        machine.queue.add(numbered(range(500, 1000)), batch="day 1")
+        machine.queue.settle(train=True)
+        assert (machine.night(), count(machine, "erased")) == (list(range(500, 1000)), lost - 500)
+
+
+@pytest.mark.xfail(strict=True, raises=QueueFull, reason="969: batches' names are kept for ever, within the limit")
+def test_the_names_of_saved_batches_do_not_keep_a_small_queue_full(tmp_path):
+    machine = Machine(tmp_path)
+    for day in range(12):
+        for number in range(30 * day, 30 * day + 30):
+            Queue(machine.state, most_mb=0.15).add(numbered([number]), batch=f"{number:0200}")
+        assert len(machine.night()) == 30
