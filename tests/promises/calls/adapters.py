@@ -16,7 +16,7 @@ from tests.promises.calls.run import Cases, Run, unless
 from tests.promises.record import json_lines
 from tests.promises.rig.data import CANARY, pool_of
 
-EXAMPLES, VERSION_RANK = 60, 32
+EXAMPLES = 60
 BASE = ""
 """In place of an adapter's hash."""
 
@@ -55,7 +55,7 @@ def are_whole(run: Run) -> Cases:
         if each.version == 0:
             yield unless(each.loss == each.base_loss, f"{each.name} changes the base model: loss {each.loss}")
             continue
-        is_sound = all(np.isfinite(one).all() and VERSION_RANK in one.shape for one in _weights(run, each.sha).values())
+        is_sound = all(np.isfinite(one).all() and run.rank in one.shape for one in _weights(run, each.sha).values())
         yield unless(is_sound and each.loss < each.base_loss, f"{each.name} is spoilt: loss {each.loss}")
 
 
