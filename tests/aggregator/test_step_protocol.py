@@ -51,9 +51,7 @@ async def test_named_passes_are_in_the_weights_once_whichever_worker_a_heartbeat
     async with Fleet(seed=0).running() as fleet:
         await fleet.until_every_device_stores(within_s=15)
         fleet.said = {name: said for name in fleet.servers if not name.endswith("0")}
-        await asyncio.sleep(3)
-        fleet.said = {}
-        await fleet.until_every_device_stores(within_s=15)
+        await fleet.until_every_device_stores(within_s=15, passes=4)
 
 
 @pytest.mark.parametrize("cut", ["ab ba", "ac", "cb", "ab ba ac ca", "ab ba ac ca bc cb"])

@@ -95,6 +95,8 @@ class Lane:
     """The devices whose passes on other lanes are company for its next step. Each such pass serves it once."""
     fork: Fork | None = None
     """A slow lane's own replica."""
+    lacking: set[int] = field(default_factory=set)
+    """The workers that lacked its weights at the last call, by their own word. Heartbeats may name others."""
 
 
 class Snapshot(NamedTuple):
@@ -438,7 +440,7 @@ class Stepper:
         callees, weights = self._callees_of(legs), (lane.fork or self.holders).weights
         for each in legs.values():
             each.called_at = started
-        workers = {legs[callee.legs[0].leg].worker for callee in callees}
+        workers = {legs[callee.legs[0].leg].worker for callee in callees} | lane.lacking - self._workers.left_out
         await self.holders.supply(lane.number, weights, workers)
         if time.monotonic() > started + ROLL_CALL_S:  # it may have waited out a lost worker, and once is enough
             callees = self._callees_of(legs)
@@ -452,6 +454,7 @@ class Stepper:
         )
         total = steps.combined(await self._workers.tree.gather(step, callees if self.holders.probes else []))
         self.holders.doubt(lane.number, workers.difference(total.done))
+        lane.lacking = set(total.lacking)
         for number in {*total.absent} - {counted.leg for counted in total.passes}:
             if legs[number].counted:  # so it has ended, and costs no more steps anything while its update waits
                 lane.legs.pop(number, None)

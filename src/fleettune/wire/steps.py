@@ -163,6 +163,8 @@ class Outcome(Struct, omit_defaults=True):
     """The worker of each one that carried it out."""
     unreached: list[str] = []
     """Those that were called, and did not answer."""
+    lacking: list[int] = []
+    """The workers that lack the weights or the sum that it names."""
     passes: list[CountedPass] = []
     absent: list[int] = []
     """The legs of a `Step` that have no slot: they have ended, or have yet to begin."""
@@ -190,6 +192,7 @@ def combined(outcomes: list[Outcome]) -> Outcome:
     for each in outcomes:
         total.done += each.done
         total.unreached += each.unreached
+        total.lacking += each.lacking
         total.passes += each.passes
         total.absent += each.absent
         total.turnarounds_s |= each.turnarounds_s

@@ -116,7 +116,9 @@ class Head:
             order = replace(order, holder=0)
         try:
             return replace(await self._replicas[order.cluster].obey(order, below), done=[self._boot])
-        except (Lacking, EngineLost):
+        except Lacking:
+            return Outcome(lacking=[self._boot])
+        except EngineLost:
             return Outcome()
 
     def forward(
