@@ -6,11 +6,11 @@
 
 **Cause.** The roster kept the latest heartbeat of each name, and an aggregator owned whatever its name did.
 
-**Fix.** Each process has a term: where the log stood when its machine last started that server while it had the server's address, or else first did, and when it started itself. Only the later term is heard, and whoever hears the earlier tells it to stop. `up` does not start it again, as it did every 10 s at first. A cluster belongs to a name and a term, so a new process takes it over, and the ledger rejects the old one's versions. See [the design](../sums-carry-their-passes.md#terms).
+**Fix.** Each process has a term: where the log stood when its machine last started that server and was reached by its name, or else first did, and when it started itself. Only the later term is heard, and whoever hears the earlier tells it to stop. `up` does not start it again while its successor has the name. A cluster belongs to a name and a term, so a new process takes it over, and the ledger rejects the old one's versions. See [the design](../sums-carry-their-passes.md#terms).
 
 At first the machine's part was never renewed. A model testing the fix went back to a repaired machine, and its frozen stand-in woke and stopped it.
 
-**Left.** Behind NAT that can still happen, unless the file is deleted as the runbook says. An old machine on which `up` is started afresh while its successor is down is heard until that is back. This cannot be told from an operator who has gone back to it.
+**Left.** See [bug 953](953-replaced-machine-boots-again.md).
 
 **Test.** `tests/store/test_succession.py`, and the promise check's night `replaced`.
 

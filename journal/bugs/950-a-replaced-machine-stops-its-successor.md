@@ -6,10 +6,8 @@
 
 **Cause.** A machine kept its first term for ever. A copy of its folder had the same one.
 
-**Fix.** A machine renews its term at each start at which it has the server's address.
+**Fix.** A machine renews its term at each start at which others reach it by the name. At first it asked its own resolver, which caused [bug 953](953-replaced-machine-boots-again.md).
 
-**Left.** Behind NAT it cannot see that, so the runbook has the operator delete the file. An old machine that has the address again as it boots takes the name.
+**Test.** `test_only_a_machine_that_others_reach_by_the_name_renews_its_term`.
 
-**Test.** `test_only_a_machine_that_has_the_servers_address_renews_its_term`.
-
-**Cost.** One look-up of the host's name at each start.
+**Cost.** See bug 953.

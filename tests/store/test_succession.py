@@ -1,6 +1,5 @@
 """Of two processes under one server's name, the replaced one gets no work, owns nothing, and stops."""
 
-import asyncio
 import itertools
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -12,8 +11,7 @@ from fleettune.aggregator.takeover import Standby
 from fleettune.errors import first_of
 from fleettune.ledger.records import ServerTerm, Takeover
 from fleettune.ledger.versioning import with_version
-from fleettune.ops.operator import machine
-from fleettune.store import presence, succession
+from fleettune.store import presence
 from fleettune.store.presence import LOST_AFTER_S, Member, Roster, beat
 from fleettune.store.succession import Replaced, take_term
 from tests.support.rig import running_rig
@@ -73,7 +71,7 @@ async def test_a_server_keeps_its_machines_term_over_a_restart_and_stops_for_a_n
             await rig.until(lambda: any(each.boot != first.boot for each in roster.alive()))
             [second] = roster.alive()
             assert second.term.machine == first.term.machine and first.term.is_replaced_by(second.term)
-            term = await take_term(rig.store, tmp_path / "new machine", "localhost")
+            term = await take_term(rig.store, tmp_path / "new machine", is_reached=False)
             assert second.term.is_replaced_by(term)
             await beat(rig.store, msgspec.structs.replace(second, boot=1, term=term))
             await rig.until(lambda: False, timeout_s=60)
@@ -81,20 +79,10 @@ async def test_a_server_keeps_its_machines_term_over_a_restart_and_stops_for_a_n
     assert ended.group_contains(Replaced)
 
 
-async def test_only_a_machine_that_has_the_servers_address_renews_its_term(tmp_path, monkeypatch):
-    async def start(machine: str, has_address: bool) -> ServerTerm:
-        monkeypatch.setattr(succession, "has_address", lambda _: has_address)
-        return await take_term(store, tmp_path / machine, "host")
+async def test_only_a_machine_that_others_reach_by_the_name_renews_its_term(tmp_path):
+    async def start(machine: str, is_reached: bool) -> ServerTerm:
+        return await take_term(store, tmp_path / machine, is_reached)
 
-    assert not succession.has_address("localhost")
     store = Mock(log=Mock(last_sequence=AsyncMock(side_effect=itertools.count())), history=AsyncMock(return_value={1}))
-    first, stand_in = await start("a", has_address=True), await start("b", has_address=True)
-    assert first < await start("a", has_address=False) < stand_in < await start("a", has_address=True)
-
-
-async def test_up_does_not_start_a_replaced_server_again(tmp_path, monkeypatch):
-    monkeypatch.setattr(machine, "RETRY_S", 0)
-    supervised = Mock(folder=tmp_path, keep_running=AsyncMock(side_effect=Replaced.of("split-1")))
-    with pytest.raises(TimeoutError):
-        await asyncio.wait_for(machine.Machine._keep(Mock(_is_up=True), supervised), 0.2)
-    assert supervised.keep_running.call_count == 1
+    first, stand_in = await start("a", is_reached=True), await start("b", is_reached=True)
+    assert first < await start("a", is_reached=False) < stand_in < await start("a", is_reached=True)

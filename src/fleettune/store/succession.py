@@ -1,15 +1,13 @@
 """Which of two processes has a server's name: the one with the later term. The other is not heard, and stops.
 
-A machine keeps its part of the term in the server's folder, and renews it only while it has the server's address. So
-one that was replaced stays so even if it restarts, and one that is given the address back is the successor.
+A machine keeps its part of the term in the server's folder, and renews it only if others reach it by its name. So
+one that was replaced stays so even if it restarts, and one that is given the name back is the successor.
 """
 
 import asyncio
 import logging
 import secrets
-import socket
 from contextlib import suppress
-from ipaddress import ip_address
 from pathlib import Path
 from typing import NoReturn
 
@@ -27,7 +25,7 @@ TERM_FILE = "term"
 
 
 class Replaced(UserError):
-    """The server must not be started again unasked: it would have the name whenever its successor was down."""
+    """The server stays stopped while its successor runs and has the name: see `ops/launch/name_check.py`."""
 
     @classmethod
     def of(cls, name: str) -> "Replaced":
@@ -38,24 +36,13 @@ def replaced_subject(boot: int) -> str:
     return f"replaced.{boot}"
 
 
-def has_address(host: str) -> bool:
-    """Whether others reach this machine by that name. Loopback shows nothing, and behind NAT this cannot be seen."""
-    with suppress(OSError):
-        for family, _, _, _, address in socket.getaddrinfo(host.strip("[]"), 0, type=socket.SOCK_STREAM):
-            with suppress(OSError), socket.socket(family) as probe:
-                probe.bind(address)
-                if not ip_address(address[0]).is_loopback:
-                    return True
-    return False
-
-
-async def take_term(store: Store, folder: Path, host: str) -> ServerTerm:
+async def take_term(store: Store, folder: Path, is_reached: bool) -> ServerTerm:
     """It is later than that of any process which has been heard, since each writes to the log before it beats.
 
     A restore takes the log back, so a machine's part also counts the stores that there have been.
     """
     sequence, file = await patiently(store.log.last_sequence), folder / TERM_FILE
-    if not await asyncio.to_thread(has_address, host):
+    if not is_reached:
         with suppress(OSError, ValueError):
             return ServerTerm(int(file.read_bytes()), sequence)
     machine = len(await patiently(store.history)) * EPOCH + sequence

@@ -33,7 +33,7 @@ def test_a_line_of_a_devices_history_is_synced_before_the_device_goes_on(tmp_pat
 async def test_a_machine_syncs_its_split_servers_logs(tmp_path, synced):
     (tmp_path / LOG_FILE).write_text("a leg ended")
     supervised = Mock(folder=tmp_path, server=Mock(role="split"), keep_running=asyncio.Event().wait)
-    keeping = asyncio.create_task(Machine._keep(Mock(), supervised))
+    keeping = asyncio.create_task(Machine._keep(Mock(), Mock(), supervised))
     async with asyncio.timeout(30):
         while not synced:
             await asyncio.sleep(0.05)

@@ -21,6 +21,7 @@ from fleettune.model.base import BaseModel
 from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment, Server
 from fleettune.ops.launch.logs import log_to_stderr
 from fleettune.ops.launch.monitor import Monitor
+from fleettune.ops.launch.name_check import call_names, callers, is_reached
 from fleettune.ops.launch.pool import publish_settings
 from fleettune.ops.launch.recording import record_settings, report_nights
 from fleettune.ops.launch.vitals import examine_server, examine_store_node
@@ -102,12 +103,15 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
 async def _run_role(deployment: Deployment, server: Server, wiring: Wiring, monitor: Monitor) -> None:
     role = import_module(f"fleettune.{server.role}.server")
     context = context_of(deployment, server, wiring, await Store.connect(wiring.store, deployment.keys_of(server)))
-    context = replace(context, term=await take_term(context.store, deployment.folder(server), server.host))
+    has_name = await is_reached(context.store.bus, deployment, server)
+    context = replace(context, term=await take_term(context.store, deployment.folder(server), has_name))
     monitor.examine = partial(examine_server, context)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, context.stopping.set)
     try:
         duties = _coordinators_duties(context, deployment, server) if server.role == "coordinator" else []
         duties.append(stop_when_replaced(context.store, server.name, context.boot))
+        if server in callers(deployment):
+            duties.append(call_names(context.store.bus, deployment, server))
         if server.role == "aggregator":
             asyncio.get_running_loop().set_default_executor(threads := WatchedThreads())
             duties.append(threads.fail_if_stuck(context.longest_piece_s))

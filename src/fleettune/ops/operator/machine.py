@@ -18,6 +18,7 @@ from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import health_of, troubles
 from fleettune.ops.launch.keys import issue_keys, lacking_keys
 from fleettune.ops.launch.logs import LOG_FILE, keep_log
+from fleettune.ops.launch.name_check import wait_for_name
 from fleettune.ops.launch.preflight import (
     check_bucket_is_its_own,
     check_no_disk_is_left_out,
@@ -111,7 +112,7 @@ class Machine:
         for server in new:
             log.info("Starting %s at %s.", server.name, server.address)
             supervised = Supervised(deployment, self._deployment_file, server)
-            self._running[server] = supervised, self._tasks.create_task(self._keep(supervised))
+            self._running[server] = supervised, self._tasks.create_task(self._keep(deployment, supervised))
         for server in wanted:
             if (former := before.get((server.name, server.port), server)) != server:
                 supervised, _ = self._running[server] = self._running.pop(former)
@@ -131,17 +132,21 @@ class Machine:
                 except UserError as error:
                     log.error("%s", error)
 
-    async def _keep(self, supervised: Supervised) -> NoReturn:
+    async def _keep(self, deployment: Deployment, supervised: Supervised) -> NoReturn:
         """An error at start-up ends the command. Later, one server's error must not stop the others."""
         async with running(keep_log(supervised.folder / LOG_FILE, is_evidence=supervised.server.role == "split")):
             while True:
                 try:
                     await supervised.keep_running()
+                except Replaced as error:
+                    log.error("%s", error)
+                    await wait_for_name(deployment, supervised.server, RETRY_S)
+                    log.info("Starting %s again: its name leads here, or is no longer in use.", supervised.server.name)
                 except UserError as error:
                     if not self._is_up:
                         raise
                     log.error("%s", error)
-                    await (asyncio.Event().wait() if isinstance(error, Replaced) else asyncio.sleep(RETRY_S))
+                    await asyncio.sleep(RETRY_S)
 
     async def _stop(self, servers: Iterable[Server]) -> None:
         leaving = list(servers)
