@@ -5,6 +5,7 @@ import json
 from contextlib import suppress
 from dataclasses import replace
 from functools import partialmethod
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -14,7 +15,7 @@ from fleettune.coordinator.releases import evaluation_set
 from fleettune.coordinator.releases.evaluation_set import EvaluationSets, by_results
 from fleettune.coordinator.releases.markers import Markers
 from fleettune.coordinator.releases.metrics import Examination, Results
-from fleettune.coordinator.releases.own_metrics import own_metrics
+from fleettune.coordinator.releases.own_metrics import computed_apart, own_metrics
 from fleettune.errors import UserError
 from fleettune.ledger.review import Review
 from fleettune.ledger.version import Version
@@ -32,6 +33,7 @@ from fleettune.store.presence import Roster
 from tests.support.chats import say
 from tests.support.models import random_adapter
 from tests.support.servers import running_servers, sums
+from tests.support.site import until
 
 
 def labelled(right: list[int], loss: float = 0.5, each: int = 40) -> Results:
@@ -140,6 +142,15 @@ async def test_an_own_metric_runs_apart_so_that_it_cannot_freeze_or_end_the_serv
     both, sets = (written("The van is late", 0.4), written("The van")), EvaluationSets(None, None, None, ["checks:own"])
     found = await sets._with_own_metrics(lambda own: verdict(*both, own=own), both, "c1")
     assert found.outcome == outcome and words in found.why
+
+
+async def test_a_metric_may_keep_a_pool_of_processes_which_ends_with_it(tmp_path, monkeypatch):
+    pool = "import os, concurrent.futures\npool = concurrent.futures.ProcessPoolExecutor(1)\n"
+    (tmp_path / "checks.py").write_text(f"{pool}def own(answer, right):\n    return pool.submit(os.getpid).result()\n")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    metrics = await asyncio.wait_for(computed_apart(["checks:own"], [("a", "b")]), 60)
+    with suppress(FileNotFoundError, ProcessLookupError):
+        until(lambda: not Path(f"/proc/{metrics['checks:own']('a', 'b'):.0f}/cmdline").read_bytes())
 
 
 def test_the_base_model_is_not_right_where_it_writes_on_after_the_answer():

@@ -24,9 +24,9 @@ def replace_file(path: Path, data: bytes, mode: int = 0o666) -> None:
 
 
 def append_line(path: Path, line: str) -> None:
-    """It begins with the line break, so that a line which a crash cut short spoils no later one."""
+    """It also begins with a line break, so that a line which a crash cut short spoils no later one."""
     with path.open("a") as file:
-        print(f"\n{line}", end="", file=file, flush=True)
+        print(f"\n{line}", file=file, flush=True)
         os.fsync(file.fileno())
     sync_folder_of(path)
 

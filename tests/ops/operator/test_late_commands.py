@@ -1,6 +1,7 @@
 """An operator's commands beside a restore, a long delay, and the sweep."""
 
 import asyncio
+import json
 import os
 from copy import deepcopy
 from pathlib import Path
@@ -50,9 +51,14 @@ def test_a_restore_keeps_a_rollback_that_came_after_its_backup(tmp_path):
 
 
 @pytest.mark.parametrize("goes_past_monday", [False, True])
-def test_a_rollback_in_another_history_holds_only_if_the_backup_has_work_that_it_set_aside(tmp_path, goes_past_monday):
+@pytest.mark.parametrize("held_nights", [0, 1])
+def test_a_rollback_in_another_history_holds_only_if_the_backup_has_work_that_it_set_aside(
+    tmp_path, goes_past_monday, held_nights
+):
     tuesday, deployment = Fleet(), SimpleNamespace(authority=tmp_path)
     tuesday.night(8), tuesday.judge("released")
+    for _ in range(held_nights):
+        tuesday.night(8), tuesday.judge("held")
     other, target = deepcopy(tuesday), tuesday.good if goes_past_monday else tuesday.cluster.released
     tuesday.night(8), tuesday.judge("released")
     other.propose(r.Restored(1))
@@ -60,6 +66,7 @@ def test_a_rollback_in_another_history_holds_only_if_the_backup_has_work_that_it
     other.propose(r.Rollback("c1", target.number))
     rollbacks.note(deployment, "c1", target.weights).add(other.state)
     assert rollbacks_since(deployment, tuesday.state) == [r.Rollback("c1", target.number)] * goes_past_monday
+    assert len(json.loads((tmp_path / "rollbacks.jsonl").read_text())) == 6  # as 0.2.0 reads it
 
 
 async def test_a_revocation_is_synced_with_its_folder_before_the_ledger_hears_of_it(tmp_path, monkeypatch):
@@ -68,6 +75,9 @@ async def test_a_revocation_is_synced_with_its_folder_before_the_ledger_hears_of
     with pytest.raises(StoreUnavailable):
         await fleet.revoke(deployment := SimpleNamespace(authority=tmp_path), ledger, "eve")
     assert synced[:2] == [tmp_path / "revoked.txt", tmp_path] and fleet.ever_revoked(deployment) == ["eve"]
+    with (tmp_path / "revoked.txt").open("a") as file:
+        file.write("mallory\n")  # as 0.2.0 writes it
+    assert fleet.ever_revoked(deployment) == ["eve", "mallory"]
 
 
 FOUNDS_C3 = r.Regroup(1, {}, [r.NewCluster(b"3", None)], "")

@@ -2,15 +2,20 @@
 
 import json
 import shutil
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
+import pytest
 
+from fleettune.ledger.recovery import needed_blobs
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.export import import_peft
 from fleettune.ops.operator import session
+from fleettune.ops.operator.rebasing import _is_backed_up
 from fleettune.ops.operator.recovery import _replay
 from fleettune.store import backup
 from tests.support.other_model import other_model
+from tests.support.set_aside import Fleet
 from tests.support.site import running_site, until
 
 EXAMPLES = 60
@@ -100,3 +105,15 @@ def test_a_rebase_that_was_killed_after_its_backup_runs_again_unless_the_ledger_
         site.edit("version_rank = 4", "version_rank = 8")
         assert "already holds a backup" in site.run("rebase", "stale", code=1)
         assert "The rank is now 8" in site.run("rebase", "before")
+
+
+@pytest.mark.parametrize("lacks", [0, 1])
+async def test_a_rebase_keeps_an_earlier_backup_only_if_it_has_every_blob(monkeypatch, lacks):
+    async def follow(after):
+        yield
+
+    (fleet := Fleet()).night(8)
+    taken = backup.Backup(fleet.state.sequence, 0, "", sorted(needed_blobs(fleet.state))[lacks:], [], 1, "store")
+    monkeypatch.setattr(backup, "verified", lambda folder: taken)
+    store = Mock(identity="store", log=Mock(extent=AsyncMock(return_value=Mock(first=1)), follow=follow))
+    assert await _is_backed_up(store, fleet.state, None) == (not lacks)

@@ -5,9 +5,12 @@ import json
 import math
 import os
 import pkgutil
+import signal
 import subprocess
 import sys
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
+from tempfile import TemporaryFile
 
 from fleettune.errors import UserError
 from fleettune.orphans import die_with
@@ -43,13 +46,17 @@ def call(name: str, metric: Metric, answer: str, right: str) -> float:
 
 
 async def computed_apart(names: Sequence[str], answers: Sequence[tuple[str, str]]) -> dict[str, Metric]:
-    """Each metric, as a table of its values for those answers. Cancelling this kills the process."""
+    """Each metric, as a table of its values for those answers. Cancelling this kills the process, and its own."""
     command = [sys.executable, "-m", __name__, str(os.getpid()), *names]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
-        try:
-            output, _ = await asyncio.to_thread(child.communicate, json.dumps(answers).encode())
-        finally:
-            child.kill()
+    with TemporaryFile() as result:  # a metric's own processes would keep a pipe open
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=result, start_new_session=True) as child:
+            try:
+                await asyncio.to_thread(child.communicate, json.dumps(answers).encode())
+            finally:
+                with suppress(ProcessLookupError):
+                    os.killpg(child.pid, signal.SIGKILL)
+        result.seek(0)
+        output = result.read()
     if child.returncode or not output:
         raise UserError(output.decode() or f"The operator's metrics ended with code {child.returncode}.")
     return {name: _table(answers, values) for name, values in json.loads(output).items()}

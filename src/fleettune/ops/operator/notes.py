@@ -24,8 +24,12 @@ class Note(NamedTuple):
     path: Path
     facts: Callable[[State], tuple[object, ...]]
     """Of a state that has the command's record."""
+    details: "Note | None" = None
+    """In a file of their own, since an operator who goes back to the release before must find this one readable."""
 
     def add(self, state: State) -> None:
+        if self.details:
+            self.details.add(state)
         add_note(self.path, state, *self.facts(state))
 
     def add_in_advance(self, state: State, command: Envelope) -> None:

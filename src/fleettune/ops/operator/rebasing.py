@@ -47,21 +47,28 @@ async def change_model(
         return "The interrupted rebase is finished. To go back, restore the backup that it made."
     if why := rebase(copy(ledger.state), record):
         raise UserError(f"Nothing was done, since {why}: {_ADVICE}.")
-    if (was_private := ledger.state.is_private) and not (record.terms.epsilon or ends_privacy):
+    if ledger.state.is_private and not (record.terms.epsilon or ends_privacy):
         raise UserError(
             "The file has no privacy.epsilon, so devices would train the examples that it has protected again, "
             "without noise: set it, or give --end-privacy."
         )
-    if was_private and not (record.terms.epsilon or deployment.coordinator.held_back):
+    if ledger.state.is_private and not (record.terms.epsilon or deployment.coordinator.held_back):
         raise UserError(
             "Nothing would measure a night: remove held_back = 0 and batch = 1 from the file, since only "
             "privacy.epsilon needed them. If you do want no votes, write held_back = 0 again after the rebase."
         )
+    lacks = []
     if not await _is_backed_up(store, ledger.state, backup_folder):
-        await back_up(store, backup_folder)
+        lacks = (await back_up(store, backup_folder)).what_is_missing()
+    return "\n".join([await _change(store, ledger, record, backup_folder), *lacks])
+
+
+async def _change(store: Store, ledger: Ledger, record: records.Rebase, backup_folder: Path) -> str:
+    was_private = ledger.state.is_private
     if only_raises_rank(ledger.state.terms, record.terms):
         await enact(ledger, record, _ADVICE)
-        return f"The rank is now {recipe.version_rank}, and every adapter is kept. To go back, restore {backup_folder}."
+        rank = record.terms.version_rank
+        return f"The rank is now {rank}, and every adapter is kept. To go back, restore {backup_folder}."
     await store.blobs.put(str(Label(REBASING, ledger.state.number)), b"")
     await enact(ledger, record, _ADVICE)
     await _delete_old_blobs(store, ledger.state)
@@ -76,13 +83,14 @@ async def change_model(
 
 
 async def _is_backed_up(store: Store, state: State, folder: Path) -> bool:
-    """Whether the folder has a sound backup of the ledger as it is, as a rebase that was interrupted leaves it."""
+    """Whether the folder has a whole backup of the ledger as it is, as a rebase that was interrupted leaves it."""
     try:
         taken = backup.verified(folder)
     except UserError:
         return False
     if (
         taken.store != store.identity
+        or needed_blobs(state) - set(taken.blobs)
         or not (await store.log.extent()).first - 1 <= taken.last_sequence <= state.sequence
     ):
         return False

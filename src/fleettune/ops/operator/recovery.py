@@ -45,6 +45,18 @@ class Contents:
     enroll_again: list[str] = field(default_factory=list)
     """After a restore: the devices that it shut out, since their keys may have been replaced."""
 
+    def what_is_missing(self) -> list[str]:
+        missing = [
+            *(f"the acknowledged update {update}, from {device}" for update, device in self.lost_updates.items()),
+            *(f"version {version}" for version in self.lost_versions),
+            *(
+                f"the evaluation set of {task}. Give it again, with `fleettune evaluation-set`"
+                for task in self.lost_evaluation_sets
+            ),
+            *(f"the lead of version {version}. Its weights are there" for version in self.bare_versions),
+        ]
+        return [f"Not in the backup: {each}." for each in missing]
+
 
 async def back_up(store: Store, folder: Path) -> Contents:
     try:

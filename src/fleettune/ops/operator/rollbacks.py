@@ -36,9 +36,12 @@ def note(deployment: Deployment, cluster: str, weights: str) -> Note:
         own = state.clusters[cluster]
         numbers = [each.number for each in own.versions if each.weights == weights]
         made_in = min(numbers + [each.version for each in own.reviews if each.weights == weights])
-        return _model(state), cluster, weights, made_in, own.head.lineage, [each.began_in for each in own.stints]
+        return _model(state), cluster, weights, made_in, own.head.lineage
 
-    return Note(_file(deployment), facts)
+    def stints(state: State) -> tuple[object, ...]:
+        return [each.began_in for each in state.clusters[cluster].stints], *facts(state)
+
+    return Note(_file(deployment), facts, Note(_stints_file(deployment), stints))
 
 
 def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
@@ -47,8 +50,10 @@ def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
     One to a version from before an earlier rollback takes that rollback back.
     """
     standing: list[tuple[str, str, int]] = []
-    for model, name, weights, made_in, number, *stints in notes_since(_file(deployment), state):
-        if model == _model(state) and name in state.clusters and _bears_on(state.clusters[name], made_in, *stints):
+    stints_of = {tuple(facts): stints for stints, *facts in notes_since(_stints_file(deployment), state)}
+    for facts in map(tuple, notes_since(_file(deployment), state)):
+        (model, name, weights, made_in, number), stints = facts, stints_of.get(facts, ())
+        if model == _model(state) and name in state.clusters and _bears_on(state.clusters[name], made_in, stints):
             standing = [each for each in standing if each[0] != name or each[2] <= made_in] + [(name, weights, number)]
     targets = {
         name: each.number
@@ -59,9 +64,10 @@ def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
     return [Rollback(name, version) for name, version in targets.items()]
 
 
-def _bears_on(cluster: Cluster, made_in: int, stints: Sequence[int] = ()) -> bool:
-    """False if all that a backup has trained since the target is of another history than the rollback's stints."""
-    later = [each.began_in for each in cluster.stints if each.began_in > made_in and each.examples]
+def _bears_on(cluster: Cluster, made_in: int, stints: Sequence[int]) -> bool:
+    """False if all that a backup has kept since the target is of another history than the rollback's stints."""
+    kept = (each for each in cluster.stints if each.examples and not each.why_set_aside)
+    later = [each.began_in for each in kept if each.began_in > made_in]
     return not (stints and later) or any(each in stints or each < min(stints) for each in later)
 
 
@@ -71,3 +77,7 @@ def _model(state: State) -> str:
 
 def _file(deployment: Deployment) -> Path:
     return deployment.authority / "rollbacks.jsonl"
+
+
+def _stints_file(deployment: Deployment) -> Path:
+    return deployment.authority / "rollback-stints.jsonl"

@@ -131,11 +131,5 @@ def vouch(node: str, deployment_file: Path) -> None:
 
 
 def _say_what_is_missing(contents: "Contents") -> None:
-    for update, device in contents.lost_updates.items():
-        click.echo(f"Not in the backup: the acknowledged update {update}, from {device}.")
-    for version in contents.lost_versions:
-        click.echo(f"Not in the backup: version {version}.")
-    for task in contents.lost_evaluation_sets:
-        click.echo(f"Not in the backup: the evaluation set of {task}. Give it again, with `fleettune evaluation-set`.")
-    for version in contents.bare_versions:
-        click.echo(f"Not in the backup: the lead of version {version}. Its weights are there.")
+    for line in contents.what_is_missing():
+        click.echo(line)
