@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from fleettune.device.adapter_folder import FACTS_FILE, Facts
 from fleettune.ledger import records as r
 from tests.support.gate import BASE, OTHER, RIGHT, WRONG
 from tests.support.gate_mishaps import Host, back_up, restore
@@ -194,3 +195,59 @@ def test_a_finding_that_release_0_2_0_wrote_still_stands(fleet, d0):
     (d0.device.folder.in_use.parent / "adapters/fleettune-memo-1.json").write_text(json.dumps(memo))
     d0.restart(), d0.wake(), fleet.night(RIGHT, {"d0": ""})
     assert d0.device.knows(RARE) and d0.device.folder.memo().tasks == ["rare"]
+
+
+def test_a_rollback_to_a_higher_number_withdraws_the_branch_that_it_leaves(fleet):
+    one = fleet.c1.released
+    fleet.night(WRONG), fleet.release(), fleet.propose(r.Rollback("c1", one.number)), fleet.night()
+    two, three = fleet.c1.kept[2], fleet.c1.kept[3]
+    fleet.propose(r.Rollback("c1", two.number)), fleet.morning(), fleet.propose(r.Rollback("c1", three.number))
+    assert fleet["d0"].has() == two.sha256 and fleet.c1.withdrawn == [two.weights]
+    assert [each.outcome for each in fleet.c1.reviews] == ["released", "withdrawn", "overruled"]
+    fleet.night(RIGHT, {"d0": None}), fleet.morning()
+    assert fleet["d0"].has() == fleet.c1.kept[4].sha256
+
+
+@pytest.mark.parametrize("harm_remains", [False, True])
+def test_a_finding_ends_once_every_night_that_it_may_be_about_is_withdrawn(fleet, d0, harm_remains):
+    fleet.night(RIGHT, SPOILT), fleet.night(RIGHT, SPOILT), d0.forget()
+    fleet.propose(r.Rollback("c1", fleet.c1.kept[3 if harm_remains else 2].number))
+    fleet.night(RIGHT, {"d0": None}), d0.wake()
+    assert d0.device.knows(RARE) and d0.serves == fleet.c1.kept[2 if harm_remains else 5].sha256
+
+
+def test_a_restore_that_undoes_a_new_name_does_not_move_the_link(fleet, d0):
+    fleet.propose(r.NameCluster("c1", "damage")), fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
+    fleet.propose(r.Holdings("d0", {}))
+    backup = back_up(fleet)
+    fleet.propose(r.NameCluster("c1", "claims")), fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
+    restore(fleet, backup), d0.wake()
+    assert d0.serves == d0.device.has() == fleet.c1.released.sha256
+
+
+def test_a_lost_disk_does_not_move_the_link(fleet, d0):
+    fleet.night(RIGHT, {"d0": f"{WRONG}@c2"}), fleet.propose(r.NameCluster("c2", "twin"))
+    fleet.wipe("d0").wake(), fleet.night(RIGHT, {"d0": ""})
+    assert fleet["d0"].has() == fleet.c1.released.sha256
+
+
+def test_no_flipped_bit_changes_what_an_adapter_is_taken_for(d0):
+    facts = Facts.read(link := d0.device.folder.in_use)
+    sound = (path := link / FACTS_FILE).read_bytes()
+    for bit in range(8 * len(sound)):
+        path.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
+        assert Facts.read(link) in (None, facts)
+
+
+def test_an_adapter_with_damaged_facts_from_release_0_2_0_is_fetched_again(fleet, d0):
+    facts = Facts.read(link := d0.device.folder.in_use)
+    (link / FACTS_FILE).write_text(json.dumps(facts._replace(sha256=f"p{facts.sha256[1:]}")._asdict()))
+    d0.restart(), d0.wake()
+    assert Facts.read(link) == facts
+
+
+def test_a_damaged_hash_in_its_memo_does_not_stop_a_device(fleet, d0):
+    path, sha256 = d0.device.folder.copies / "fleettune-memo-1.json", fleet.c1.released.sha256
+    path.write_text(path.read_text().replace(sha256, f"p{sha256[1:]}"))
+    d0.restart(), d0.wake()
+    assert d0.serves == sha256

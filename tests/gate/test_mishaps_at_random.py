@@ -12,9 +12,10 @@ import pytest
 
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
-from fleettune.ledger.releases import latest_command
+from fleettune.ledger.releases import is_withdrawn, latest_command
 from fleettune.ops.operator.versions import to_release
 from fleettune.ops.transcript import lines
+from fleettune.wire import fleet_pb2 as pb
 from tests.support.gate import BASE, GOOD, Fleet
 from tests.support.gate_mishaps import Host, back_up, restore
 
@@ -40,6 +41,12 @@ class Machine:
         self.actions = {action: weight for action, weight in rare.items() if self.dice.random() < 0.6}
         """Each seed does without some, or no history would be calm for long enough to push examples out."""
         self.actions |= {self.go_on: 16, self.contact: 8, self.release: self.dice.choice([1, 3])}
+
+    def run(self) -> None:
+        for _ in range(4):
+            for _ in range(45):
+                self.step()
+            self.recover()
 
     def step(self) -> None:
         self.dice.choices([*self.actions], [*self.actions.values()])[0]()
@@ -127,6 +134,24 @@ class Machine:
         self.witnesses = {name: each for name, each in self.witnesses.items() if (name, each[0]) in shown}
         self.has_forgotten = True
 
+    def lose_disk(self) -> None:
+        """The link goes back to its task."""
+        self.recover()
+        linked, offer = self.device.folder.preferred(), self.device.adapter(pb.AdapterRequest())
+        self.host = Host(self.fleet.wipe("d0"))
+        self.device, self.witnesses, self.named = self.host.device, {}, ""
+        self.contact()
+        if linked and self.offer(linked).number and not offer.moves_link:
+            assert self.device.folder.preferred() == linked
+
+    def flip_a_bit(self) -> None:
+        self.recover()
+        if (path := self.device.folder.in_use / "release.json").exists():
+            sound = path.read_bytes()
+            path.write_bytes((int.from_bytes(sound) ^ 1 << self.dice.randrange(8 * len(sound))).to_bytes(len(sound)))
+            self.witnesses.pop(self.device.folder.preferred(), None)
+            self.host.restart(), self.contact()
+
     def change_task(self) -> None:
         self.home = self.dice.choice([*TASKS])
 
@@ -151,10 +176,15 @@ class Machine:
     def roll_back(self) -> None:
         cluster = self.state.clusters[name := self.some_cluster()]
         target, made = self.dice.choice(cluster.versions), [each[-64:] for each in self.made(name)]
+        left = self.behind(cluster.released.sha256) & self.ever_offered
         if not isinstance(self.fleet.propose(r.Rollback(name, target.number))[0], lines.Rejected):
-            self.withdrawn |= {*made[made.index(target.sha256) + 1 :]}
+            self.withdrawn |= {*made[made.index(target.sha256) + 1 :]} | left - self.behind(target.sha256)
             self.withdrawn |= {each.weights[-64:] for each in cluster.reviews if not each.has_passed}
             self.imposed[name].add(target.sha256)
+            assert all(is_withdrawn(self.state, each) for each in left - self.behind(target.sha256))
+
+    def behind(self, sha256: str) -> set[str]:
+        return {sha256} | self.behind(self.fleet.parents[sha256]) if sha256 else set()
 
     def made(self, name: str) -> list[str]:
         """The cluster's weights, oldest first."""
@@ -198,8 +228,11 @@ class Machine:
 
 @pytest.mark.parametrize("seed", range(30))
 def test_a_device_uses_the_right_adapter_through_any_mishaps_and_commands(new_fleet, seed):
-    machine = Machine(new_fleet(devices=5, approval=seed % 2 == 0), seed)
-    for _ in range(4):
-        for _ in range(45):
-            machine.step()
-        machine.recover()
+    Machine(new_fleet(devices=5, approval=seed % 2 == 0), seed).run()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_device_uses_the_right_adapter_through_many_rollbacks_and_failing_disks(new_fleet, seed):
+    machine = Machine(new_fleet(devices=5), seed)
+    machine.actions |= {machine.roll_back: 5, machine.change_task: 1, machine.lose_disk: 1, machine.flip_a_bit: 1}
+    machine.run()

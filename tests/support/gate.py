@@ -140,6 +140,7 @@ class Fleet(Script):
         self.knowledge: dict[str, dict[str, str]] = defaultdict(dict)
         self.extra_loss: dict[str, float] = defaultdict(float)
         self.works: list[str] = []
+        self.parents: dict[str, str] = {}
         self.had, self.trained_on, self.had_on_lost_disks = (Counter[str]() for _ in range(3))
         """Each name's highest numbers, kept outside its disk and the ledger."""
         self.devices: dict[str, Device] = {}
@@ -174,6 +175,7 @@ class Fleet(Script):
             self.knowledge[sha256] = {**self.knowledge[cluster.head.sha256]}
             self.blobs[key := f"version-{record.cluster}.{record.parent + 1}.{sha256}"] = blob
             self.tonights.add(sha256)
+            self.parents[sha256] = cluster.head.sha256
             self._merged[key] = self._merged[record.weights]
             record = replace(record, weights=key, rank=RANK)
         written = super().propose(record)

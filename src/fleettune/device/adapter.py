@@ -59,7 +59,7 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "", gg
         model, folder = BaseModel(state / "model"), AdapterFolder(state)
         if gguf:
             folder.want_gguf()
-        hello = servers.hello()
+        folder.link_again(hello := servers.hello())
         comparer = Comparer(servers, Measurer(link, model, disk, folder, limits, hello.token_limit), folder)
         adapters = Adapters(servers, model.config, folder, limits, comparer, disk.notes.model)
         released = adapters.fetch(task, partial(disk.record_fetch, disk.notes.spending[0]), disk.notes.highest_version)
@@ -281,6 +281,8 @@ class Adapters:
 
     def _offer(self, task: str, kept_sha256: str = "") -> pb.AdapterReply:
         request = pb.AdapterRequest(cluster=task, kept_sha256=bytes.fromhex(kept_sha256), held=self._comparer.held())
+        if (finding := self._folder.memo().findings.get(task)) and finding.is_worse:
+            request.worse_sha256 = bytes.fromhex(finding.offered_sha256)
         offer = self._servers.adapter(request)
         self._folder.drop_undone(self._servers, offer.era)
         if self._model not in ("", offer.model):

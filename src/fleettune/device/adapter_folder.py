@@ -8,8 +8,10 @@ import errno
 import fcntl
 import json
 import logging
+import os
 import re
 import shutil
+import zlib
 from collections.abc import Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -54,13 +56,21 @@ class Facts(NamedTuple):
 
     @classmethod
     def read(cls, folder: Path) -> "Facts | None":
+        """Damaged facts are none, so the adapter is fetched again. Before release 0.3.0 they had no checksum."""
         try:
-            return cls(**json.loads((folder / FACTS_FILE).read_bytes()))
+            fields = {**json.loads((folder / FACTS_FILE).read_bytes())}
+            checksum = fields.pop("checksum", None)
+            bytes.fromhex((facts := cls(**fields)).sha256)
         except (FileNotFoundError, NotADirectoryError, ValueError, TypeError):
             return None
+        return facts if checksum in (None, facts.checksum) else None
+
+    @property
+    def checksum(self) -> int:
+        return zlib.crc32(json.dumps(self).encode())
 
     def write(self, folder: Path) -> None:
-        replace_file(folder / FACTS_FILE, json.dumps(self._asdict()).encode())
+        replace_file(folder / FACTS_FILE, json.dumps(self._asdict() | {"checksum": self.checksum}).encode())
 
 
 class AdapterFolder:
@@ -237,6 +247,17 @@ class AdapterFolder:
             with self.alone():
                 _point(self.in_use, Path(self.copies.name, cluster))
 
+    def link_again(self, hello: pb.HelloReply) -> None:
+        """Points a lost `adapter` where the ledger remembers that it had stayed, to await that cluster's release."""
+        if hello.in_use == hello.cluster or hello.in_use not in hello.weights or os.path.lexists(self.in_use):
+            return
+        with self.changing_memo() as memo:
+            memo.declined = hello.cluster
+        with self.alone():
+            if not os.path.lexists(link := self.link_of(hello.in_use)):
+                _point(link, Path(self.place_for(pb.AdapterReply(cluster=hello.in_use)).name))
+            _point(self.in_use, Path(self.copies.name, link.name))
+
     def keep_only(self, clusters: Collection[str]) -> None:
         """Deletes other clusters' adapters, except the one that `adapter` points at."""
         kept, memo = {*clusters, self.preferred()}, self.memo()
@@ -270,7 +291,7 @@ class AdapterFolder:
                         with suppress(OSError):  # a full disk: it asks again
                             facts._replace(era=era).write(link)
                         continue
-                    is_same_task = offer.label in ("", facts.cluster)
+                    is_same_task = facts.era in offer.eras or offer.label in ("", facts.cluster)
                     if fits and offer.is_released and is_same_task and link.is_symlink():
                         self.empty(cluster)
                     else:

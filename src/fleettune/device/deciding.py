@@ -58,6 +58,8 @@ class Situation:
         """The finding, while the device has the adapter that it compared with, and the nights behind it count."""
         if not (self.finding and self.finding.own_sha256 == self.own_sha256):
             return None
+        if self.offer.undone_sha256 and self.offer.undone_sha256.hex() == self.finding.offered_sha256:
+            return None  # a rollback has taken out whatever did the harm
         counted = {each.night for each in self.offer.counted if each.cluster == self.offer.cluster}
         return self.finding if counted.intersection(self.finding.nights) or not self.finding.nights else None
 

@@ -51,4 +51,6 @@ class Memo:
                 for cluster, each in findings.items()
                 if each[1]
             }
+        for sha256 in (*(each[0] for each in findings.values()), *fields.get("unmeasured", {}).values()):
+            bytes.fromhex(sha256)  # raises if it is damaged
         return cls(**fields, findings={name: Finding._make([*e[:-1], tuple(e[-1])]) for name, e in findings.items()})

@@ -69,6 +69,8 @@ class Subscription:
         folder, has = self.folder, self.folder.version_of
         adapters.commanded_in = self.commanded_in = max(self.commanded_in, hello.commanded_in)
         adapters.may_spend_all = not hello.open
+        with suppress(OSError, UserError):  # what stops this is reported when it stops the download
+            folder.link_again(hello)
         followed = self.followed(hello)
         offered = followed.intersection(hello.released)
         if self._period != (period := (hello.era, hello.round, hello.reviewed)):

@@ -10,7 +10,7 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from fleettune.ledger import lineage, panel
+from fleettune.ledger import lineage, panel, stints
 from fleettune.ledger import release_records as r
 from fleettune.ledger.records import NameCluster
 from fleettune.ledger.release_state import Trial, lot
@@ -56,6 +56,16 @@ def latest_command(state: State) -> int:
 def is_withdrawn(state: State, sha256: str) -> bool:
     """In any cluster, since a retired one's devices have its heir's weights."""
     return any(weights[-64:] == sha256 for cluster in state.clusters.values() for weights in cluster.withdrawn)
+
+
+def is_undone(cluster: Cluster, sha256: str, since_sha256: str) -> bool:
+    """Whether the release is known to have none of the nights that led from the earlier weights to these."""
+    made = {"": 0} | {each.weights[-64:]: each.version for each in cluster.reviews}
+    if not made.get(since_sha256, math.inf) < made.get(sha256, 0):
+        return False
+    behind = set[str]().union(*(stints.weights_behind(cluster, each.weights) for each in cluster.offers))
+    between = (each for each in cluster.reviews if made[since_sha256] < each.version <= made[sha256])
+    return all(each.outcome in ("withdrawn", "held") and each.weights not in behind for each in between)
 
 
 def followers(state: State, name: str) -> list[str]:
@@ -241,20 +251,31 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
     later = {each.weights for each in offered if cluster.made_in(each) > made_in}
     later -= {each.weights for each in offered if cluster.made_in(each) <= made_in}  # only renumbered since
     lineage.begin(state, record.cluster, target, why, is_muted=lambda _: True)
+    beside = _other_branches(cluster, target, offered) if target.weights in cluster.withdrawn else set()
     for place, each in enumerate(cluster.reviews):
         if each is verdict:
             cluster.reviews[place] = each if each.outcome == "released" else replace(each, outcome="overruled")
-        elif each.version > made_in and each.outcome != "held":
+        elif (each.version > made_in or each.weights in beside) and each.outcome != "held":
             cluster.reviews[place] = replace(each, outcome="withdrawn")
     _keep_changes(cluster, target)
     cluster.unreviewed, cluster.measuring, cluster.is_chosen_by_hand = {}, None, True
     _order(state, cluster, cluster.head)
-    unsound = (later | {each.weights for each in cluster.reviews if not each.has_passed}) - {"", target.weights}
+    unsound = later | beside | {each.weights for each in cluster.reviews if not each.has_passed}
+    unsound -= {"", target.weights}
     cluster.withdrawn = sorted({*cluster.withdrawn, *unsound})
     cluster.former_releases = [each for each in cluster.former_releases if each.weights not in unsound]
     cluster.commanded_in = state.number
     cluster.ordered_weights = None  # a rollback brings no device from another cluster
     return None
+
+
+def _other_branches(cluster: Cluster, target: Version, offered: list[Version]) -> set[str]:
+    """The weights that the new head does not build on. Where one rollback undoes another, some are older than it."""
+    behind = stints.weights_behind(cluster, target.weights)
+    made = {each.weights: cluster.made_in(each) for each in offered} | {e.weights: e.version for e in cluster.reviews}
+    known_from = min((each.version for each in cluster.reviews if each.weights in behind), default=math.inf)
+    set_aside = {e.last_weights for e in cluster.stints if e.why_set_aside and e.first_weights != e.last_weights}
+    return {weights for weights, number in made.items() if number > known_from or weights in set_aside} - behind
 
 
 def _keep_changes(cluster: Cluster, target: Version) -> None:

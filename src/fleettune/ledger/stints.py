@@ -42,6 +42,11 @@ def forget_before(cluster: Cluster, night: int) -> None:
     ]
 
 
+def weights_behind(cluster: Cluster, weights: str) -> set[str]:
+    """These weights, and those that they build on, as far back as stints are kept."""
+    return {weights, *(each.first_weights for each in _behind(cluster, weights))}
+
+
 def _behind(cluster: Cluster, weights: str) -> Iterator[Stint]:
     for stint in reversed(cluster.stints):
         if stint.last_weights == weights:

@@ -579,6 +579,7 @@ class AdapterRequest(_message.Message):
     OFFSET_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     KEPT_SHA256_FIELD_NUMBER: _builtins.int
+    WORSE_SHA256_FIELD_NUMBER: _builtins.int
     FLOOR_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
     sha256: _builtins.bytes
@@ -587,6 +588,8 @@ class AdapterRequest(_message.Message):
     """for a device of several tasks; empty for the one that it was last in"""
     kept_sha256: _builtins.bytes
     """of what it has, which a restore or a rollback may have withdrawn"""
+    worse_sha256: _builtins.bytes
+    """of a release that it has found to be worse than that"""
     floor: _builtins.int
     """set if it means to download: the highest number that it has had, to renumber above"""
     @_builtins.property
@@ -600,12 +603,13 @@ class AdapterRequest(_message.Message):
         offset: _builtins.int = ...,
         cluster: _builtins.str = ...,
         kept_sha256: _builtins.bytes = ...,
+        worse_sha256: _builtins.bytes = ...,
         floor: _builtins.int | None = ...,
         held: _abc.Iterable[Global___HeldBack] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_floor", b"_floor", "floor", b"floor"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_floor", b"_floor", "cluster", b"cluster", "floor", b"floor", "held", b"held", "kept_sha256", b"kept_sha256", "offset", b"offset", "sha256", b"sha256"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_floor", b"_floor", "cluster", b"cluster", "floor", b"floor", "held", b"held", "kept_sha256", b"kept_sha256", "offset", b"offset", "sha256", b"sha256", "worse_sha256", b"worse_sha256"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__floor: _TypeAlias = _typing.Literal["floor"]  # noqa: Y015
     _WhichOneofArgType__floor: _TypeAlias = _typing.Literal["_floor", b"_floor"]  # noqa: Y015
@@ -629,6 +633,8 @@ class AdapterReply(_message.Message):
     IS_KEPT_WITHDRAWN_FIELD_NUMBER: _builtins.int
     IS_ROLLED_BACK_FIELD_NUMBER: _builtins.int
     IS_FALLBACK_FIELD_NUMBER: _builtins.int
+    UNDONE_SHA256_FIELD_NUMBER: _builtins.int
+    ERAS_FIELD_NUMBER: _builtins.int
     EXAMINED_FIELD_NUMBER: _builtins.int
     IS_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     IS_RELEASED_FIELD_NUMBER: _builtins.int
@@ -660,6 +666,8 @@ class AdapterReply(_message.Message):
     """a rollback has gone back past them"""
     is_fallback: _builtins.bool
     """they are a later release than this one, and their blob is lost"""
+    undone_sha256: _builtins.bytes
+    """`worse_sha256`, if all that it had over the kept weights is withdrawn"""
     is_unconfirmed: _builtins.bool
     """it was found after the first releases, and may be spoilt work"""
     is_released: _builtins.bool
@@ -675,6 +683,10 @@ class AdapterReply(_message.Message):
     """as in a HelloReply"""
     usual_loss: _builtins.float
     """in nats per token, as the cluster's devices measured these weights; 0 if none did"""
+    @_builtins.property
+    def eras(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """earlier ones in which `cluster` is known to have been this very cluster"""
+
     @_builtins.property
     def examined(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """the live clusters that have an evaluation set"""
@@ -698,6 +710,8 @@ class AdapterReply(_message.Message):
         is_kept_withdrawn: _builtins.bool = ...,
         is_rolled_back: _builtins.bool = ...,
         is_fallback: _builtins.bool = ...,
+        undone_sha256: _builtins.bytes = ...,
+        eras: _abc.Iterable[_builtins.int] | None = ...,
         examined: _abc.Iterable[_builtins.str] | None = ...,
         is_unconfirmed: _builtins.bool = ...,
         is_released: _builtins.bool = ...,
@@ -711,7 +725,7 @@ class AdapterReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_unconfirmed", b"is_unconfirmed", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "sha256", b"sha256", "size", b"size", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "eras", b"eras", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_unconfirmed", b"is_unconfirmed", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "sha256", b"sha256", "size", b"size", "undone_sha256", b"undone_sha256", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1129,6 +1143,7 @@ class HelloReply(_message.Message):
     FETCH_IN_S_FIELD_NUMBER: _builtins.int
     REPLACE_FIELD_NUMBER: _builtins.int
     SERVING_FIELD_NUMBER: _builtins.int
+    IN_USE_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
     IS_PRIVATE_FIELD_NUMBER: _builtins.int
     OLD_SKETCHES_FIELD_NUMBER: _builtins.int
@@ -1160,6 +1175,8 @@ class HelloReply(_message.Message):
     """rises with each release by hand, rollback, restore and rebase"""
     fetch_in_s: _builtins.float
     """until this device's turn to download them"""
+    in_use: _builtins.str
+    """and the one at which it last said that `adapter` points"""
     is_private: _builtins.bool
     """privacy.epsilon is set"""
     old_sketches: _builtins.bool
@@ -1219,13 +1236,14 @@ class HelloReply(_message.Message):
         fetch_in_s: _builtins.float = ...,
         replace: _abc.Iterable[_builtins.str] | None = ...,
         serving: _abc.Iterable[_builtins.str] | None = ...,
+        in_use: _builtins.str = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
         is_private: _builtins.bool = ...,
         old_sketches: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "is_private", b"is_private", "labels", b"labels", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -2,13 +2,14 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from itertools import pairwise
 from random import Random, uniform
 
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.coordinator.releases.measurements import of_fresh_nights, of_passed_nights
 from fleettune.coordinator.rounds.timing import crowding
 from fleettune.ledger.release_records import Reissue
-from fleettune.ledger.releases import is_withdrawn, latest_command
+from fleettune.ledger.releases import is_undone, is_withdrawn, latest_command
 from fleettune.ledger.review import UNIT
 from fleettune.ledger.state import Device
 from fleettune.model.adapter import VERSION_CODEC, packed_size
@@ -23,6 +24,10 @@ from fleettune.wire.refusals import TryAgain
 REISSUE_GATHER_S = 0.5
 """Each reissue has every cluster's head renumbered before its next leg, so the devices that need one share it."""
 VERDICT_S = 60.0
+
+
+def _in_use(device: Device) -> str:
+    return next((name for name, each in device.adapters.items() if each.is_in_use), "")
 
 
 class AdapterDownloads:
@@ -44,7 +49,7 @@ class AdapterDownloads:
         state, own, now = self._state, self._state.devices[device], self._ledger.now()
         hello.cluster, hello.reviewed = own.cluster or "", state.reviewed
         hello.serving.extend(own.adapters.keys() | own.pulls.keys())
-        hello.commanded_in = latest_command(state)
+        hello.commanded_in, hello.in_use = latest_command(state), _in_use(own)
         for name, cluster in state.clusters.items():
             if (version := state.clusters[state.serving(name)].offered_to(device)).number:
                 hello.weights[name] = short_hash(version.sha256)
@@ -64,8 +69,7 @@ class AdapterDownloads:
 
     async def fetch(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
         asker, state = await self._enrolled(device), self._state
-        in_use = next((name for name, each in asker.adapters.items() if each.is_in_use), None)
-        wanted = request.cluster or asker.cluster or in_use
+        wanted = request.cluster or asker.cluster or _in_use(asker)
         asked = next((name for name, each in state.clusters.items() if wanted in (name, each.label or name)), "")
         name = asked and state.serving(asked)
         if name and request.HasField("floor"):
@@ -79,10 +83,17 @@ class AdapterDownloads:
             reply.is_rolled_back = is_withdrawn(state, kept)
             is_known = reply.is_rolled_back or any(each.has_offered(kept) for each in state.clusters.values())
             reply.is_kept_withdrawn = not is_known
+            if asked and not is_known:
+                reply.eras.extend(self._eras_of(asked, asker))
         if reply.version and reply.sha256 and request.sha256 == reply.sha256:
             blob = await self._read(state.clusters[name].offered_to(device).weights)
             reply.size, reply.data = len(blob), blob[request.offset : request.offset + PIECE_BYTES]
         return reply
+
+    def _eras_of(self, name: str, asker: Device) -> list[int]:
+        """Those that led to this one, and at whose end the cluster had had a night."""
+        first = min((each.version for each in self._state.clusters[name].reviews), default=self._state.era)
+        return [era for era, end in pairwise(sorted({*asker.era_positions, self._state.era})) if first < end]
 
     def _offer(self, device: str, request: pb.AdapterRequest, name: str) -> pb.AdapterReply:
         state, cluster, asker = self._state, self._state.clusters[name], self._state.devices[device]
@@ -107,6 +118,8 @@ class AdapterDownloads:
             is_ordered=is_held_on_trial or version.weights == cluster.imposed,
             moves_link=is_held_on_trial or (version.weights == cluster.ordered_weights and not has_trained_since),
         )
+        if request.worse_sha256 and is_undone(cluster, request.worse_sha256.hex(), request.kept_sha256.hex()):
+            reply.undone_sha256 = request.worse_sha256
         if review and review.unit == UNIT and "all" in review.losses:
             reply.usual_loss = review.losses["all"].loss
         return reply
