@@ -8,6 +8,6 @@
 
 **Fix.** A rollback to withdrawn weights also withdraws whatever the stints show is not behind them.
 
-**Test.** `test_a_rollback_to_a_higher_number_withdraws_the_branch_that_it_leaves` in `tests/gate/test_mishaps.py`. The state machine now keeps each version's parent, and checks every rollback by that.
+**Test.** `test_a_rollback_to_a_higher_number_withdraws_the_branch_that_it_leaves` in `tests/gate/test_mishaps.py`. The state machine now keeps each version's parent, and checks every rollback by that. It found two holes in the first fix: a rollback to the base model under a new number, and a branch whose stints were forgotten.
 
 **Cost.** None.

@@ -251,3 +251,10 @@ def test_a_damaged_hash_in_its_memo_does_not_stop_a_device(fleet, d0):
     path.write_text(path.read_text().replace(sha256, f"p{sha256[1:]}"))
     d0.restart(), d0.wake()
     assert d0.serves == sha256
+
+
+def test_new_keys_leave_a_device_the_adapter_that_the_ledger_vouches_for_under_its_true_number(fleet, d0):
+    fleet.night(RIGHT, SPOILT)
+    Facts.read(link := d0.device.folder.in_use)._replace(version=10**15, era=10**15).write(link)
+    restore(fleet, back_up(fleet)), d0.device.disk.distrust_servers(), d0.restart(), d0.wake()
+    assert d0.device.knows(RARE) and Facts.read(link).version == fleet.c1.kept[2].number

@@ -251,7 +251,7 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
     later = {each.weights for each in offered if cluster.made_in(each) > made_in}
     later -= {each.weights for each in offered if cluster.made_in(each) <= made_in}  # only renumbered since
     lineage.begin(state, record.cluster, target, why, is_muted=lambda _: True)
-    beside = _other_branches(cluster, target, offered) if target.weights in cluster.withdrawn else set()
+    beside = _other_branches(cluster, target, offered) if target.weights in ("", *cluster.withdrawn) else set()
     for place, each in enumerate(cluster.reviews):
         if each is verdict:
             cluster.reviews[place] = each if each.outcome == "released" else replace(each, outcome="overruled")
@@ -274,6 +274,8 @@ def _other_branches(cluster: Cluster, target: Version, offered: list[Version]) -
     behind = stints.weights_behind(cluster, target.weights)
     made = {each.weights: cluster.made_in(each) for each in offered} | {e.weights: e.version for e in cluster.reviews}
     known_from = min((each.version for each in cluster.reviews if each.weights in behind), default=math.inf)
+    if "" in behind:
+        known_from = 0
     set_aside = {e.last_weights for e in cluster.stints if e.why_set_aside and e.first_weights != e.last_weights}
     return {weights for weights, number in made.items() if number > known_from or weights in set_aside} - behind
 

@@ -43,8 +43,8 @@ def forget_before(cluster: Cluster, night: int) -> None:
 
 
 def weights_behind(cluster: Cluster, weights: str) -> set[str]:
-    """These weights, and those that they build on, as far back as stints are kept."""
-    return {weights, *(each.first_weights for each in _behind(cluster, weights))}
+    """These weights, and those that they build on, as far as is known: a first stint may stand for many nights."""
+    return {weights, *(each.first_weights for each in _behind(cluster, weights) if each.began_in)}
 
 
 def _behind(cluster: Cluster, weights: str) -> Iterator[Stint]:
