@@ -3,6 +3,9 @@
 import platform
 import re
 import shutil
+import subprocess
+import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -32,6 +35,24 @@ def test_the_promises_hold_through_the_real_commands(folder):
 @pytest.mark.parametrize("falsehood", falsehoods.ROWS, ids=lambda each: each.__name__)
 def test_a_falsehood_in_the_calls_is_found(folder, falsehood):
     assert falsehoods.is_caught(falsehood, folder)
+
+
+CALLS_ITSELF = """
+import asyncio, grpc, time
+async def main():
+    port = (server := grpc.aio.server()).add_insecure_port("127.0.0.1:0")
+    await server.start()
+    async with grpc.aio.insecure_channel(f"127.0.0.1:{port}", [("grpc.enable_http_proxy", 0)]) as channel:
+        print((await channel.unary_unary("/a/b")(b"", timeout=60).code()).name, time.time())
+    await server.stop(0)
+asyncio.run(main())
+"""
+
+
+def test_a_machine_whose_clock_is_set_back_can_still_make_a_call():
+    wrong = {"CLOCK_SKEW_S": "-18000", "PYTHONPATH": str(Path(__file__).parent / "rig" / "hooks")}
+    code, clock = subprocess.check_output([sys.executable, "-c", CALLS_ITSELF], env=wrong, text=True).split()
+    assert code == "UNIMPLEMENTED" and float(clock) < time.time() - 18000
 
 
 def test_the_list_of_promises_names_the_runs_that_check_each_row():

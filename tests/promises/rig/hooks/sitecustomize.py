@@ -16,9 +16,14 @@ def which(command, *arguments, **named):
     return os.environ["SKEWED_NATS"] if command == "nats-server" else true_which(command, *arguments, **named)
 
 
+def wrong_time():
+    """gRPC's core keeps the true clock, so its Python half must too. On a real machine the two agree."""
+    is_grpc = sys._getframe(1).f_globals.get("__name__", "").startswith("grpc.")
+    return true_time() + (0 if is_grpc else float(os.environ["CLOCK_SKEW_S"]))
+
+
 if "CLOCK_SKEW_S" in os.environ:
-    time.time = lambda: true_time() + float(os.environ["CLOCK_SKEW_S"])
-    shutil.which = which
+    time.time, shutil.which = wrong_time, which
 if "fleettune.split.worker" in sys.orig_argv:
     import engine_hooks
 
