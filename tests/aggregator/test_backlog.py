@@ -10,6 +10,7 @@ from benchmarks.control_plane.jam import give_each_an_update, starve
 from fleettune.store.context import running
 from fleettune.store.settling import Unfinished, answer_coordinators
 from fleettune.wire import calls
+from fleettune.wire.door import Door
 from tests.support.light import CONFIG, check_in
 from tests.support.rig import running_rig
 from tests.support.states import Script
@@ -30,6 +31,16 @@ async def test_a_starved_aggregator_works_off_a_standing_backlog_and_no_leg_begi
             assert reply.HasField("call_again_s") and "aggregator" in reply.why
         assert (await handing_in)["acknowledged"] == DEVICES
         assert await first.get_ticket(request)
+
+
+async def test_a_backlog_is_not_over_because_the_lobby_is_empty_as_a_heartbeat_is_sent():
+    door, reports = Door(8, free=lambda: 0), []
+    for in_between, at_the_beat in [(3, 0), (5, 5), (4, 0), (0, 0)]:
+        door._lobby = Mock(queued=in_between, knocking=in_between)
+        door._let_in()
+        door._lobby.knocking = at_the_beat
+        reports.append(door.report_backlog())
+    assert reports == [0, 5, 4, 0]
 
 
 async def test_an_owner_answers_a_repeated_question_once_and_does_other_work_between_answers():

@@ -64,7 +64,7 @@ async def run(context: Context, settings: Settings) -> None:
             broken_links=workers.broken_links(),
             failed_holders=workers.failed_holders(),
             finds_store_full=is_full,
-            waiting=door.backlog,
+            waiting=door.report_backlog(),
         )
 
     async with context.following_ledger() as ledger:

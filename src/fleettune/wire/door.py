@@ -85,11 +85,17 @@ class Door:
         self._on_business: set[str] = set()
         self._free, self._held_back_at, self._late_at, self._looked_at = free, -math.inf, -math.inf, math.inf
         self._yet_to_call: dict[str, Splice] = {}
+        self._reported = self._kept_waiting = 0
 
-    @property
-    def backlog(self) -> int:
-        """How many of the fleet wait in the lobby, if the server's work has lately kept any there."""
-        return self._lobby.knocking if time.monotonic() < self._held_back_at + QUEUE_S else 0
+    def report_backlog(self) -> int:
+        """How many of the fleet wait in the lobby, if the server's work has lately kept any there.
+
+        The lobby can be empty for a moment while the kernel holds the rest. So a backlog that has been reported is
+        over only when nobody has been kept waiting since the last report.
+        """
+        waiting = max(self._lobby.knocking, self._kept_waiting if self._reported else 0)
+        self._reported, self._kept_waiting = waiting if time.monotonic() < self._held_back_at + QUEUE_S else 0, 0
+        return self._reported
 
     def guest(self, peer: str, name: str) -> Guest:
         """The connection on which a device has called. `peer` is the other end of the server's own socket."""
@@ -179,6 +185,7 @@ class Door:
     def _let_in(self) -> None:
         while self._lobby.queued and len(self._guests) < self._places + len(self._on_business):
             if not self._would_serve_another():
+                self._kept_waiting = max(self._kept_waiting, self._lobby.knocking)
                 return
             caller, number = self._lobby.take(newest=self._is_short_of_time), str(next(self._numbers))
             if caller.has_hung_up():
