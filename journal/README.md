@@ -27,6 +27,10 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The faults that were known](known-faults.md): what became of each, and of the tests that had been loosened.
 - [Faults](faults.md): an independent check of the promises, and what it found.
 - [The promise check](promise-check.md): two lists and two harnesses become one, and its runs. Before that: [runs](promise-runs.md) and [results](promise-results.md).
+- [Sums carry their passes](sums-carry-their-passes.md): why a step's content is decided by the sums, and not by heartbeats.
+- [The right adapter](the-right-adapter.md): findings, orders and withdrawals as facts about one set of weights.
+- [A standing backlog](standing-backlog.md): how an overloaded aggregator keeps its capacity.
+- [Checking the fixes of 0.3.0](checks-of-0.3.0.md): the runs, the costs, the tests that changed, and the leads.
 - [A second reading](second-reading.md): where that check had become looser, and an upgrade tried by the manual alone.
 
 ## For users

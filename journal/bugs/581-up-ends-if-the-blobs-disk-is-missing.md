@@ -6,6 +6,6 @@
 
 **Cause.** A store node cannot tell a late disk from a lost one, and leaves that to the operator.
 
-**Fix.** None: it is a stated limit. Started again, `up` went on.
+**Fix.** With bug 734: `up` names the missing folder, and waits.
 
-**Test.** Only the rig's night `blobs` with `--blobs folder`, by chance.
+**Test.** `tests/ops/operator/test_one_bad_disk.py`.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_real_models_answer_is_not_rounded`.
 
-**Cost.** `ask` gives up what rounding gained, which the changelog of 0.2.0 put at up to 18 times.
+**Cost.** `ask` gives up what rounding gained, which the changelog of 0.2.0 put at up to 18 times. On SmolLM2-135M it peaks at 520 MB for 97, which a tester reported as 986.

@@ -312,8 +312,8 @@ def test_a_device_with_only_its_own_dependencies_keeps_a_gguf_tells_the_applicat
         assert "20 examples saved" in site.run("open", "--wait")
         bare.run("fetch", "--state", "van/.fleettune")
         site.stop("van")
-        (record,) = (tmp_path / "van/.fleettune/adapters").glob("fleettune-told.*")
-        record.unlink()  # so that it tells again
+        for mark in (tmp_path / "van/.fleettune/adapters").glob("fleettune-told.*"):
+            mark.unlink()  # so that it tells again
         site.start("hung", "device", "--data", "van", "--on-release", "echo serving; sleep 100; touch outlasted")
         site.wait_for("hung", "serving")
         assert site.stop("hung") == 0 and not (tmp_path / "outlasted").exists()
