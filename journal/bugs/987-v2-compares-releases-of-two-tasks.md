@@ -8,4 +8,4 @@
 
 **Open.** The product kept the promise as it is written. To mend the check is to loosen it, which needs a second reader.
 
-**Test.** None yet.
+**Test.** An expected failure, `test_another_tasks_older_release_is_no_breach`.

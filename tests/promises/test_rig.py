@@ -7,10 +7,12 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from tests.promises import checker, falsehoods
+from tests.promises.histories import safety
 from tests.promises.rig.trial import RigTrial
 
 TRIAL = RigTrial(seed=13, devices=4, examples=1500, nights=("clock", "clock"))
@@ -53,6 +55,13 @@ def test_a_machine_whose_clock_is_set_back_can_still_make_a_call():
     wrong = {"CLOCK_SKEW_S": "-18000", "PYTHONPATH": str(Path(__file__).parent / "rig" / "hooks")}
     code, clock = subprocess.check_output([sys.executable, "-c", CALLS_ITSELF], env=wrong, text=True).split()
     assert code == "UNIMPLEMENTED" and float(clock) < time.time() - 18000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 987")
+def test_another_tasks_older_release_is_no_breach():
+    fetched = {"event": "handed", "to_use": True}
+    history = [fetched | {"cluster": "c2", "version": 390}, fetched | {"cluster": "c3", "version": 378}]
+    assert [*safety.versions_forward(Mock(histories={"van": history}, ledger=[], events=lambda *_: []))] == []
 
 
 def test_the_list_of_promises_names_the_runs_that_check_each_row():
