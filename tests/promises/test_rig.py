@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import MagicMock
 
 import pytest
 
@@ -61,7 +61,7 @@ def test_a_machine_whose_clock_is_set_back_can_still_make_a_call():
 def test_another_tasks_older_release_is_no_breach():
     fetched = {"event": "handed", "to_use": True}
     history = [fetched | {"cluster": "c2", "version": 390}, fetched | {"cluster": "c3", "version": 378}]
-    assert [*safety.versions_forward(Mock(histories={"van": history}, ledger=[], events=lambda *_: []))] == []
+    assert [*safety.versions_forward(MagicMock(histories={"van": history}))] == []
 
 
 def test_the_list_of_promises_names_the_runs_that_check_each_row():
