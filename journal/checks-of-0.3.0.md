@@ -20,7 +20,7 @@ The machine had 32 cores, and its load was often 60 to 90. So a clean run of a r
 | Check | Result |
 | --- | --- |
 | Each mended bug's script | Clean at least once, but for 946 and 980 to 985, which were not run again |
-| The races 700, 701 and 702 | 9 of 9, 8 of 9 and 6 of 6 clean. The one run of 701 said that the cluster hangs, and its folder was not kept. The script also says so when devices run out of examples. **Not traced** |
+| The races 700, 701 and 702 | 9 of 9, 10 of 11 and 6 of 6 clean. One run of 701 said that the cluster hangs, and its folder was not kept. The script also says so when devices run out of examples. **Not traced** |
 | Promise check, seed 5301: 12 split servers, 92 kills and pauses, 2 cut links | All 1,230 steps had the right sum. The longest wait was 12.4 s. U12 was flagged because the checker assumed the default rank |
 | Seed 5302, a replaced machine | All held |
 | Seed 10901: 9 devices, nights `calm,blobs,damage,operator`, 111 faults | Nothing lost or doubled. V2 was flagged, and with it R8: [bug 987](bugs/987-v2-compares-releases-of-two-tasks.md) |
@@ -58,7 +58,12 @@ Each bug's file has its own. These are the largest, each from a single run. A ni
 | The tests of a faulty metric, of the guarantee through commands, and of the card's code | Set-up only | verdicts | As strict, or stricter |
 | `test_worker`, `test_stepper`, both `test_cut_off`, `support/{owner,workers,worker_cluster}` | Orders' new fields | weights | As strict |
 | `promises/histories/lineages.py` | It had bug 705 itself | weights | As strict |
-LATER
+| `test_inbox_writers` | It required deletion on inotify's count, which was bug 960 | the tests | Stricter on lost lines. It no longer requires prompt deletion of another user's file |
+| `test_succession` | A test of the lasting stop, which was bug 953, gave way to `test_name_check` | the tests | As strict while the successor lives |
+| `test_step_protocol` | The case of wrong heartbeats was eased, which a tester saw. The system was then mended | the tests | Back in its first form |
+| `operator/test_device`, the rig's clock (988), U12's rank | Another file is deleted, gRPC's clocks agree, and the rank is the run's own | the tests | As strict |
+| `test_mishaps_at_random`, `support/gate` | They follow each version's parent | the tests | Stricter |
+| `device/test_fetches` | It calls `discard` for `clear` | the tests | The same assertion, but **no test cuts the power during a rekey's rewriting of `release.json`** |
 
 The scripts of 716, 737, 739, 740, 757, 783 and 926 had to be adapted, and a tester found each as strict.
 Five spell out `blobs = "folder"`. That of 783 subtracts the lines that are now reported, and that of 716 revokes a device that has ended.

@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each: how it showed, its cause, the fix, the test, and what the fix cost. Bugs 1 to 77 were reproduced on `850ef65`.
-The rest were found while those were mended, or were known limits. What is open is also among [the known issues](../../docs/known-issues.md).
+The rest below 700 were found while those were mended, or were known limits. Those from 700 were found on `66e4b0a1`, or in the fixes since. What is open is also among [the known issues](../../README.md#known-issues).
 
 | | Bug | State |
 | --- | --- | --- |
@@ -348,10 +348,169 @@ The rest were found while those were mended, or were known limits. What is open 
 | 475 | [Examples that recur are taken for another task](475-recurring-examples-are-taken-for-another-task.md) | mended for copies; a limit for near-copies |
 | 530 | [All sentences looked alike on SmolLM2](530-all-sentences-looked-alike.md) | mended, but for upgraded deployments |
 | 580 | [A restore made a device erase the examples that it needed again](580-a-restore-made-a-device-erase-its-examples.md) | mended |
-| 581 | [`up` ends if the blobs' disk is missing as it starts](581-up-ends-if-the-blobs-disk-is-missing.md) | a limit |
+| 581 | [`up` ends if the blobs' disk is missing as it starts](581-up-ends-if-the-blobs-disk-is-missing.md) | mended |
 | 582 | [A device waits five minutes for company that cannot come](582-a-device-waits-for-company-that-cannot-come.md) | open |
 | 583 | [One lost call held a round open](583-one-lost-call-held-a-round-open.md) | mended if any coordinator answers |
 | 584 | [The census is repeated while twins are strays](584-stray-twins-repeat-the-census.md) | open |
-| 610 | [A trial misses a device's other task](610-a-trial-misses-a-devices-other-task.md) | open |
-| 560 | [Aggregators jam when legs end faster than they are taken in](560-aggregators-jam.md) | open |
+| 610 | [A trial misses a device's other task](610-a-trial-misses-a-devices-other-task.md) | mended |
+| 560 | [Aggregators jam when legs end faster than they are taken in](560-aggregators-jam.md) | mended |
 | 561 | [Devices that waited for a slot were refused as latecomers](561-waiting-devices-were-taken-for-latecomers.md) | mended |
+| 700 | [After a worker dies, acknowledged passes are named in a version and are in no step](700-named-passes-are-in-no-step.md) | mended |
+| 701 | [The death of a split server that passes orders on puts others' passes in a step twice](701-a-relays-death-doubles-passes.md) | mended |
+| 702 | [The death of a split server that passes orders on hangs its cluster](702-a-relays-death-hangs-the-cluster.md) | mended |
+| 703 | [One broken link between two workers stops the night](703-a-broken-link-between-workers-stops-the-night.md) | mended |
+| 704 | [A replaced machine that wakes gets work, and owns a cluster beside its successor](704-a-replaced-machine-gets-work.md) | mended |
+| 705 | [A replay is booked in the wrong night, so `retrain` teaches it twice](705-a-replay-is-booked-in-the-wrong-night.md) | mended |
+| 706 | [A device that dies in mid-leg and is off for 15 rounds teaches those passes twice](706-passes-are-taught-twice-after-two-weeks-away.md) | mended |
+| 710 | [`upgrade` swapped in an empty ledger](710-upgrade-swapped-in-an-empty-ledger.md) | mended |
+| 711 | [`upgrade` dropped the version with a latecomer's work](711-upgrade-dropped-the-version-with-the-tail.md) | mended |
+| 712 | [A revoked key joined under another name](712-a-revoked-key-joined-under-another-name.md) | mended |
+| 713 | [After a rekey or a restore, a depot's device took a second name](713-a-device-took-a-second-name.md) | mended |
+| 714 | [A failed join let a wiped device take a second name](714-a-failed-join-let-a-wiped-device-take-a-second-name.md) | mended |
+| 715 | [An expired token worked after an outage](715-an-expired-token-worked-after-an-outage.md) | mended |
+| 716 | [Nothing ran on conda's Python](716-nothing-ran-on-condas-python.md) | mended |
+| 717 | [The image had no root certificates](717-the-image-had-no-root-certificates.md) | mended |
+| 718 | [With one split server, `restart` cuts every leg](718-restart-with-one-split-server.md) | open |
+| 719 | [A host given as an IPv6 address never came up, and `[::1]` listened on every address](719-an-ipv6-host-never-came-up.md) | mended |
+| 720 | [After a restore, earlier nights' reports were overwritten](720-a-restore-overwrote-reports.md) | mended |
+| 721 | [A clone ignored a token for its own name](721-a-clone-ignored-a-token-for-its-own-name.md) | mended |
+| 722 | [`on_night` failed before it started, on about one night in ten](722-on-night-failed-before-it-started.md) | mended |
+| 730 | [`trim` dropped the log behind snapshots that the store had refused](730-trim-passed-a-refused-snapshot.md) | mended |
+| 731 | [With `init`'s settings, one flipped bit lost a release](731-one-flipped-bit-lost-a-release.md) | mended |
+| 732 | [A full store filled any room that it was given with copies of one version](732-a-full-store-filled-any-room-with-copies.md) | mended |
+| 733 | [An unreadable `lost+found` hid every blob](733-an-unreadable-folder-hid-every-blob.md) | mended |
+| 734 | [One read-only disk and a kill ended every server of the machine](734-a-read-only-disk-ended-every-server.md) | mended |
+| 735 | [Two `archive` commands spoiled a finished file, and a power cut undid one](735-two-archives-spoiled-a-finished-file.md) | mended |
+| 736 | [Nobody swept while the first aggregator was cut off](736-nobody-swept-while-the-first-aggregator-was-cut-off.md) | mended |
+| 737 | [`backup` hung in both cures for a log that had gone back](737-backup-hung-behind-a-snapshot.md) | mended |
+| 738 | [A restart spent half of a `vouch`, and commands then hung](738-a-restart-spent-half-of-a-vouch.md) | mended |
+| 739 | [After `trim`, `scrub` was clean with a node down, and `audit` failed](739-scrub-was-clean-with-a-node-down.md) | mended |
+| 740 | [`trim` failed on a full store, and advised `trim`](740-trim-failed-on-a-full-store.md) | mended |
+| 750 | [A restart or a late approval left devices on their former task's adapter](750-link-stays-on-the-former-task.md) | mended |
+| 751 | [An outage made a device erase its evidence against a release, and take it](751-an-outage-erases-evidence.md) | mended |
+| 752 | [After `forget`, a device took the release that it had turned down](752-forget-lets-in-a-refused-release.md) | mended |
+| 753 | [Nights that awaited approval pushed out the examples of the released one](753-unapproved-nights-push-out-examples.md) | mended |
+| 754 | [An order about one version imposed a later release](754-an-order-imposes-a-later-release.md) | mended |
+| 755 | [A rollback missed devices in four ways](755-a-rollback-misses-devices.md) | mended |
+| 756 | [`--on-release` was not told of a rollback if its last run had failed](756-on-release-misses-a-rollback.md) | mended |
+| 757 | [Wrong labels were released after `scrub --give-up`](757-wrong-labels-were-released-after-a-give-up.md) | mended |
+| 758 | [A held night's labels were released in a task that was founded during it](758-a-held-night-was-released-in-a-new-task.md) | mended |
+| 759 | [After `rebase --end-privacy` nothing was measured](759-ending-privacy-left-the-verdict-off.md) | mended |
+| 760 | [Under ε, a night was released that nothing had measured](760-an-unmeasured-night-was-released-under-epsilon.md) | mended |
+| 761 | [A lapsed `retrain` order came back at a later rollback](761-a-lapsed-retrain-order-comes-back.md) | mended |
+| 762 | [After going back from a rebase, no night was judged](762-going-back-from-a-rebase-ends-verdicts.md) | mended |
+| 763 | [A trial reached none of a task's devices if they had a second](763-a-trial-misses-a-second-task.md) | mended |
+| 764 | [A night that is better in every figure shown is held](764-better-night-is-held.md) | open |
+| 765 | [ROUGE-L and F1 dropped vowel signs](765-rouge-dropped-vowel-signs.md) | mended |
+| 766 | [The base model was counted right though it wrote on](766-the-base-model-was-right-though-it-wrote-on.md) | mended |
+| 767 | [A slow metric froze the coordinator after each restart](767-a-slow-metric-froze-the-coordinator.md) | mended |
+| 768 | [llama.cpp ran Phi-3.5 with other RoPE factors](768-llama-cpp-ran-phi-3-5-with-other-rope-factors.md) | mended |
+| 769 | [The export lacked an added chat template, and `ask` left `tools` undefined](769-the-export-lacked-the-chat-template.md) | mended |
+| 770 | [The verdict outlasts the window by up to 15 minutes](770-verdict-outlasts-the-window.md) | open |
+| 771 | [`task --from` released an adapter that had no weights](771-an-adapter-with-no-weights-was-released.md) | mended |
+| 772 | [An empty reasoning block was marked as part of the answer](772-an-empty-reasoning-block-was-part-of-the-answer.md) | mended |
+| 773 | [`export-base` dropped the template for tools](773-export-base-dropped-the-template-for-tools.md) | mended |
+| 780 | [`add` confirmed what it could not train](780-add-confirmed-what-it-could-not-train.md) | mended |
+| 781 | [Erased examples could not be added again](781-erased-examples-could-not-be-added-again.md) | mended |
+| 782 | [The inbox deleted a file that was being written](782-the-inbox-deleted-a-file-that-was-being-written.md) | mended |
+| 783 | [Overwritten lines vanished in silence](783-overwritten-lines-vanished-in-silence.md) | mended |
+| 784 | [Dropped lines were never trained again](784-dropped-lines-were-never-trained-again.md) | mended |
+| 785 | [A TSV's rows merged at a quote, and a quoted cell lost its indentation](785-table-rows-merged-and-cells-lost-indentation.md) | mended |
+| 786 | [Fields were dropped unasked, and `"train": 0` was trained](786-fields-were-dropped-unasked.md) | mended |
+| 787 | [A conversation loses its tools and reasoning, and its end token is doubled](787-a-conversation-loses-its-tools-and-reasoning.md) | open |
+| 788 | [Followed lines are acknowledged twice](788-followed-lines-are-acknowledged-twice.md) | open |
+| 789 | [Erasing needed as much room as the text](789-erasing-needed-as-much-room-as-the-text.md) | mended |
+| 790 | [An emptied queue was made anew](790-an-emptied-queue-was-made-anew.md) | mended |
+| 791 | [`queue train` was undone each night](791-queue-train-was-undone-each-night.md) | mended |
+| 792 | [`add` failed on SQLite 3.34, and after a fork](792-add-failed-on-old-sqlite-and-after-a-fork.md) | mended |
+| 793 | [After `copytruncate`, a whole file is unreadable](793-copytruncate-makes-a-file-unreadable.md) | open |
+| 794 | [The advice to name the answer failed, and so did `messages=` on a CSV](794-the-advice-of-field-failed.md) | mended |
+| 795 | [A release, or a JSON array, passes `--memory-mb`](795-a-release-or-an-array-passes-the-memory-limit.md) | open |
+| 796 | [Retries pass the byte cap](796-retries-pass-the-byte-cap.md) | open |
+| 800 | [Forgotten examples were trained, and written back](800-forgotten-examples-were-trained.md) | mended |
+| 801 | [`fetch` sent secrets under `privacy.replace`](801-fetch-sent-secrets-under-privacy-replace.md) | mended |
+| 802 | [`forget` left erased text in the database](802-forget-left-erased-text-in-the-database.md) | mended |
+| 803 | [A census writes single devices' fingerprints to the ledger](803-a-census-keeps-single-fingerprints.md) | open |
+| 804 | [An example enters a vote and a fingerprint](804-an-example-enters-a-vote-and-a-fingerprint.md) | open |
+| 805 | [Under ε, a wipe in mid-leg parks the next day's examples too](805-a-wipe-parks-the-next-days-examples.md) | open |
+| 806 | [Control characters in users' text reached the terminal](806-control-characters-reached-the-terminal.md) | mended |
+| 810 | [A backlog of updates jammed an aggregator](810-a-backlog-of-updates-jammed-an-aggregator.md) | mended |
+| 811 | [An outage of the split servers had the last devices refused as too late](811-an-outage-had-devices-refused-as-too-late.md) | mended |
+| 812 | [A rollback before any training ended rehearsal for the night](812-an-early-rollback-ended-rehearsal.md) | mended |
+| 813 | [A device never replayed after its own limit was raised](813-a-device-never-replayed-after-its-limit-was-raised.md) | mended |
+| 814 | [A device that lost a ticket was taken for its own clone](814-a-lost-ticket-was-taken-for-a-clones.md) | mended |
+| 815 | [Behind a TCP proxy on a slow link, a device never trains](815-an-unnamed-proxy-on-a-slow-link-stops-training.md) | open |
+| 816 | [Four finished clones lock out all others](816-four-finished-clones-lock-out-the-others.md) | open |
+| 817 | [A long `--kind` was never heard, and held every round open](817-a-long-kind-was-never-heard.md) | mended |
+| 818 | [A device that is paused at the opening is called absent](818-a-device-paused-at-the-opening-is-called-absent.md) | open |
+| 820 | [Examples that name an unknown task are trained in another](820-an-unknown-task-trains-in-another.md) | open |
+| 830 | [`status` gave the figures of a replaced evaluation set](830-status-gave-a-replaced-sets-figures.md) | mended |
+| 831 | [The loss on three devices' held-back examples is one device's](831-held-back-loss-is-one-devices.md) | open |
+| 832 | [Lone texts had an exact match of 0](832-lone-texts-had-an-exact-match-of-0.md) | mended |
+| 833 | [`plan --like` gave a false reason for refusing a deployment's report](833-plan-refused-a-deployments-report.md) | mended |
+| 834 | [`status --device`, `queue` and three messages say what is not so](834-status-queue-and-three-messages-are-wrong.md) | open |
+| 900 | [Devices stuck to a proxy that reached no server](900-devices-stuck-to-a-proxy-that-reached-no-server.md) | mended |
+| 901 | [The death of a proxy's machine cuts the legs that go through it](901-a-proxys-death-cuts-its-legs.md) | open |
+| 902 | [A device of another release held every round open](902-an-outdated-device-held-every-round-open.md) | mended |
+| 903 | [A coordinator that lags has a restarted device teach its stored passes twice](903-a-lagging-coordinator-has-passes-taught-twice.md) | mended |
+| 904 | [A rollback past 14 rounds undercounts, and `retrain` then says that nothing was done](904-a-rollback-past-fourteen-rounds-miscounts.md) | mended |
+| 905 | [Four uploads that broke off locked a device out](905-cut-uploads-locked-a-device-out.md) | mended |
+| 910 | [A restore, or one flipped bit, moved `adapter` to another task](910-a-lost-adapter-moves-the-link.md) | mended |
+| 911 | [Releasing the older of two unmeasured versions kept the newer night](911-an-older-release-keeps-the-newer-night.md) | mended |
+| 912 | [`fetch` gave version 0 for a task that has a release](912-fetch-gives-version-0-for-a-release.md) | mended |
+| 913 | [Devices that call only in rounds never got releases that were approved late](913-late-approvals-miss-devices.md) | mended |
+| 914 | [`ask --state` answered from damaged files](914-ask-answered-from-damaged-files.md) | mended |
+| 915 | [A device that is paused in mid-download spends its byte cap twice](915-cap-spent-twice-after-a-pause.md) | open |
+| 916 | [On a real model, `ask` did not always print the likeliest answer](916-ask-was-not-the-likeliest-answer.md) | mended |
+| 917 | [Under a cap below one adapter's size, a device never got a release](917-a-small-cap-never-gets-a-release.md) | mended |
+| 918 | [A small queue was full for good](918-a-small-queue-was-full-for-good.md) | mended |
+| 919 | [After a rollback was undone, examples with outdated answers voted again](919-an-undone-rollback-revives-old-votes.md) | mended |
+| 920 | [The night in which a cluster was found could not be trained again](920-a-found-clusters-first-night-could-not-be-retrained.md) | mended |
+| 921 | [After a restore, a night that was rolled back is trained again](921-restore-trains-a-rolled-back-night-again.md) | open |
+| 922 | [Lowering `token_limit` ended all releases](922-a-lower-token-limit-ends-releases.md) | mended |
+| 923 | [After the restore of a backup that was three releases old, no night was released](923-an-old-backup-ends-verdicts.md) | mended |
+| 924 | [`retrain` taught what was in the weights](924-retrain-taught-what-was-in-the-weights.md) | mended |
+| 925 | [`retrain` after a restore taught twice](925-retrain-after-a-restore-taught-twice.md) | mended |
+| 926 | [A backup lacked an evaluation set, and its restore removed the set in silence](926-a-backup-dropped-the-evaluation-set-in-silence.md) | mended |
+| 927 | [A power cut and a restore undid a revocation](927-a-power-cut-and-a-restore-undid-a-revocation.md) | mended |
+| 928 | [A rollback in an abandoned history withdrew a later backup's release](928-a-rollback-in-another-history-withdrew-a-release.md) | mended |
+| 929 | [A rebase that was killed after its backup refused to run again](929-a-killed-rebase-could-not-be-run-again.md) | mended |
+| 930 | [After the upgrade, a saved table was not recognised](930-an-upgrade-made-a-saved-table-look-new.md) | mended |
+| 931 | [A device of an earlier release took a second name](931-an-outdated-device-took-a-second-name.md) | mended |
+| 932 | [A revoked key that had got back in stayed enrolled after an upgrade](932-a-revoked-key-stayed-enrolled-after-an-upgrade.md) | mended |
+| 933 | [With `--skip-broken`, a newly broken line made a saved batch look new](933-a-newly-broken-line-made-a-batch-look-new.md) | mended |
+| 940 | [After `scrub --give-up`, a device swapped its sound adapter for the older release](940-a-lost-release-is-swapped-for-an-older-one.md) | mended |
+| 941 | [With one node's folder unreadable, commands ended in a traceback](941-commands-crashed-on-an-unreadable-node.md) | mended |
+| 942 | [A blob's file that could not be opened was never mended](942-an-unreadable-copy-was-never-mended.md) | mended |
+| 943 | [Restoring a backup from mid-round still overwrote that night's report](943-a-mid-round-restore-overwrote-a-report.md) | mended |
+| 944 | [`archive` was up to date over an empty file](944-an-empty-archive-file-was-up-to-date.md) | mended |
+| 945 | [A log that has gone back within one night cannot be backed up at first](945-mid-night-log-cannot-be-backed-up.md) | open |
+| 946 | [The host `ip6-localhost` listened on every address](946-a-name-for-loopback-listened-everywhere.md) | mended |
+| 947 | [A restore lost forgotten rows in silence](947-restore-lost-forgotten-rows-in-silence.md) | mended |
+| 950 | [A replaced machine that comes back stops its sound successor](950-a-replaced-machine-stops-its-successor.md) | mended |
+| 951 | [After a rollback is undone, `retrain` teaches a cut-off leg's stored passes twice](951-an-undone-rollback-has-stored-passes-taught-twice.md) | open |
+| 952 | [A round closed at its opening on devices that had been upgraded](952-a-round-closed-before-upgraded-devices-called.md) | mended |
+| 953 | [A replaced machine that boots again stops its successor for good](953-replaced-machine-boots-again.md) | mended |
+| 960 | [The inbox deleted a file that two writers had opened](960-inbox-deleted-a-file-with-two-writers.md) | mended |
+| 961 | [The inbox queued half of a table's row](961-inbox-queued-half-a-row.md) | mended |
+| 962 | [A device that was wiped at the upgrade trained a file again](962-a-device-wiped-at-the-upgrade-trained-a-file-again.md) | mended |
+| 964 | [`retrain --round` left out examples that were in no live version](964-retrain-left-out-what-was-in-no-version.md) | mended |
+| 965 | [A dotted `--field` dropped its siblings, and templates stored junk](965-a-dotted-field-dropped-its-siblings.md) | mended |
+| 966 | [A TSV's rows still merged, if one between the quotes had two quotes](966-a-tsvs-rows-still-merged.md) | mended |
+| 967 | [`fetch` ignored the device's own `--replace`](967-fetch-ignored-the-devices-own-rules.md) | mended |
+| 968 | [`forget` copied the waiting text to the temporary folder](968-forget-copied-the-queue-to-tmp.md) | mended |
+| 969 | [A small queue was still full for good (mended in part)](969-small-queue-was-still-full-for-good.md) | open |
+| 970 | [A rollback to a higher number withdrew nothing](970-rollback-to-a-higher-number.md) | mended |
+| 971 | [`adapter` moved to another task after a rename and a restore, or a lost disk](971-link-moves-after-a-rename-or-a-lost-disk.md) | mended |
+| 972 | [A finding against withdrawn weights kept sound releases out](972-finding-against-withdrawn-weights.md) | mended |
+| 973 | [One flipped bit in `release.json` ended the device](973-flipped-bit-in-release-json.md) | mended |
+| 974 | [`rekey` made a device take a release that it had turned down](974-rekey-lets-in-a-release-that-was-turned-down.md) | mended |
+| 980 | [After a rollback, going back to 0.2.0 ended in a traceback](980-going-back-after-a-rollback.md) | mended |
+| 981 | [After going back, two revocations became one name](981-two-revocations-one-name.md) | mended |
+| 982 | [`rebase` kept an incomplete backup, and deleted a version's only copy](982-rebase-kept-an-incomplete-backup.md) | mended |
+| 983 | [A restore still withdrew the backup's own release if a night had been held](983-a-held-night-counted-as-shared-work.md) | mended |
+| 984 | [`ask --state` answers from damaged settings files, and `fetch` mends none](984-ask-answers-from-damaged-settings.md) | open |
+| 985 | [A metric with a pool of processes stalled the verdict](985-a-metric-with-a-pool.md) | mended |
+| 987 | [The promise check's V2 compares the releases of two tasks](987-v2-compares-releases-of-two-tasks.md) | open |
+| 988 | [In the promise check, a clock that was set back broke every call between servers](988-the-rigs-wrong-clock-broke-calls.md) | mended |
+| 989 | [An aggregator's backlog was missed for one heartbeat](989-a-backlog-was-missed-for-a-beat.md) | mended |
