@@ -25,6 +25,7 @@ The machine had 32 cores, and its load was often 60 to 90. So a clean run of a r
 | Seed 5302, a replaced machine | All held |
 | Seed 10901: 9 devices, nights `calm,blobs,damage,operator`, 111 faults | Nothing lost or doubled. V2 was flagged, and with it R8: [bug 987](bugs/987-v2-compares-releases-of-two-tasks.md) |
 | The first full run of the tests | 4,967 passed and 3 failed: bugs 988 and 989, and a test that deleted a file which had moved |
+| The second | It failed on the fix of 974, which was taken back |
 | Upgrades with SmolLM2, a bucket and a full disk | Held |
 | Tables as people save them | None was misread in silence. A no-break space is kept as typed |
 | A night on a GPU | Not run: none was to be had |
@@ -63,7 +64,6 @@ Each bug's file has its own. These are the largest, each from a single run. A ni
 | `test_step_protocol` | The case of wrong heartbeats was eased, which a tester saw. The system was then mended | the tests | Back in its first form |
 | `operator/test_device`, the rig's clock (988), U12's rank | Another file is deleted, gRPC's clocks agree, and the rank is the run's own | the tests | As strict |
 | `test_mishaps_at_random`, `support/gate` | They follow each version's parent | the tests | Stricter |
-| `device/test_fetches` | It calls `discard` for `clear` | the tests | The same assertion, but **no test cuts the power during a rekey's rewriting of `release.json`** |
 
 The scripts of 716, 737, 739, 740, 757, 783 and 926 had to be adapted, and a tester found each as strict.
 Five spell out `blobs = "folder"`. That of 783 subtracts the lines that are now reported, and that of 716 revokes a device that has ended.

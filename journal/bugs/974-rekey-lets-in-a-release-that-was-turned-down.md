@@ -6,8 +6,6 @@
 
 **Cause.** A device with new keys deleted its adapters and findings, since a thief may have given them. It then compared the release with the base model.
 
-**Fix.** It keeps an adapter if the ledger, under the new keys, knows its hash as a sound release of that cluster, and takes the number from the ledger. It forgets the losses that servers gave it, and measures again.
+**Open.** Commit `1dd47c47` kept each adapter until the ledger, under the new keys, had been asked about its hash. It was taken back: a thief's adapter then stayed in use until the first hello, against `test_a_device_that_lost_all_of_its_keys_trusts_nothing_that_it_was_told_under_them`. Still to try: keep the files, but take the links away until the ledger vouches for them.
 
-**Test.** `test_new_keys_leave_a_device_the_adapter_that_the_ledger_vouches_for_under_its_true_number` in `tests/gate/test_mishaps.py`.
-
-**Cost.** A field in the offer. A thief's adapter leaves at the first hello after the join, not just before the join.
+**Test.** An expected failure, `test_new_keys_leave_a_device_the_adapter_that_the_ledger_vouches_for_under_its_true_number`.

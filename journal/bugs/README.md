@@ -504,7 +504,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 971 | [`adapter` moved to another task after a rename and a restore, or a lost disk](971-link-moves-after-a-rename-or-a-lost-disk.md) | mended |
 | 972 | [A finding against withdrawn weights kept sound releases out](972-finding-against-withdrawn-weights.md) | mended |
 | 973 | [One flipped bit in `release.json` ended the device](973-flipped-bit-in-release-json.md) | mended |
-| 974 | [`rekey` made a device take a release that it had turned down](974-rekey-lets-in-a-release-that-was-turned-down.md) | mended |
+| 974 | [`rekey` made a device take a release that it had turned down](974-rekey-lets-in-a-release-that-was-turned-down.md) | open |
 | 980 | [After a rollback, going back to 0.2.0 ended in a traceback](980-going-back-after-a-rollback.md) | mended |
 | 981 | [After going back, two revocations became one name](981-two-revocations-one-name.md) | mended |
 | 982 | [`rebase` kept an incomplete backup, and deleted a version's only copy](982-rebase-kept-an-incomplete-backup.md) | mended |

@@ -173,7 +173,7 @@ def test_a_power_cut_neither_brings_an_old_adapter_back_nor_a_withdrawn_one(coor
     on_disk = {coordinator.folder: {}, coordinator.folder / "adapters": {}}
     monkeypatch.setattr(os, "fsync", sync)
     coordinator.release("c1", 5)
-    for change in (coordinator.fetch, lambda: AdapterFolder(coordinator.folder).discard("c1")):
+    for change in (coordinator.fetch, AdapterFolder(coordinator.folder).clear):
         change()
         assert on_disk == {folder: links(folder) for folder in on_disk}
 

@@ -253,6 +253,7 @@ def test_a_damaged_hash_in_its_memo_does_not_stop_a_device(fleet, d0):
     assert d0.serves == sha256
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 974")
 def test_new_keys_leave_a_device_the_adapter_that_the_ledger_vouches_for_under_its_true_number(fleet, d0):
     fleet.night(RIGHT, SPOILT)
     Facts.read(link := d0.device.folder.in_use)._replace(version=10**15, era=10**15).write(link)

@@ -34,7 +34,6 @@ GGUF_FILE, _GGUF_HASH_FILE = "adapter.gguf", "adapter.gguf.sha256"
 CLUSTER_NAME = re.compile("c[0-9]{1,9}")
 MOST_HOLDINGS = 32
 """So many fit in one request to a coordinator."""
-_NO_ERA = -1
 _FILES = {FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE}
 _DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link|wanted)")
 
@@ -265,18 +264,9 @@ class AdapterFolder:
         for cluster in {*self._own(), *memo.findings, *memo.unmeasured} - kept:
             self.discard(cluster)
 
-    def distrust(self) -> None:
-        """Keeps each release only until `drop_undone` has asked the ledger about it, and will measure again."""
+    def clear(self) -> None:
         for cluster in self._own():
-            if not ((facts := Facts.read(link := self.link_of(cluster))) and facts.sha256):
-                self.discard(cluster)
-                continue
-            with self.alone():
-                facts._replace(era=_NO_ERA).write(link)
-            with self.changing_memo() as memo:
-                memo.losses = {}
-                if finding := memo.findings.get(cluster):
-                    memo.findings[cluster] = finding._replace(offered_sha256="")
+            self.discard(cluster)
 
     def discard(self, cluster: str) -> None:
         with self.alone():
@@ -297,8 +287,6 @@ class AdapterFolder:
                 with self.alone():
                     if Facts.read(link) != facts:  # another process has seen to it
                         continue
-                    if facts.era == _NO_ERA:  # a thief may have given it the weights, or their number
-                        facts, fits = facts._replace(version=offer.kept_version), fits and bool(offer.kept_version)
                     if fits and not offer.is_kept_withdrawn:
                         with suppress(OSError):  # a full disk: it asks again
                             facts._replace(era=era).write(link)

@@ -634,7 +634,6 @@ class AdapterReply(_message.Message):
     IS_ROLLED_BACK_FIELD_NUMBER: _builtins.int
     IS_FALLBACK_FIELD_NUMBER: _builtins.int
     UNDONE_SHA256_FIELD_NUMBER: _builtins.int
-    KEPT_VERSION_FIELD_NUMBER: _builtins.int
     ERAS_FIELD_NUMBER: _builtins.int
     EXAMINED_FIELD_NUMBER: _builtins.int
     IS_UNCONFIRMED_FIELD_NUMBER: _builtins.int
@@ -669,8 +668,6 @@ class AdapterReply(_message.Message):
     """they are a later release than this one, and their blob is lost"""
     undone_sha256: _builtins.bytes
     """`worse_sha256`, if all that it had over the kept weights is withdrawn"""
-    kept_version: _builtins.int
-    """a number under which this cluster has offered the kept weights, or 0"""
     is_unconfirmed: _builtins.bool
     """it was found after the first releases, and may be spoilt work"""
     is_released: _builtins.bool
@@ -714,7 +711,6 @@ class AdapterReply(_message.Message):
         is_rolled_back: _builtins.bool = ...,
         is_fallback: _builtins.bool = ...,
         undone_sha256: _builtins.bytes = ...,
-        kept_version: _builtins.int = ...,
         eras: _abc.Iterable[_builtins.int] | None = ...,
         examined: _abc.Iterable[_builtins.str] | None = ...,
         is_unconfirmed: _builtins.bool = ...,
@@ -729,7 +725,7 @@ class AdapterReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "eras", b"eras", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_unconfirmed", b"is_unconfirmed", "kept_version", b"kept_version", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "sha256", b"sha256", "size", b"size", "undone_sha256", b"undone_sha256", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "eras", b"eras", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_unconfirmed", b"is_unconfirmed", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "sha256", b"sha256", "size", b"size", "undone_sha256", b"undone_sha256", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

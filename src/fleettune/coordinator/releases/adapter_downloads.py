@@ -83,8 +83,6 @@ class AdapterDownloads:
             reply.is_rolled_back = is_withdrawn(state, kept)
             is_known = reply.is_rolled_back or any(each.has_offered(kept) for each in state.clusters.values())
             reply.is_kept_withdrawn = not is_known
-            sound = (each for one in {asked, name} - {""} for each in state.clusters[one].sound_releases)
-            reply.kept_version = min((each.number for each in sound if each.sha256 == kept), default=0)
             if asked and not is_known:
                 reply.eras.extend(self._eras_of(asked, asker))
         if reply.version and reply.sha256 and request.sha256 == reply.sha256:
