@@ -26,6 +26,7 @@ The machine had 32 cores, and its load was often 60 to 90. So a clean run of a r
 | Seed 10901: 9 devices, nights `calm,blobs,damage,operator`, 111 faults | Nothing lost or doubled. V2 was flagged, and with it R8: [bug 987](bugs/987-v2-compares-releases-of-two-tasks.md) |
 | The first full run of the tests | 4,967 passed and 3 failed: bugs 988 and 989, and a test that deleted a file which had moved |
 | The second | It failed on the fix of 974, which was taken back |
+| The third | It showed the rest of 989. It also overlapped the second, and **two runs at once use up the blocks of ports** |
 | Upgrades with SmolLM2, a bucket and a full disk | Held |
 | Tables as people save them | None was misread in silence. A no-break space is kept as typed |
 | A night on a GPU | Not run: none was to be had |

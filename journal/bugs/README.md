@@ -514,3 +514,4 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 987 | [The promise check's V2 compares the releases of two tasks](987-v2-compares-releases-of-two-tasks.md) | open |
 | 988 | [In the promise check, a clock that was set back broke every call between servers](988-the-rigs-wrong-clock-broke-calls.md) | mended |
 | 989 | [An aggregator's backlog was missed for one heartbeat](989-a-backlog-was-missed-for-a-beat.md) | mended |
+| 990 | [A starved aggregator can still jam on a busy machine](990-a-starved-aggregator-can-still-jam.md) | open |

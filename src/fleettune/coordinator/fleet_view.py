@@ -39,6 +39,7 @@ class FleetView:
     """When no split server last wanted a leg."""
     revocations: int = 0
     _revocations_due: deque[tuple[float, int]] = field(default_factory=lambda: deque([(0.0, 0)]))
+    _is_intake_behind: bool = False
     _looked_at: float = -math.inf
     _counted: int = 0
     _count_again_at: float = 0.0
@@ -79,9 +80,13 @@ class FleetView:
         self._looked_at = now
 
     def is_intake_behind(self) -> bool:
-        """Any aggregator takes any update, so it is only when devices queue at all of them."""
-        aggregators = self.aggregators.serving()
-        return bool(aggregators) and all(each.waiting for each in aggregators)
+        """Any aggregator takes any update, so it is only when devices queue at all of them.
+
+        Silence changes nothing, since one that is far behind also beats late.
+        """
+        if aggregators := self.aggregators.serving():
+            self._is_intake_behind = all(each.waiting for each in aggregators)
+        return self._is_intake_behind
 
     async def keep_census(self) -> NoReturn:
         while True:

@@ -85,15 +85,16 @@ class Door:
         self._on_business: set[str] = set()
         self._free, self._held_back_at, self._late_at, self._looked_at = free, -math.inf, -math.inf, math.inf
         self._yet_to_call: dict[str, Splice] = {}
-        self._reported = self._kept_waiting = 0
+        self._reported = self._kept_waiting = self._kept_before = 0
 
     def report_backlog(self) -> int:
         """How many of the fleet wait in the lobby, if the server's work has lately kept any there.
 
         The lobby can be empty for a moment while the kernel holds the rest. So a backlog that has been reported is
-        over only when nobody has been kept waiting since the last report.
+        over only when nobody has been kept waiting for two reports: a starved server may not look between two.
         """
-        waiting = max(self._lobby.knocking, self._kept_waiting if self._reported else 0)
+        kept, self._kept_before = max(self._kept_waiting, self._kept_before), self._kept_waiting
+        waiting = max(self._lobby.knocking, kept if self._reported else 0)
         self._reported, self._kept_waiting = waiting if time.monotonic() < self._held_back_at + QUEUE_S else 0, 0
         return self._reported
 
