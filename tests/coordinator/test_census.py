@@ -4,14 +4,14 @@ from random import Random
 
 import pytest
 
-from fleettune.coordinator.clusters.clustering import awaits_census, is_census_due
+from fleettune.coordinator.clusters.clustering import awaits_census, centres_message, is_census_due
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.clusters.regrouping import HEARING_S, awaits_callers
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
-from tests.support.fleets import SKETCHER, Day, Fleet, desks, noised
+from tests.support.fleets import SKETCHER, Day, Fleet, SimulatedDevice, desks, noised
 from tests.support.servers import sums
 from tests.support.tasks import day_of, declare, tokens
 
@@ -81,6 +81,28 @@ def test_a_census_waits_to_hear_a_stray_but_only_once_for_one_that_has_gone():
     reports["here"] = reports["here"]._replace(grouping=state.grouping)
     fleet.write(regrouper.next_record(state, reports, HEARING_S))
     assert len(state.centres) == 1 and not awaits_census(state, state.devices["here"])
+
+
+@pytest.mark.parametrize("answers_at", [1, 2 * HEARING_S], ids=["in the hearing", "after it"])
+def test_two_strays_found_their_cluster_though_one_asks_as_the_census_begins_and_answers_last(answers_at):
+    declare(fleet := Fleet(), "route", day_of("route", 100))
+    fleet.begin_night(["quick", "slow"])
+    devices = {name: SimulatedDevice(day_of("chat", 200, seed), seed) for seed, name in enumerate(fleet.state.devices)}
+
+    def hear(names: list[str], now: float) -> None:
+        for name in names:
+            fleet.reports[name] = Report.of(devices[name].check_in(centres_message(fleet.state)), fleet.state.grouping)
+        if record := fleet.regrouper.next_record(fleet.state, fleet.reports, now):
+            fleet.write(record)
+
+    stray(fleet, "quick")
+    hear(["quick", "slow"], 0)
+    assert fleet.state.proposed
+    stray(fleet, "slow")
+    hear(["quick"], 0), hear(["quick"], answers_at)
+    for _ in range(3):
+        hear(["quick", "slow"], answers_at)
+    assert [*fleet.state.centres] == ["c1", "c2"]
 
 
 def test_a_stray_that_calls_during_a_census_waits_for_the_next():

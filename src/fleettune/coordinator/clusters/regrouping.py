@@ -56,7 +56,8 @@ def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: f
 class _Census:
     began_in: int
     """The number of the ledger's last record then."""
-    strays: list[str]
+    strays: set[str]
+    """Those that it waits to hear: all that had asked for it, and all for which it has proposed centres."""
     deadline: float
     has_proposed: bool = False
     fingerprints: Set[bytes] = frozenset()
@@ -93,7 +94,7 @@ class Regrouper:
         if not self.census:
             if retirement := _retirement(state):
                 return retirement
-            strays = [name for name, each in state.devices.items() if each.stray_since > state.round.opened_in]
+            strays = {name for name, each in state.devices.items() if each.stray_since > state.round.opened_in}
             self.census = _Census(state.number, strays, now + HEARING_S)
         census, heard = self.census, {name: each for name, each in reports.items() if each.grouping == state.grouping}
         since = {name: state.devices[name].stray_since for name in census.strays if name not in heard}
@@ -107,11 +108,11 @@ class Regrouper:
         is_awaited = is_census_due(state)
         if self._discovers and is_awaited and not census.has_proposed:
             census.has_proposed, census.deadline = True, now + HEARING_S
-            unplaced = {each.fingerprint for name, each in trusted.items() if name in heard and each.is_stray}
-            unplaced -= {BLANK}
+            strays = {name for name, each in trusted.items() if name in heard and each.is_stray}
+            unplaced = {reports[name].fingerprint for name in strays} - {BLANK}
             is_news = len(unplaced - self._weighed) >= NEW_STRAYS * len(unplaced)
             if len(unplaced) >= (quorum if state.centres else 1) and is_news:
-                census.fingerprints = unplaced
+                census.fingerprints, census.strays = unplaced, census.strays | strays
                 why = "some devices' work may be of no cluster"
                 return Regroup(state.grouping, {}, [], why, proposing.propose(unplaced))
         self.census = None
@@ -123,7 +124,8 @@ class Regrouper:
         fingerprints = [each.fingerprint for each in reports.values()]
         record, founders = founding.judge(state, witnesses, fingerprints, quorum)
         self._foundings.update(founders)
-        self._weighed = frozenset() if record.founded else self._weighed | census.fingerprints
+        unheard = {each.fingerprint for name, each in reports.items() if name not in heard}
+        self._weighed = frozenset() if record.founded else (self._weighed | census.fingerprints) - unheard
         return replace(record, counted=census.began_in) if is_awaited or record.founded or state.proposed else None
 
 
