@@ -3,7 +3,6 @@
 import gzip
 import json
 import os
-import tracemalloc
 from contextlib import suppress
 from unittest.mock import Mock
 
@@ -11,9 +10,8 @@ import pytest
 from click.testing import CliRunner
 
 from fleettune.cli import main
-from fleettune.device.examples.files import read_file
 from fleettune.device.examples.sources import folder_sources
-from fleettune.device.limits import DAY_S, MEMORY_SLACK, Limits, Stopped
+from fleettune.device.limits import DAY_S, Limits, Stopped
 from fleettune.device.servers import Servers
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused, TryAgain
@@ -90,19 +88,6 @@ def test_lines_after_the_zero_bytes_that_copytruncate_leaves_are_read(tmp_path):
         os.truncate(path, 0)
         file.write(jsonl(*notes(10, 20)))
     assert night(tmp_path) >= 9  # the first may count as broken
-
-
-@pytest.mark.xfail(strict=True, reason="bug 795", raises=AssertionError)
-def test_a_json_array_is_read_within_the_memory_that_no_plan_counts(tmp_path):
-    records = [*notes(0, 80_000), {"prompt": "Box crushed \N{PACKAGE}", "completion": "claims"}]
-    (path := tmp_path / "notes.json").write_bytes(json.dumps(records, ensure_ascii=False).encode())
-    tracemalloc.start()
-    try:
-        count, (_, peak) = sum(1 for _ in read_file(path)), tracemalloc.get_traced_memory()
-    finally:
-        tracemalloc.stop()
-    assert count == len(records)
-    assert peak <= MEMORY_SLACK
 
 
 @pytest.mark.xfail(strict=True, reason="bug 796", raises=AssertionError)

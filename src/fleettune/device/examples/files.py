@@ -11,13 +11,14 @@ from itertools import count
 from pathlib import Path
 from typing import TextIO
 
+from fleettune.device.examples.documents import PIECE, read_document
 from fleettune.device.examples.tables import read_table
 from fleettune.model.fields import Fields
 from fleettune.model.shapes import Broken
 
 MAX_LINE_BYTES = 1 << 20
 MAX_DOCUMENT_BYTES = 8 << 20
-"""A file that is one JSON array has to be parsed whole, which takes several times its size."""
+"""Of a file that is one JSON array, in which one fault makes all unreadable."""
 ROTATED = r"([.-][\d_.-]+)?"
 """The endings that logrotate gives a name: day.jsonl.1, day.jsonl-20270105, day.jsonl.2.gz."""
 NO_FIELDS = Fields()
@@ -75,36 +76,31 @@ def spelt(record: object) -> bytes:
 
 def _json(file: TextIO) -> Numbered:
     start = file.read(4096)
+    is_document = re.match(r"\s*((```|//|#).*\s+)?(\[\s*(\{|\]\s*$|\n)|\{\s*\n)", start) and not _is_lines(file)
     file.seek(0)
-    if re.match(r"\s*((```|//|#).*\s+)?(\[\s*(\{|\]\s*$|\n)|\{\s*\n)", start):
-        text = file.read(MAX_DOCUMENT_BYTES)
-        file.seek(0)
-        first, _, rest = text.strip().partition("\n")
-        # JSON lines whose first line is an array, or was cut short, go on with a whole object at the margin.
-        is_lines = isinstance(_parsed(first), list) or first.strip() == "{"
-        if not (is_lines and rest.startswith("{") and isinstance(_parsed(rest.partition("\n")[0]), dict)):
-            return _document(text)
-    return _lines(file)
+    return _document(file) if is_document else _lines(file)
 
 
-def _document(text: str) -> Numbered:
+def _is_lines(file: TextIO) -> bool:
+    """JSON lines whose first line is an array, or was cut short, go on with a whole object at the margin."""
+    file.seek(0)
+    while (first := file.readline(MAX_LINE_BYTES)).isspace():
+        pass
+    second = file.readline(MAX_LINE_BYTES) if first.endswith("\n") else ""
+    goes_on = second.startswith("{") and isinstance(_parsed(second), dict)
+    return goes_on and (first.strip() == "{" or isinstance(_parsed(first), list))
+
+
+def _document(file: TextIO) -> Numbered:
     """The items of an array, or objects that each take several lines."""
-    if len(text) == MAX_DOCUMENT_BYTES:
-        raise OSError(f"it is a JSON document of over {MAX_DOCUMENT_BYTES >> 20} MB, so write one example on each line")
-    if _UNDECODED.search(text):
-        raise OSError(_NOT_UTF_8)
-    records, place, decoder, gap = list[object](), 0, json.JSONDecoder(), re.compile(r"\s*")
-    try:
-        while (place := gap.match(text, place).end()) < len(text):  # type: ignore[union-attr]
-            value, place = decoder.raw_decode(text, place)
-            records += value if isinstance(value, list) else [value]
-    except json.JSONDecodeError as error:
-        if (before := text[: error.pos].rstrip()).endswith(",") and text[error.pos :].startswith(("]", "}")):
-            error = json.JSONDecodeError("a comma too many", text, len(before) - 1)
-        raise OSError(f"it is not valid JSON at line {error.lineno}, column {error.colno}: {error.msg}") from None
-    except (ValueError, RecursionError):
-        raise OSError("it is not valid JSON") from None
-    return enumerate(records, 1)
+    size = 0
+    while piece := file.read(PIECE):
+        if (size := size + len(piece)) >= MAX_DOCUMENT_BYTES:
+            raise OSError(f"it is a JSON document of over {size >> 20} MB, so write one example on each line")
+        if _UNDECODED.search(piece):
+            raise OSError(_NOT_UTF_8)
+    file.seek(0)
+    return enumerate(read_document(file, MAX_LINE_BYTES), 1)
 
 
 def _lines(file: TextIO) -> Numbered:
