@@ -114,7 +114,7 @@ async def test_a_quiet_ledger_is_told_the_time():
     script.write(r.CloseRound(1, ""))
     view = Mock(ledger=Mock(state=script.state, now=lambda: 20 * HOUR_S))
     view.ledger.propose = AsyncMock(side_effect=lambda _: ticked.set())
-    lead = Leader("k", view, Settings())
+    lead = Leader("k", view, Settings(), lambda: True)
     lead.leads = lambda: True
     keeping = asyncio.create_task(lead.keep_time())
     async with asyncio.timeout(10):

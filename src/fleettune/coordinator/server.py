@@ -14,6 +14,7 @@ from fleettune.coordinator.enrollment import EnrollmentService
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.forerunners import ForerunnerService
 from fleettune.coordinator.model_downloads import ModelDownloads
+from fleettune.coordinator.privacy import WantedPrivacy
 from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
 from fleettune.coordinator.releases.evaluation_set import EvaluationSets
 from fleettune.coordinator.releases.holdings import HoldingsService
@@ -56,12 +57,14 @@ async def run(context: Context, settings: Settings) -> None:
         )
         scheduler, catch_up = Scheduler(context, view, queue), LedgerCatchUp(ledger)
         settling = await Settling.on(store.bus)
-        check_ins = CheckInService(view, planner, settings, queue, scheduler, catch_up, context.replace, settling)
-        leader = Leader(context.name, view, settings)
+        privacy = WantedPrivacy(context, coordinators)
+        check_ins = CheckInService(view, planner, settings, queue, scheduler, catch_up, privacy.rules, settling)
+        leader = Leader(context.name, view, settings, privacy.allows_a_round)
         markers = Markers(context, split_servers)
         evaluation_sets = EvaluationSets(context, ledger.state, markers, settings.metrics)
 
         def describe() -> Member:
+            privacy.refresh()
             return context.member(
                 ledger_time=ledger.now(),
                 terms=ledger.state.terms,
@@ -69,6 +72,9 @@ async def run(context: Context, settings: Settings) -> None:
                 waiting=len(queue.devices),
                 evaluating=dict(evaluation_sets.progress),
                 unreached=sorted(scheduler.vacancies.unreached)[:MOST_NAMED],
+                replace=privacy.own_rules,
+                awaits_rebase=privacy.awaits_rebase,
+                why_not_open=privacy.why_not_open,
             )
 
         downloads, joining = ModelDownloads(context.base, ledger, catch_up.enrolled), context.joining

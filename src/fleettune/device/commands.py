@@ -37,8 +37,8 @@ def _functions(_context: click.Context, _option: click.Parameter, names: tuple[s
     return functions
 
 
-# These two add one device's rules to `privacy.replace`, which tells what replacing gains and why it is off. A finder's
-# gain was not measured. Give them for secrets that only this application knows (journal/planted-secrets.md).
+# These two add one device's rules to `privacy.replace`. A finder's gain was not measured.
+# Give them for secrets that only this application knows (journal/planted-secrets.md).
 replace_option = click.option(
     "--replace",
     multiple=True,

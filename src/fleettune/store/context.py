@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import AsyncIterator, Coroutine, Mapping
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
@@ -65,6 +65,8 @@ class Context:
     """The secrets that devices are told to replace."""
     guarantee: Guarantee | None = None
     """That of `privacy.epsilon`."""
+    read_privacy: Callable[[], tuple[Sequence[str], Guarantee | None]] = lambda: ((), None)
+    """Those two, as the deployment file has them now. Raises `UserError` if it cannot tell."""
     needs_approval: bool = False
     """Whether a version that passes the gate waits for `fleettune release`."""
     peer_address: str = ""

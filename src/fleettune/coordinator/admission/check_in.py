@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+from collections.abc import Callable
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
 from fleettune.coordinator.admission.companions import Companions
@@ -49,7 +50,7 @@ class CheckInService:
         queue: WaitQueue,
         scheduler: Scheduler,
         catch_up: LedgerCatchUp,
-        replace: tuple[str, ...],
+        replace: Callable[[], list[str]],
         settling: Settling,
     ) -> None:
         self._view = view
@@ -97,7 +98,7 @@ class CheckInService:
                 )
                 for order, legs in retraining.standing(state, name)
             ],
-            replace=self._replace,
+            replace=self._replace(),
             held_back=self._settings.held_back,
             is_private=state.is_private,
         )

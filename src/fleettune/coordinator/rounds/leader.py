@@ -5,6 +5,7 @@ Two coordinators that both believe they lead do no harm, since the ledger accept
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -24,23 +25,24 @@ QUIET_TICK_S = 15.0
 class Leader:
     """Opens and closes rounds, and keeps the ledger's clock going, while this coordinator is the leader."""
 
-    def __init__(self, name: str, view: FleetView, settings: Settings) -> None:
+    def __init__(self, name: str, view: FleetView, settings: Settings, may_open: Callable[[], bool]) -> None:
         self._name = name
         self._view = view
         self._ledger = view.ledger
         self._settings = settings
+        self._may_open = may_open
 
     async def keep_time(self) -> NoReturn:
         ledger, state = self._ledger, self._ledger.state
         while True:
             await asyncio.sleep(0.1)
-            now = ledger.now()
+            now, local = ledger.now(), timing.local_now()
             if not self.leads():
                 continue
             with suppress(StoreUnavailable):
                 if timing.why_close(state, self._view.census, now, self._settings):
                     await self._close()
-                elif window_s := timing.window_to_open(state, self._settings, now, local := timing.local_now()):
+                elif (window_s := timing.window_to_open(state, self._settings, now, local)) and self._may_open():
                     await ledger.propose(
                         OpenRound(state.round.number + 1, window_s, timing.due_at(self._settings, local))
                     )

@@ -28,7 +28,7 @@ from fleettune.lab.report.writing import report_run
 from fleettune.lab.workloads.spec import Workload
 from fleettune.model.base import check_whole
 from fleettune.model.gguf import as_setting
-from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.launch.deployment import Deployment, new_settings
 from fleettune.ops.launch.keys import issue_keys
 from fleettune.ops.launch.reading import override, read_toml
 from fleettune.ops.launch.writing import as_toml
@@ -82,7 +82,7 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
         settings, folder = read_toml(options.deployment_file), options.deployment_file.parent
     else:
         port = stack.enter_context(sizing.free_ports())
-        settings, folder = {"machines": [sizing.one_machine(workload, port, options.counts)]}, run
+        settings, folder = new_settings([sizing.one_machine(workload, port, options.counts)]), run
     settings |= {"data": str(run / "servers"), "keys": str(run / "keys")}
     settings.setdefault("coordinator", {}).setdefault("idle_call_s", _IDLE_CALL_S)
     settings.setdefault("aggregator", {})["ledger_rounds"] = workload.nights + 2  # the audit reads every record

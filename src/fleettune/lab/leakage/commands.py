@@ -30,7 +30,7 @@ def leakage() -> None:
 @click.option("--repeats", type=_COUNT, multiple=True, default=[1, 3, 10], help="How often a secret is seen.")
 @click.option("--secrets", "count", type=_COUNT, default=20, help="Of each kind, at each rate.")
 @click.option("--seed", default=0)
-@click.option("--set", "assignments", multiple=True, metavar="KEY=VALUE", help="""As in 'privacy.replace=["phone"]'.""")
+@click.option("--set", "assignments", multiple=True, metavar="KEY=VALUE", help="As in 'privacy.replace=[]'.")
 @_json
 def adapter(
     workload: Path,

@@ -120,6 +120,8 @@ def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
     stream, used = watch.fullest_stream
     if used > NEARLY_FULL:
         warnings.append(f"The store's {stream} stream is {used:.0%} full: run `fleettune trim`, or raise store.max_gb.")
+    if why := max((member.why_not_open for member in watch.members()), default=""):
+        warnings.append(f"No scheduled round will open, since {why}.")
     if any(member.finds_store_full for member in watch.members()):
         warnings.append("The store has no room for the next version, so training has stopped: raise store.max_gb.")
     if lost := sorted({str(Label.of(key)) for member in watch.members() for key in member.lost_blobs}):

@@ -17,6 +17,7 @@ from pydantic import BaseModel, ConfigDict, Field, field_validator, model_valida
 from fleettune.aggregator.settings import Settings as AggregatorSettings
 from fleettune.coordinator.settings import Settings as CoordinatorSettings
 from fleettune.device.examples.replacing import Replacer
+from fleettune.device.examples.secret_kinds import KINDS
 from fleettune.errors import UserError
 from fleettune.model import hub
 from fleettune.model.base import SMALL_MODEL, default_limit
@@ -179,10 +180,7 @@ class Machines(_Section):
 
 
 class Privacy(_Section):
-    # With "phone", an adapter gave back 0 of 60 planted numbers, against 23 and 11 without. The other kinds were not
-    # measured. Off, since it also changes what only looks like a secret, such as an order number, and its cost on hard
-    # tasks is not settled. Turn it on if answers may hold secrets: any device can fetch its cluster's adapter
-    # (journal/planted-secrets.md).
+    # A new deployment has every kind: see `new_settings`. An older file without the key keeps its meaning.
     replace: list[str] = []
     """What devices swap for made-up text before they train: "phone", "email", "card", or regular expressions."""
     # Bounds what all adapters together can tell of any one example. Off, since only a task with about a million
@@ -210,6 +208,17 @@ class Privacy(_Section):
     def _are_rules(cls, rules: list[str]) -> list[str]:
         Replacer(rules)
         return rules
+
+
+def new_settings(machines: list[dict[str, Any]]) -> dict[str, Any]:
+    """What a new deployment begins with. Any device can fetch an adapter, so secrets are kept out of them."""
+    return {"machines": machines, "privacy": {"replace": list(KINDS)}}
+
+
+def read_privacy(deployment_file: Path) -> tuple[list[str], Guarantee | None]:
+    """Its rules and its guarantee, whatever mistakes its other tables have."""
+    privacy = validated(Privacy, read_toml(deployment_file).get("privacy", {}), str(deployment_file))
+    return privacy.replace, privacy.guarantee
 
 
 class Releases(_Section):

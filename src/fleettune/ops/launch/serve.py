@@ -18,7 +18,7 @@ import uvloop
 
 from fleettune.errors import UserError, first_of
 from fleettune.model.base import BaseModel
-from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment, Server
+from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment, Server, read_privacy
 from fleettune.ops.launch.logs import log_to_stderr
 from fleettune.ops.launch.monitor import Monitor
 from fleettune.ops.launch.name_check import call_names, callers, is_reached
@@ -50,6 +50,7 @@ class Wiring:
     port: int
     store: list[list[str]]
     routes: dict[str, str] = field(default_factory=dict)
+    deployment_file: Path | None = None
 
 
 def serve(deployment_file: Path, name: str, wiring: Wiring | None = None) -> None:
@@ -61,7 +62,8 @@ def serve(deployment_file: Path, name: str, wiring: Wiring | None = None) -> Non
         deployment = Deployment.load(deployment_file)
         if (server := deployment.servers.get(name)) is None:
             raise UserError(f"{deployment_file} has no server {name!r}: choose from {', '.join(deployment.servers)}.")
-        uvloop.run(_run_monitored(deployment, server, wiring or Wiring(server.port, deployment.store_addresses)))
+        wiring = replace(wiring or Wiring(server.port, deployment.store_addresses), deployment_file=deployment_file)
+        uvloop.run(_run_monitored(deployment, server, wiring))
     except* UserError as errors:
         log.error("%s", first_of(errors))
         os._exit(os.EX_NOPERM if errors.subgroup(Replaced) else os.EX_CONFIG)
@@ -105,6 +107,8 @@ async def _run_role(deployment: Deployment, server: Server, wiring: Wiring, moni
     context = context_of(deployment, server, wiring, await Store.connect(wiring.store, deployment.keys_of(server)))
     has_name = await is_reached(context.store.bus, deployment, server)
     context = replace(context, term=await take_term(context.store, deployment.folder(server), has_name))
+    if wiring.deployment_file:
+        context = replace(context, read_privacy=partial(read_privacy, wiring.deployment_file))
     monitor.examine = partial(examine_server, context)
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, context.stopping.set)
     try:

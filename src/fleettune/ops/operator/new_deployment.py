@@ -10,7 +10,7 @@ from typing import Any
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel, check_whole
 from fleettune.model.gguf import as_setting
-from fleettune.ops.launch.deployment import LOOPBACK, Deployment
+from fleettune.ops.launch.deployment import LOOPBACK, Deployment, new_settings
 from fleettune.ops.launch.keys import REKEYING_FILE, discard_keys, issue_keys
 from fleettune.ops.launch.pool import issue_secret
 from fleettune.ops.launch.proxy import write_proxy_file
@@ -35,7 +35,7 @@ def found(
     """Everything is checked first. Until the file has its real name, the authority that it names may be made anew."""
     if (file := folder / DEPLOYMENT_FILE).exists():
         raise UserError(f"{file} exists already: edit it, or name another folder.")
-    settings: dict[str, Any] = {"machines": machines(hosts or [LOOPBACK], port, cores)}
+    settings = new_settings(machines(hosts or [LOOPBACK], port, cores))
     if model:
         settings["model"] = as_setting(model, folder / "model")
     override(settings, assignments)
