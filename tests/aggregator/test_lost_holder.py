@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from fleettune.aggregator.holders import ReplicaLost
+from fleettune.store.presence import Roster
 from fleettune.wire.steps import Outcome
 from tests.support.light import CONFIG
 from tests.support.states import Script
@@ -25,6 +26,16 @@ async def test_a_holder_that_is_off_the_roster_is_called_only_if_none_of_its_ser
     workers.call = AsyncMock(return_value=Outcome(done=[1]))
     with pytest.raises(ReplicaLost) if failed else nullcontext():
         await holders.fork(1)
+
+
+@pytest.mark.parametrize(("count", "holder"), [(1, 1), (2, 2)])
+async def test_a_draining_split_server_holds_a_new_replica_only_if_there_is_no_other(count, holder):
+    workers = PlainWorkers(CONFIG, count=count)
+    workers.members["s0"] = replace(workers.members["s0"], draining=True)
+    workers.serving = lambda: Roster.serving(workers)
+    holders = workers.new_stepper(Script("ann").state).holders
+    await holders.supply(0, 0, [1])
+    assert [*holders._layers] == [holder] and await holders.read()
 
 
 async def test_a_call_to_a_silent_holder_ends_once_an_earlier_one_has_given_it_up():

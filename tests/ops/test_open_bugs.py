@@ -6,7 +6,6 @@ from unittest.mock import AsyncMock, Mock
 import numpy as np
 import pytest
 
-from fleettune.aggregator.workers import Workers
 from fleettune.coordinator.releases.evaluation_set import by_results
 from fleettune.coordinator.releases.metrics import Results
 from fleettune.coordinator.releases.reviews import review_nights
@@ -14,7 +13,6 @@ from fleettune.coordinator.releases.verdict import Verdict
 from fleettune.coordinator.settings import Settings
 from fleettune.device.training import measuring
 from fleettune.store.context import running
-from fleettune.store.presence import Roster
 from tests.support.gate import BAD, GOOD, RIGHT, WRONG, Fleet
 
 
@@ -23,14 +21,6 @@ def fleet(tmp_path, monkeypatch):
     monkeypatch.setattr(measuring, "losses_under", lambda device, *rest: device.losses_under(*rest))
     with asyncio.Runner() as runner:
         yield Fleet(tmp_path, runner, devices=3)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 718")
-def test_a_new_aggregator_finds_a_holder_for_the_legs_of_the_only_split_server_while_that_drains():
-    only = Mock(draining=True, is_stuck=False, worker=1)
-    roster = Mock(alive=lambda: [only], serving=lambda: Roster.serving(roster))
-    workers = Mock(roster=roster, left_out=set(), failed_holders=list, failed_at=lambda _: 0.0)
-    assert Workers.fit_to_hold(workers) == [only]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 764")

@@ -79,7 +79,9 @@ class Workers:
         return [*self._lost_at]
 
     def fit_to_hold(self) -> list[Member]:
-        serving, failed = self.roster.serving(), self.failed_holders()
+        """Draining servers hold only if no other can, since the legs that they wait for cannot close without."""
+        serving = self.roster.serving() or [each for each in self.roster.alive() if not each.is_stuck]
+        failed = self.failed_holders()
         linked = [each for each in serving if each.worker not in self.left_out] or serving
         return [each for each in linked if not (self.failed_at(each) or each.worker in failed)] or linked
 
