@@ -10,6 +10,7 @@ from typing import NoReturn
 
 from fleettune.coordinator.admission.pacing import Load
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache
+from fleettune.coordinator.holds import Holds
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.rounds.usual import UNKNOWN, Usual
@@ -37,6 +38,7 @@ class FleetView:
     troubled_at: float = -math.inf
     full_at: float = -math.inf
     """When no split server last wanted a leg."""
+    holds: Holds = field(default_factory=Holds)
     revocations: int = 0
     _revocations_due: deque[tuple[float, int]] = field(default_factory=lambda: deque([(0.0, 0)]))
     _is_intake_behind: bool = False

@@ -79,11 +79,11 @@ async def run(context: Context, settings: Settings) -> None:
 
         downloads, joining = ModelDownloads(context.base, ledger, catch_up.enrolled), context.joining
         adapters = AdapterDownloads(store, ledger, catch_up.enrolled)
-        measurements, nights_end = MeasurementService(context, view, catch_up.enrolled), NightsEnd(ledger)
+        measurements, nights_end = MeasurementService(context, view, catch_up.enrolled), NightsEnd(ledger, view.holds)
         holdings = HoldingsService(context, view, catch_up.enrolled)
 
         async def hello(name: str, request: pb.HelloRequest) -> pb.HelloReply:
-            has_waited = not ledger.state.round.open and await nights_end.hold()
+            has_waited = not (ledger.state.round.open or request.pause) and await nights_end.hold(name)
             reply = await check_ins.hello(name, request)
             if has_waited and not (reply.open or ledger.state.reviewed):
                 reply.call_again_s = 0
@@ -91,7 +91,7 @@ async def run(context: Context, settings: Settings) -> None:
 
         async def measure(name: str, request: pb.MeasureRequest) -> pb.MeasureReply:
             reply = await measurements.measure(name, request)
-            if reply.HasField("call_again_s") and await nights_end.hold():
+            if reply.HasField("call_again_s") and await nights_end.hold(name):
                 reply.call_again_s = 0
             reply.commanded_in = latest_command(ledger.state)
             return reply

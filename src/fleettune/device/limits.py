@@ -75,16 +75,9 @@ class Limits:
         why = "stopped" if self.stopping.is_set() else self.not_now()
         return "".join(filter(str.isprintable, why if isinstance(why, str) else ""))[:64] or "not now" if why else ""
 
-    def wait(self, hang_up: Callable[[], None], say_why: Callable[[str], None] | None = None) -> None:
-        if (why := self.why_not_now()) and say_why:
-            say_why(why)
-        self.sleep(0)
-        if why:
-            log.info("Paused: %s.", why)
-            hang_up()
-            while self.not_now():
-                self.sleep(ASK_EVERY_S)
-            log.info("Going on.")
+    def wait_while_paused(self) -> None:
+        while self.not_now():
+            self.sleep(ASK_EVERY_S)
 
     def sleep(self, seconds: float) -> None:
         if self.stopping.wait(seconds):

@@ -29,6 +29,7 @@ class Servers:
     def __init__(self, link: Link, coordinators: Sequence[str], device: str, limits: Limits | None = None) -> None:
         self._link = link
         self._limits = limits or Limits()
+        self._hello = pb.HelloRequest(pause="" if limits else None)  # a `fetch` knows nothing of the device's pauses
         self._told: set[str] = set()
         self._coordinators = coordinators
         self._turn = zlib.crc32(device.encode())
@@ -48,7 +49,7 @@ class Servers:
         """Is given `privacy.replace` whenever a coordinator says what it is."""
 
     def hello(self) -> pb.HelloReply:
-        if (hello := self._ask_coordinator(calls.HELLO, pb.HelloRequest(), 0.0)).protocol != calls.PROTOCOL:
+        if (hello := self._ask_coordinator(calls.HELLO, self._hello, 0.0)).protocol != calls.PROTOCOL:
             raise UserError("The servers run an earlier release of Fleettune than this device: upgrade them first.")
         self._until_round_s = hello.next_round_s
         self.on_rules(hello.replace)
@@ -154,6 +155,32 @@ class Servers:
             self._told.add(str(error))
             log.warning("%s Still trying.", error)
 
+    def _pause_if_told(self) -> bool:
+        """Whether it has paused. Once a coordinator has heard why, the device makes no call until it goes on."""
+        if (why := self._limits.why_not_now()) and self.on_pause:
+            self.on_pause(why)
+        self._limits.sleep(0)
+        if not why:
+            return False
+        log.info("Paused: %s.", why)
+        failures = 0
+        while self._limits.not_now() and not self._say_pause(why):
+            self.back_off(failures := failures + 1)
+        self._link.hang_up()
+        self._limits.wait_while_paused()
+        log.info("Going on.")
+        return True
+
+    def _say_pause(self, why: str) -> bool:
+        """Whether a coordinator answered."""
+        try:
+            with suppress(Refused):
+                self._link.call(self._coordinator, calls.HELLO, pb.HelloRequest(pause=why), TIMEOUT_S)
+        except TryAgain:
+            self._turn += 1
+            return False
+        return True
+
     def _ask_coordinator(
         self, call: Call[Request, Reply], request: Request, hold_s: float, before_try: Callable[[], None] = lambda: None
     ) -> Reply:
@@ -161,7 +188,8 @@ class Servers:
         while True:
             earlier_crowds = crowds
             for _ in self._coordinators:
-                self._limits.wait(self._link.hang_up, self.on_pause)
+                if self._pause_if_told() and call is not calls.HELLO:
+                    self._say_pause("")
                 before_try()
                 try:
                     return self._link.call(

@@ -78,6 +78,13 @@ class Revoke(Record, frozen=True):
     device: str
 
 
+class Paused(Record, frozen=True):
+    """A device's application has told it to wait, in a round or between two. An empty `why` says that it goes on."""
+
+    device: str
+    why: str
+
+
 class Outdated(Record, frozen=True):
     """A device has called with another release than the servers', or with theirs again."""
 
@@ -456,7 +463,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
-    | RollCall | Waiting | TwinCalled | SetEpochs | NightSettings
+    | RollCall | Waiting | TwinCalled | Paused | SetEpochs | NightSettings
     | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
     | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
 )  # fmt: skip

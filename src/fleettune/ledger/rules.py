@@ -77,6 +77,10 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             if device := state.devices.get(record.device):
                 device.is_outdated = record.is_outdated
             return None
+        case r.Paused():
+            if device := state.devices.get(record.device):
+                device.why_paused = record.why
+            return None
         case r.OpenRound():
             return _open_round(state, record, envelope.nonce)
         case r.CloseRound():
@@ -203,6 +207,8 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
     twins.note_report(state, device, record.nonce)
     device.backlog_report, device.backlog = record, max(device.backlog, record.total - device.position)
     company.hear(state, device, record.cluster)
+    if not record.pause:
+        device.why_paused = ""
     if record.mean_answer >= 1:
         device.mean_answer = record.mean_answer
     if device.excuse in (None, *OWN_LIMITS):

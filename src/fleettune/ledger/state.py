@@ -220,6 +220,8 @@ class Device(Struct, gc=False):
     """Whether it last called with another release than the servers'. No round waits for it."""
     latest_leg: int = 0
     """The last that it was given, ended or not."""
+    why_paused: str = ""
+    """Its application's reason. A paused device makes no calls, so this stands, over any rounds, until it does."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]
@@ -228,6 +230,11 @@ class Device(Struct, gc=False):
     def is_expected(self) -> bool:
         """False if it missed the last round, and has not called in this one. No other device then waits for it."""
         return self.backlog_report is not None or not self.was_absent
+
+    @property
+    def pause(self) -> str:
+        """The reason of a pause that keeps it from this round's work."""
+        return (self.backlog_report.pause if self.backlog_report else "") or ("" if self.done else self.why_paused)
 
     @property
     def pull(self) -> float:

@@ -1026,14 +1026,21 @@ Global___LocateReply: _TypeAlias = LocateReply  # noqa: Y015
 class HelloRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
+    PAUSE_FIELD_NUMBER: _builtins.int
+    pause: _builtins.str
+    """why its application has paused it, or empty if not. A `fetch` does not say"""
     def __init__(
         self,
+        *,
+        pause: _builtins.str | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_pause", b"_pause", "pause", b"pause"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_pause", b"_pause", "pause", b"pause"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__pause: _TypeAlias = _typing.Literal["pause"]  # noqa: Y015
+    _WhichOneofArgType__pause: _TypeAlias = _typing.Literal["_pause", b"_pause"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__pause) -> _WhichOneofReturnType__pause | None: ...
 
 Global___HelloRequest: _TypeAlias = HelloRequest  # noqa: Y015
 

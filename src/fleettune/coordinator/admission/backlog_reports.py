@@ -1,11 +1,12 @@
 """Records in the ledger what a device says of its examples, when that is news and within the device's rate limit."""
 
 import math
+from contextlib import nullcontext, suppress
 
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.ledger import twins
 from fleettune.ledger.company import HERE_S
-from fleettune.ledger.records import BacklogReport, LineCounts, TwinCalled
+from fleettune.ledger.records import BacklogReport, LineCounts, Paused, TwinCalled
 from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -22,6 +23,7 @@ class BacklogReporter:
         self._ledger = ledger
         self._limiter = RateLimiter(burst=8, every_s=REPORT_EVERY_S)
         self._twins = RateLimiter(burst=8, every_s=REPORT_EVERY_S)
+        self._pauses = RateLimiter(burst=8, every_s=REPORT_EVERY_S)
 
     def may_cause_record(self, name: str) -> bool:
         """Counts one record against the device's limit, if it has any left."""
@@ -62,7 +64,17 @@ class BacklogReporter:
             if not (known and known.left == left and now < known.heard_at + HERE_S / 3) and self._twins.take(name, now):
                 await self._propose(TwinCalled(device=name, round=request.round, nonce=request.nonce, left=left))
 
-    async def _propose(self, record: BacklogReport | TwinCalled) -> None:
+    async def record_pause(self, name: str, why: str) -> None:
+        """A device falls silent once its pause is acknowledged, so this raises `TryAgain` unless the ledger has it.
+
+        One that has gone on says so again with each `Hello`, and need not be kept waiting.
+        """
+        with nullcontext() if why else suppress(TryAgain):
+            if not self._pauses.take(name, self._ledger.now()):
+                raise TryAgain("this device pauses too often")
+            await self._propose(Paused(name, why))
+
+    async def _propose(self, record: BacklogReport | TwinCalled | Paused) -> None:
         try:
             await self._ledger.propose(record)
         except StoreUnavailable as error:

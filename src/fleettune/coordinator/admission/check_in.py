@@ -6,7 +6,7 @@ import random
 from collections.abc import Callable
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
-from fleettune.coordinator.admission.companions import Companions
+from fleettune.coordinator.admission.companions import HOLD_S, Companions
 from fleettune.coordinator.admission.legs import Share, device_share, has_had_its_turns, urgency
 from fleettune.coordinator.admission.opening import Opener
 from fleettune.coordinator.admission.pacing import (
@@ -17,7 +17,7 @@ from fleettune.coordinator.admission.pacing import (
 )
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
-from fleettune.coordinator.admission.validation import validate_check_in
+from fleettune.coordinator.admission.validation import validate_check_in, validate_pause
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.clusters import clustering
@@ -67,7 +67,10 @@ class CheckInService:
         self._companions = Companions(view, planner, settings)
 
     async def hello(self, name: str, request: pb.HelloRequest) -> pb.HelloReply:
+        validate_pause(request.pause)
         device = await self._catch_up.enrolled(name)
+        if request.pause or (request.HasField("pause") and device.why_paused):
+            await self._reporter.record_pause(name, request.pause)
         state, local = self._ledger.state, timing.local_now()
         this, is_due = state.round, timing.window_to_open(state, self._settings, self._ledger.now(), local)
         again_s = self._settings.idle_call_s if is_due else timing.idle_call_s(self._settings, local)
@@ -216,13 +219,18 @@ class CheckInService:
         if waiting.cluster:
             started = self._ledger.now()
             try:
-                admission = await self._companions.admit(waiting.name, waiting.cluster, waiting.request.can_put_off)
+                with self._view.holds.take(waiting.name) as is_held:
+                    admission = await self._companions.admit(
+                        waiting.name, waiting.cluster, waiting.request.can_put_off, is_held
+                    )
             except Refused as refusal:
                 if waiting.request.can_put_off:
                     return pb.CheckInReply(put_off=True)
                 return await self._refuse(waiting.name, device, waiting.request, refusal)
             if admission is None:
-                return pb.CheckInReply(call_again_s=0.0, why=self._view.trouble or WAITS_FOR_COMPANY)
+                return pb.CheckInReply(
+                    call_again_s=0.0 if is_held else HOLD_S, why=self._view.trouble or WAITS_FOR_COMPANY
+                )
             waiting = self._waiting(waiting.name, device, waiting.cluster, waiting.request)  # by the latest count
             waiting.admission = admission
             return await self._hold(waiting, CHECK_IN_HOLD_S - (self._ledger.now() - started))

@@ -25,15 +25,21 @@ HOLD_S, LOOK_EVERY_S = 3.0, 0.05
 SAY_EVERY_S = HERE_S / 3
 
 
+def _looks(is_held: bool) -> range:
+    return range(round(HOLD_S / LOOK_EVERY_S) if is_held else 1)
+
+
 class Companions:
     def __init__(self, view: FleetView, planner: Planner, settings: Settings) -> None:
         self._view, self._ledger, self._planner, self._settings = view, view.ledger, planner, settings
         self._limiter = RateLimiter(burst=8, every_s=HOLD_S)
 
-    async def admit(self, name: str, cluster: str, can_put_off: bool = False) -> company.Admission | None:
+    async def admit(
+        self, name: str, cluster: str, can_put_off: bool = False, is_held: bool = True
+    ) -> company.Admission | None:
         """None if the device is to call again. Raises `Refused` if it will have no company tonight."""
         state, device = self._ledger.state, self._ledger.state.devices[name]
-        for _ in range(round(HOLD_S / LOOK_EVERY_S)):
+        for _ in _looks(is_held):
             if not state.round.open:
                 break
             if counted := self._view.company(cluster):
@@ -69,22 +75,32 @@ class Companions:
         device = self._ledger.state.devices[name]
         if has_had_a_turn := device.leg is not None:
             await self._record_waiting(name)
-        for _ in range(round(HOLD_S / LOOK_EVERY_S)):
-            counts = self._may_rehearse(name, request)
-            if not any(request.stays or each.working for each in counts.values()):
-                return pb.CheckInReply(finished="it is not needed")
-            for cluster, counted in counts.items():
-                gives_way = has_had_a_turn and counted.reserve - counted.spent > 2 * MIXED_DEVICES
-                if counted.wants_rehearsal(self._view.slots) and not gives_way:
-                    counted.summoned += 1
-                    load, batch = self._view.load(cluster, self._planner.recipe), self._planner.recipe.batch
-                    examples = pacing.rehearsal_pass_examples(device.backlog, load, batch, counted.latecomers > 0)
-                    plan = self._planner.plan(request.memory_bytes, request.backlog, examples, is_slow=False)
-                    is_first = counted.latecomers > 0  # or enough of them would take every slot
-                    urgency = math.inf if is_first else 0.0
-                    return WaitingDevice(name, cluster, plan, urgency=urgency, request=request, is_first=is_first)
-            await asyncio.sleep(LOOK_EVERY_S)
-        return pb.CheckInReply(call_again_s=0.0)
+        with self._view.holds.take(name) as is_held:
+            for _ in _looks(is_held):
+                if answer := self._summon(name, request, has_had_a_turn):
+                    return answer
+                await asyncio.sleep(LOOK_EVERY_S)
+        return pb.CheckInReply(call_again_s=0.0 if is_held else HOLD_S)
+
+    def _summon(
+        self, name: str, request: pb.CheckInRequest, has_had_a_turn: bool
+    ) -> WaitingDevice | pb.CheckInReply | None:
+        """None while the device is to go on standing by."""
+        device = self._ledger.state.devices[name]
+        counts = self._may_rehearse(name, request)
+        if not any(request.stays or each.working for each in counts.values()):
+            return pb.CheckInReply(finished="it is not needed")
+        for cluster, counted in counts.items():
+            gives_way = has_had_a_turn and counted.reserve - counted.spent > 2 * MIXED_DEVICES
+            if counted.wants_rehearsal(self._view.slots) and not gives_way:
+                counted.summoned += 1
+                load, batch = self._view.load(cluster, self._planner.recipe), self._planner.recipe.batch
+                examples = pacing.rehearsal_pass_examples(device.backlog, load, batch, counted.latecomers > 0)
+                plan = self._planner.plan(request.memory_bytes, request.backlog, examples, is_slow=False)
+                is_first = counted.latecomers > 0  # or enough of them would take every slot
+                urgency = math.inf if is_first else 0.0
+                return WaitingDevice(name, cluster, plan, urgency=urgency, request=request, is_first=is_first)
+        return None
 
     def _may_rehearse(self, name: str, request: pb.CheckInRequest) -> dict[str, company.Company]:
         """The clusters for which the device stands by. One that waits for company itself helps only an earlier

@@ -6,18 +6,22 @@ from fleettune.wire.calls import is_a_kind
 from fleettune.wire.refusals import Reason, Refused
 
 MAX_EXAMPLES = 10**7
+LONGEST_LABEL = 64
+BAD_LABEL = "a label is too long, or cannot be printed"
+
+
+def validate_pause(why: str) -> None:
+    if len(why) > LONGEST_LABEL or not why.isprintable():
+        raise Refused(Reason.MALFORMED, BAD_LABEL)
 
 
 def validate_check_in(request: pb.CheckInRequest, token_limit: int) -> None:
     backlog = request.backlog
     if not request.round or not request.kind:
         raise Refused(Reason.MALFORMED, "a check-in names its round and the device's kind")
-    if (
-        not is_a_kind(request.kind)
-        or max(len(request.avoid), len(request.pause)) > 64
-        or not request.pause.isprintable()
-    ):
-        raise Refused(Reason.MALFORMED, "a label is too long, or cannot be printed")
+    if not is_a_kind(request.kind) or len(request.avoid) > LONGEST_LABEL:
+        raise Refused(Reason.MALFORMED, BAD_LABEL)
+    validate_pause(request.pause)
     if not 0 <= backlog.total - backlog.position <= MAX_EXAMPLES:
         raise Refused(Reason.MALFORMED, f"a device has from 0 to {MAX_EXAMPLES} examples left")
     has_examples = backlog.total > backlog.position

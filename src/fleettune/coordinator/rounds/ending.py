@@ -4,6 +4,7 @@ import asyncio
 from contextlib import suppress
 from typing import NoReturn
 
+from fleettune.coordinator.holds import Holds
 from fleettune.store.follower import Ledger
 
 HOLD_S = 2.0
@@ -12,8 +13,8 @@ MOST_DEVICES, LONGEST_S = 512, 300.0
 
 
 class NightsEnd:
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger, self._next_stage = ledger, asyncio.Event()
+    def __init__(self, ledger: Ledger, holds: Holds) -> None:
+        self._ledger, self._holds, self._next_stage = ledger, holds, asyncio.Event()
 
     async def watch(self) -> NoReturn:
         """A stage is the close, or a cluster's last version, or its verdict."""
@@ -25,13 +26,13 @@ class NightsEnd:
                 self._next_stage.set()
                 self._next_stage.clear()
 
-    async def hold(self) -> bool:
-        """Waits a little for the next stage. False, at once, if none is due or calls are not held."""
+    async def hold(self, name: str) -> bool:
+        """Waits a little for the next stage. False, at once, if none is due or the call may not be held."""
         state, this = self._ledger.state, self._ledger.state.round
         waited_s = self._ledger.now() - (this.opened_at if this.open else this.closed_at)
         if state.reviewed or len(state.devices) > MOST_DEVICES or waited_s > LONGEST_S:
             return False
-        with suppress(TimeoutError):
-            async with asyncio.timeout(HOLD_S):
+        with self._holds.take(name) as is_held, suppress(TimeoutError):
+            async with asyncio.timeout(HOLD_S if is_held else 0):
                 await self._next_stage.wait()
-        return True
+        return is_held

@@ -75,8 +75,7 @@ def device_rows(digest: Digest, now: float, text: str, stage: str) -> list[Devic
         kind, at = digest.kinds.get(name, ""), stage_of(state, device, now)
         words = f"{name} {kind} {state.title(device.cluster) if device.cluster else ''}"
         if stage in ("", at) and text.lower() in words.lower():
-            pause = device.backlog_report.pause if device.backlog_report else ""
-            reason = "revoked" if device.revoked else device.excuse or pause
+            reason = "revoked" if device.revoked else device.excuse or device.pause
             left = twins.unsaved(state, device, now)
             rows.append(DeviceRow(name, kind, at, reason, device.cluster, device.position, left))
     return sorted(rows, key=lambda row: (-row.left, row.name))

@@ -34,8 +34,8 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
     )
     if stage == "refused":
         standing = "revoked" if device.revoked else f"{standing} ({device.excuse})"
-    elif device.backlog_report and device.backlog_report.pause:
-        standing += f" ({device.backlog_report.pause})"
+    elif device.pause:
+        standing += f" ({device.pause})"
     sentences = [f"{name}{f' ({kind})' if kind else ''} is {standing}."]
     if home := device.cluster and state.title(device.cluster):
         sentences.append(f"It is in cluster {home}, and has had versions up to {device.highest_version}.")
@@ -56,7 +56,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
         "kind": kind,
         "stage": stage,
         "reason": "revoked" if device.revoked else device.excuse,
-        "pause": (device.backlog_report and device.backlog_report.pause) or None,
+        "pause": device.pause or None,
         "cluster": device.cluster,
         "highest_version": device.highest_version,
         "examples_saved": saved,

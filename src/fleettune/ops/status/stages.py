@@ -35,10 +35,10 @@ def stage_of(state: State, device: Device, now: float) -> Stage:
         return "refused"
     if device.is_outdated:
         return "outdated"
+    if device.pause:
+        return "paused"
     if device.backlog_report is None:
         return "unheard"
-    if device.backlog_report.pause:
-        return "paused"
     if device.done and not twins.at_work(state, device, now):
         return "unusable" if device.is_blocked_by_data else "done"
     leg = state.legs.get(device.leg or 0)

@@ -1,0 +1,24 @@
+"""Keeps at most one call of each name waiting for news.
+
+Clones share a name, and a name may have only a few calls at once. If all of those were held, no other would get in.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+
+class Holds:
+    def __init__(self) -> None:
+        self._names: set[str] = set()
+
+    @contextmanager
+    def take(self, name: str) -> Iterator[bool]:
+        """Whether this call may be held. If not, its device is to do the waiting, and call again."""
+        if name in self._names:
+            yield False
+            return
+        self._names.add(name)
+        try:
+            yield True
+        finally:
+            self._names.remove(name)

@@ -1,0 +1,59 @@
+"""Clones whose calls are held do not lock out the others of their name."""
+
+import asyncio
+from unittest.mock import Mock
+
+import pytest
+
+from fleettune.coordinator.admission import companions
+from fleettune.coordinator.rounds import ending
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from tests.coordinator.test_check_in import Coordinator
+from tests.support.servers import running_servers
+
+
+async def test_a_fifth_clone_is_answered_while_four_stand_by(tmp_path, monkeypatch):
+    standing, stand_by = set(), companions.Companions.stand_by
+
+    async def noted(self, name, request):
+        standing.add(request.nonce)
+        return await stand_by(self, name, request)
+
+    monkeypatch.setattr(companions.Companions, "stand_by", noted)
+    others_at_work = Mock(working=3, wants_rehearsal=lambda slots: False)
+    monkeypatch.setattr(companions.Companions, "_may_rehearse", lambda *_: {"c1": others_at_work})
+    monkeypatch.setattr(companions, "HOLD_S", 8)  # a real clone calls again at once
+    async with running_servers(tmp_path) as servers:
+        address = (await servers.start("coordinator", "coordinator")).address
+        await servers.open_round(["a", "keeps-it-open"])
+
+        def call(nonce, **more):
+            request = pb.CheckInRequest(round=1, kind="scanner", memory_bytes=1 << 25, nonce=nonce, **more)
+            return asyncio.create_task(asyncio.to_thread(servers.link("a").call, address, calls.CHECK_IN, request, 60))
+
+        while (await call(1, wants_bookmark=True)).finished:  # until the coordinator has heard of the round
+            await asyncio.sleep(0.05)
+        four = {nonce: call(nonce, rehearses=["c1"], stays=True) for nonce in range(1, 5)}
+        try:
+            await servers.until(lambda: all(nonce in standing or each.done() for nonce, each in four.items()))
+            await asyncio.wait([fifth := call(5, wants_bookmark=True)])
+        finally:
+            await asyncio.gather(*four.values())
+    assert fifth.result().HasField("position")
+
+
+@pytest.mark.parametrize("awaits", ["company", "the close"])
+async def test_only_one_call_of_a_name_is_held_and_its_place_is_free_once_it_is_given_up(monkeypatch, awaits):
+    monkeypatch.setattr(companions, "HOLD_S", 600), monkeypatch.setattr(ending, "HOLD_S", 600)
+    coordinator = Coordinator(silent="bcd", **dict.fromkeys("abcd", 100))
+    coordinator.call_roll()
+    end = ending.NightsEnd(coordinator._view.ledger, coordinator._view.holds)
+    for _ in range(2):
+        first, *others = (
+            asyncio.create_task((coordinator.call if awaits == "company" else end.hold)("a")) for _ in range(7)
+        )
+        answers = await asyncio.wait_for(asyncio.gather(*others), 20)
+        assert all(each.call_again_s if awaits == "company" else not each for each in answers)
+        assert first.cancel()
+        await asyncio.wait([first])
