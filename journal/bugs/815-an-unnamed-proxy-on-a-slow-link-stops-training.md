@@ -6,6 +6,8 @@
 
 **Cause.** A device asks for signs of life among the pieces of a request only if `https_proxy` is set. Otherwise its ping waits behind the request.
 
-**Open.** No fix was tried. It trains if `https_proxy` names the proxy.
+**Fix.** Every request of more than one frame asks for them.
 
-**Test.** An expected failure in `tests/coordinator/test_open_bugs.py`.
+**Test.** `test_a_request_that_an_unnamed_proxy_passes_on_slowly_is_answered` in `tests/wire/test_liveness.py`.
+
+**Cost.** 9 bytes up, and one small packet down, for each 64 KB of a request. Its time was not measured.

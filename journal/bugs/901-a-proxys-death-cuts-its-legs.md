@@ -6,6 +6,8 @@
 
 **Cause.** The silence counts towards a leg's time for retries, so a silent line is never dialled again.
 
-**Open.** Dialling again would lengthen the stall after a split server's own death, which is to be under 10 s. A device would have to tell the two apart.
+**Fix.** After 5 s of silence a device asks a coordinator about the server, as before, but now through another proxy. It then dials the split server afresh, within the same 2 s. If the server shakes hands, only the line is dead, and the leg repeats its call. Simply dialling again after the 8 s would have lengthened the stall after a split server's own death.
 
-**Test.** An expected failure in `tests/wire/test_addresses.py`.
+**Test.** `test_a_call_goes_on_through_the_other_proxy_only_if_the_server_answers_there` in `tests/wire/test_liveness.py`.
+
+**Cost.** One handshake for each silence. The leg still stands still for 8 s.

@@ -3,17 +3,14 @@
 import socket
 import threading
 from contextlib import suppress
-from unittest.mock import Mock
 
 import pytest
 
-from fleettune.device.training import leg
 from fleettune.wire import addresses, calls
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.connection import SILENCE_S
 from fleettune.wire.identity import Authority
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import TryAgain, Unresponsive
+from fleettune.wire.refusals import TryAgain
 
 
 def test_a_proxy_that_closes_each_connection_does_not_stay_ahead_of_one_that_once_timed_out(tmp_path, monkeypatch):
@@ -42,11 +39,3 @@ def test_a_proxy_that_closes_each_connection_does_not_stay_ahead_of_one_that_onc
         for listener in first, second:
             listener.shutdown(socket.SHUT_RDWR)
     assert dialled == proxies[::-1]
-
-
-@pytest.mark.xfail(strict=True, raises=Unresponsive, reason="a silent line is taken for a dead split server")
-def test_a_leg_goes_on_through_the_other_proxy_when_its_own_falls_silent(monkeypatch):
-    link = Mock(call=Mock(side_effect=[Unresponsive("no sign of life"), "the reply"]))
-    monkeypatch.setattr(leg, "time", Mock(monotonic=lambda: 1 + SILENCE_S * link.call.call_count))
-    own = Mock(_link=link, ticket=pb.Ticket(server_address="split-1@proxies:443"))
-    assert leg.Leg._call(own, calls.FORWARD, pb.ForwardRequest()) == "the reply"

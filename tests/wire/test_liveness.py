@@ -3,16 +3,20 @@
 import asyncio
 import socket
 import time
-from contextlib import asynccontextmanager, contextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager, nullcontext
+from functools import partial
 
 import pytest
 
-from fleettune.wire import calls, connection
+from fleettune.device.training.leg import Leg
+from fleettune.wire import addresses, calls, connection
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Authority
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import TryAgain
 from fleettune.wire.serving import Limits, serving
+from tests.support.slow_link import slow_link
+from tests.support.store import reserve_ports
 
 SILENCE_S, LIMIT_S = 4, 600
 
@@ -150,3 +154,66 @@ async def test_a_handshake_is_not_waited_for_if_a_coordinator_has_lost_the_serve
 async def test_a_server_that_never_shakes_hands_is_given_up(authority):
     with listener() as (_, address), pytest.raises(TryAgain, match="did not pick up"):
         await echo(GrpcLink(authority.issue("device", "d")), address)
+
+
+async def test_a_request_that_an_unnamed_proxy_passes_on_slowly_is_answered(tmp_path, monkeypatch):
+    for name in "https_proxy", "HTTPS_PROXY":
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setattr(connection, "SILENCE_S", 3)
+    monkeypatch.setattr(asyncio, "start_server", partial(asyncio.start_server, limit=1 << 24))  # takes all at once
+
+    async def answer(name, request):
+        return pb.HandInReply()
+
+    authority, limits = Authority.create(tmp_path / "keys"), Limits(1 << 20, 60, 8, 60)
+    link, request = GrpcLink(authority.issue("device", "a")), pb.HandInRequest(factors=bytes(300_000))
+    async with AsyncExitStack() as stack:
+        stack.callback(link.hang_up)
+        port = reserve_ports(stack)
+        async with (
+            serving(f"127.0.0.1:{port}", authority.issue("aggregator", "x"), {calls.HAND_IN: answer}, limits),
+            slow_link({port + 1: port}, 1.25 * calls.SLOWEST_BYTES_PER_S),
+        ):
+            await asyncio.to_thread(link.call, f"127.0.0.1:{port + 1}", calls.HAND_IN, request, 60)
+
+
+@pytest.mark.parametrize("silent", ["its proxy", "the server"])
+async def test_a_call_goes_on_through_the_other_proxy_only_if_the_server_answers_there(authority, monkeypatch, silent):
+    async def forward(device: str, request: pb.ForwardRequest) -> pb.ForwardReply:
+        return pb.ForwardReply(hidden=request.hidden)
+
+    async def relay(near: socket.socket, wire: Wire) -> None:
+        with near, socket.create_connection(("127.0.0.1", port + 1)) as far:
+            far.setblocking(False)
+            await asyncio.gather(wire.carry(near, far), wire.carry(far, near), return_exceptions=True)
+
+    async def proxy(listening: socket.socket, ip: str) -> None:
+        while near := (await asyncio.get_running_loop().sock_accept(listening))[0]:
+            dialled.append(ip)
+            stack.callback(asyncio.create_task(relay(near, wires[ip])).cancel)
+
+    def look_up(host, *given, real=socket.getaddrinfo, **more):
+        return [(0, 0, 0, "", (ip, 0)) for ip in wires] if host == "proxies" else real(host, *given, **more)
+
+    wires, dialled = {"127.0.0.1": Wire(), "127.0.0.2": Wire()}, []
+    monkeypatch.setattr(connection, "DOUBT_S", SILENCE_S - 1)
+    monkeypatch.setattr("fleettune.wire.link.DOUBT_S", SILENCE_S - 1)
+    monkeypatch.setattr("fleettune.wire.link.LOCATE_S", LIMIT_S if silent == "its proxy" else 1)
+    monkeypatch.setattr(addresses, "has_a_proxy", lambda: False)
+    monkeypatch.setattr(addresses, "_timed_out_at", {})
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    link, own = GrpcLink(authority.issue("device", "d")), authority.issue("split", "split")
+    async with AsyncExitStack() as stack:
+        port, limits = reserve_ports(stack), Limits(1 << 20, LIMIT_S, 8, LIMIT_S)
+        await stack.enter_async_context(serving(f"127.0.0.1:{port + 1}", own, {calls.FORWARD: forward}, limits))
+        stack.callback(link.hang_up)
+        for ip in wires:
+            (listening := stack.enter_context(socket.create_server((ip, port)))).setblocking(False)
+            stack.callback(asyncio.create_task(proxy(listening, ip)).cancel)
+        await echo(link, address := f"split-1@proxies:{port}")
+        for ip in dialled if silent == "its proxy" else wires:
+            wires[ip].rate = 0
+        with nullcontext() if silent == "its proxy" else pytest.raises(TryAgain, match="no sign of life"):
+            leg = Leg(link, None, pb.Sealed(body=pb.Ticket(server_address=address).SerializeToString()))
+            assert (await asyncio.to_thread(leg._call, calls.FORWARD, pb.ForwardRequest(hidden=b"x"))).hidden == b"x"
+        assert dialled[0] not in dialled[1:] and len(dialled) == (3 if silent == "its proxy" else 2)

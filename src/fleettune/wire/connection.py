@@ -206,15 +206,15 @@ class Connection:
     def _send(self, stream: int, unsent: list[memoryview]) -> None:
         """Sends all that is due, and takes from `unsent` as much as the server has room for.
 
-        A nearby proxy takes a request at once, however slowly it passes it on. So empty settings go among the pieces:
-        the server acknowledges each as it arrives, which is a sign of life.
+        A nearby proxy, of which the device may not know, takes a request at once, however slowly it passes it on. So
+        empty settings go among the pieces: the server acknowledges each as it arrives, which is a sign of life.
         """
         http, most = self._http, min(self._http.max_outbound_frame_size, _FRAME_BYTES)
         while unsent and (room := min(http.local_flow_control_window(stream), most)) > 0:
             piece, rest = unsent[0][:room], unsent[0][room:]
             unsent[:1] = [rest] if rest else []
             http.send_data(stream, piece, end_stream=not unsent)
-            if unsent and has_a_proxy():
+            if unsent:
                 http.update_settings({})
             self._flush()
         self._flush()
@@ -257,6 +257,7 @@ class Connection:
         elif self._quiet_s >= SILENCE_S:
             raise Silence(f"no sign of life for {SILENCE_S} s")
         elif self._quiet_s == DOUBT_S:
+            note_timeout(self._ip)  # so that whatever `on_quiet` dials goes through another proxy
             began = time.monotonic()
             self._on_quiet(DOUBT_S)
             self._quiet_s += min(int(time.monotonic() - began), SILENCE_S - DOUBT_S - 1)

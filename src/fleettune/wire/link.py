@@ -24,6 +24,8 @@ _NOT_YET_VALID, _EXPIRED, _OTHER_NAME = 9, 10, 62  # OpenSSL's codes
 SUSPECT_S, SUSPECT_DIAL_S = 30.0, 2.0
 """For so long after a server has fallen silent, its machine gets only so long to accept a connection."""
 SLOW_DIAL_S, LOCATE_S = 2, 2.0
+UNASKED_BYTES = 10_000
+"""A try that has cost more is repeated only by the caller, who may have a byte cap to ask."""
 
 
 class Link(Protocol):
@@ -39,6 +41,7 @@ class GrpcLink:
 
     From its first leg until the morning, it asks one of `coordinators` about any server that falls silent, and gives
     that up early if its heartbeats have stopped too. At other times it may be one of a flood, which that would swell.
+    A split server that picks up a new connection is not `Unresponsive`, though the line through a proxy is silent.
     """
 
     def __init__(
@@ -48,6 +51,8 @@ class GrpcLink:
         self._tls, self._traffic = _tls_context(credentials), traffic or Traffic()
         self._connections: dict[str, Connection] = {}
         self._suspect_until: dict[str, float] = {}
+        self._has_another_way = False
+        """Whether the server has picked up a new connection while this call's was silent."""
 
     def call(self, address: str, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
         self._is_working = call is OPEN or (self._is_working and call is not MEASURE)
@@ -60,7 +65,7 @@ class GrpcLink:
             failure, trouble = Crowded if response.status == _RESOURCE_EXHAUSTED else TryAgain, response.details
         except (OSError, DecodeError, ValueError) as error:
             failure, trouble = TryAgain, str(error)
-            if isinstance(error, Silence):
+            if isinstance(error, Silence) and not self._has_another_way:
                 failure = Unresponsive
                 self._suspect(_host(address))
         self.hang_up(call.role)
@@ -82,14 +87,21 @@ class GrpcLink:
     def _is_suspect(self, host: str) -> bool:
         return time.monotonic() < self._suspect_until.get(host, 0.0)
 
-    def _give_up_if_lost(self, address: str, role: str, quiet_s: int) -> None:
+    def _on_quiet(self, address: str, role: str, quiet_s: int) -> None:
+        deadline = time.monotonic() + LOCATE_S
+        self._give_up_if_lost(address, role, quiet_s, deadline)
+        if role == OPEN.role and role in self._connections and "@" in address:
+            with suppress(OSError, Misconfigured):
+                Connection(address, dns_name(role), self._tls, deadline, self._traffic).close()
+                self._has_another_way = True
+
+    def _give_up_if_lost(self, address: str, role: str, quiet_s: int, deadline: float) -> None:
         """A crowded coordinator keeps callers waiting for seconds, so it is asked about only once."""
         others = [each for each in self._coordinators() if each != address] if self._is_working else []
         if not others or quiet_s not in ([DOUBT_S] if role == "coordinator" else [SLOW_DIAL_S, DOUBT_S]):
             return
         asked = random.choice([each for each in others if _host(each) != _host(address)] or others)
-        request, deadline = pb.LocateRequest(address=address).SerializeToString(), time.monotonic() + LOCATE_S
-        reply = pb.LocateReply()
+        request, reply = pb.LocateRequest(address=address).SerializeToString(), pb.LocateReply()
         with (
             suppress(OSError, DecodeError),
             closing(Connection(asked, dns_name(LOCATE.role), self._tls, deadline, self._traffic)) as line,
@@ -99,15 +111,17 @@ class GrpcLink:
             raise Silence(f"no sign of life for {quiet_s} s, and a coordinator has lost it too")
 
     def _exchange(self, address: str, call: Call, message: bytes, deadline: float) -> Response:
+        self._has_another_way, spent = False, self._traffic.up + self._traffic.down
         kept = self._connections.get(call.role)
         if kept and kept.address == address:
             try:
                 return kept.call(call.path, message, deadline)
-            except (ConnectionError, ssl.SSLError):
-                pass  # servers close idle connections, and every call is safe to repeat
+            except (ConnectionError, ssl.SSLError):  # servers close idle connections, and every call is safe to repeat
+                if self._traffic.up + self._traffic.down - spent > UNASKED_BYTES:
+                    raise
         self.hang_up(call.role)
         dial_s = SUSPECT_DIAL_S if self._is_suspect(_host(address)) else SILENCE_S
-        on_quiet = partial(self._give_up_if_lost, address, call.role)
+        on_quiet = partial(self._on_quiet, address, call.role)
         try:
             fresh = self._connections[call.role] = Connection(
                 address, dns_name(call.role), self._tls, deadline, self._traffic, dial_s, on_quiet
