@@ -6,6 +6,8 @@
 
 **Cause.** An array is parsed whole, and its text is held several times. A release is gathered whole, copied, and serialized in memory. No plan counts either.
 
-**Open.** No fix was tried.
+**Fix.** An array is read an item at a time, by the standard library's decoder on a window of the file. A release goes from its download to its safetensors file one projection at a time.
 
-**Test.** An expected failure in `tests/device/test_open_bugs.py`, for the array. It holds what the reading allocates to `MEMORY_SLACK`, and does not measure the whole process. The release has no test.
+**Test.** `tests/device/test_documents.py` and `tests/device/test_unpacking.py`.
+
+**Cost.** An array with an item of over 1 MB is refused, with that reason. The safetensors header is written by our own code, which the model's parts used already.

@@ -8,7 +8,8 @@ from unittest.mock import Mock
 import pytest
 
 from fleettune.device import asking
-from fleettune.device.adapter_folder import FACTS_FILE, WEIGHTS_FILE, Facts
+from fleettune.device.adapter import fetch_adapter
+from fleettune.device.adapter_folder import FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE, AdapterFolder, Facts
 from fleettune.device.download import sha256_of
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel
@@ -18,6 +19,7 @@ from fleettune.model.marking import Marker
 from fleettune.model.parts import identity_of, parts_of
 from fleettune.model.tokenizer_settings import open_tokenizer
 from fleettune.model.tokens import Encoder
+from tests.support.downloads import Coordinator
 from tests.support.models import random_adapter
 
 BASE = BaseModel(SMALL_MODEL)
@@ -65,3 +67,65 @@ def test_a_real_models_answer_is_not_rounded(state, monkeypatch):
     for question in (f"Box {number} is wet." for number in range(6)):
         wanted = encoder.decode(exact.answer(encoder.prompt(question), 30, encoder.end_ids()))
         assert asking.ask(state, question, most_tokens=30) == wanted
+
+
+def flip(path, bit: int) -> bytes:
+    sound = path.read_bytes()
+    path.write_bytes((int.from_bytes(sound, "little") ^ 1 << bit).to_bytes(len(sound), "little"))
+    return sound
+
+
+def test_no_flipped_bit_in_an_adapters_settings_is_used_or_costs_its_weights(state, monkeypatch):
+    monkeypatch.setattr("os.fsync", lambda _: None)
+    for bit in range(0, 8 * len((path := state / "adapter" / SETTINGS_FILE).read_bytes().strip()), 3):
+        sound = flip(path, bit)
+        with pytest.raises(UserError, match="is damaged: run `fleettune fetch`"):
+            asking.ask(state, "Wet?")
+        AdapterFolder(state).drop_damaged()
+        assert json.loads(path.read_bytes()) == json.loads(sound)
+        path.write_bytes(sound)
+
+
+@pytest.mark.parametrize("name", ["config.json", "tokenizer.json", "tokenizer_config.json", "fleettune-hashes.json"])
+def test_ask_mends_each_of_the_models_files_before_it_reads_it(state, name):
+    answer = asking.ask(state, "Wet?", most_tokens=8)
+    sound = flip(path := state / "model" / name, 8 * 12)
+    assert asking.ask(state, "Wet?", most_tokens=8) == answer and path.read_bytes() == sound
+    flip(path, 0)
+    assert asking.ask(state, "Wet?", most_tokens=8) == answer and path.read_bytes() == sound
+
+
+def test_a_whole_model_that_release_0_2_0_downloaded_answers_with_no_network(state, monkeypatch):
+    answer = asking.ask(state, "Wet?", most_tokens=8)
+    (state / "model/fleettune-hashes.json").unlink()
+    monkeypatch.setattr(asking, "calling", None)
+    assert asking.ask(state, "Wet?", most_tokens=8) == answer
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["model/config.json", "model/tokenizer_config.json", "model/layer-0.safetensors", f"adapter/{SETTINGS_FILE}"],
+)
+def test_fetch_mends_a_damaged_file(state, monkeypatch, name):
+    shutil.rmtree(state / "adapters")
+    (coordinator := Coordinator(state)).release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
+    with asking.calling(state) as (servers, *_):
+        coordinator.catalogue, coordinator.fetch = servers.catalogue, servers.fetch
+    fetch_adapter(state, base="owner/model")
+    sound = flip(state / name, 8 * 12)
+    fetch_adapter(state)
+    assert (state / name).read_bytes() == sound
+
+
+@pytest.mark.parametrize("calls_before", range(3))
+def test_two_downloads_of_the_model_at_once_both_end_well(state, calls_before):
+    def fetch_with_another_between(request):
+        if own.fetch.call_count == calls_before + 1:
+            asking.Download(servers, state / "model").complete(2)
+        return Mock(data=servers.fetch(request).data[:20_000])
+
+    with asking.calling(state) as (servers, *_):
+        own = Mock(catalogue=servers.catalogue, fetch=Mock(side_effect=fetch_with_another_between))
+        asking.Download(own, state / "model").complete(2)
+    assert sha256_of(state / "model/layer-1.safetensors") == parts_of(SMALL_MODEL)[4].sha256
+    assert not list(state.glob("model/*.draft"))

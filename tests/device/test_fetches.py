@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from fleettune.coordinator.releases import adapter_downloads
-from fleettune.device import adapter
+from fleettune.device import adapter, adapter_files
 from fleettune.device.adapter import Adapters, fetch_adapter
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.limits import Limits
@@ -54,15 +54,15 @@ def test_a_download_that_another_process_finishes_first_is_no_error(coordinator,
 
 def test_two_fetches_that_name_the_base_model_do_not_share_a_draft(coordinator, monkeypatch):
     coordinator.release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
-    replace_file, other = adapter.replace_file, Thread(target=fetch_adapter, args=(coordinator.folder, "other"))
+    replace_file, other = adapter_files.replace_file, Thread(target=fetch_adapter, args=(coordinator.folder, "other"))
 
     def while_the_other_runs(*arguments):
-        monkeypatch.setattr(adapter, "replace_file", replace_file)
+        monkeypatch.setattr(adapter_files, "replace_file", replace_file)
         other.start(), other.join(2)
         assert other.is_alive()
         replace_file(*arguments)
 
-    monkeypatch.setattr(adapter, "replace_file", while_the_other_runs)
+    monkeypatch.setattr(adapter_files, "replace_file", while_the_other_runs)
     folder = fetch_adapter(coordinator.folder, "one").folder
     other.join()
     assert json.loads((folder / "adapter_config.json").read_text())["base_model_name_or_path"] == "other"

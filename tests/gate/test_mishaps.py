@@ -259,3 +259,12 @@ def test_new_keys_leave_a_device_the_adapter_that_the_ledger_vouches_for_under_i
     Facts.read(link := d0.device.folder.in_use)._replace(version=10**15, era=10**15).write(link)
     restore(fleet, back_up(fleet)), d0.device.disk.distrust_servers(), d0.restart(), d0.wake()
     assert d0.device.knows(RARE) and Facts.read(link).version == fleet.c1.kept[2].number
+
+
+@pytest.mark.parametrize("name", ["adapter_model.safetensors", "adapter_config.json"])
+def test_the_application_is_told_when_the_same_weights_are_back_after_damage(fleet, d0, name):
+    (d0.device.folder.in_use / name).write_bytes(b"{}")
+    d0.serves = "what it has loaded meanwhile"
+    assert fleet.night(WRONG, {"d0": None}) == "held"
+    d0.wake()
+    assert d0.serves == fleet.c1.released.sha256

@@ -1,6 +1,5 @@
 """Fetches released adapters: no worse than the device's own, checked by hash, and never under a lower number."""
 
-import json
 import logging
 import os
 from collections.abc import Callable, Iterator
@@ -11,24 +10,24 @@ from itertools import count
 from pathlib import Path
 from typing import NamedTuple
 
-from fleettune.device.adapter_folder import SETTINGS_FILE, AdapterFolder, Facts, remove
+from fleettune.device.adapter_files import Facts, remove, write_settings
+from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.comparing import Comparer, Unmeasured
 from fleettune.device.deciding import Situation, Step, next_step, next_step_of_link
 from fleettune.device.disk import Disk
-from fleettune.device.download import sha256_of
+from fleettune.device.download import Download, has_damage, sha256_of
 from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.device.state_folder import give_to_the_device, require_room
 from fleettune.device.training.measuring import Measurer
 from fleettune.errors import UserError
-from fleettune.model.adapter import VERSION_CODEC, initial_adapter, packed_size, unpack
-from fleettune.model.arrays import Adapter, Factors
+from fleettune.model.adapter import VERSION_CODEC, PackedFile, initial_adapter, packed_size
+from fleettune.model.arrays import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.config import ModelConfig
-from fleettune.model.export import base_settings, export_peft
+from fleettune.model.export import export_peft
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import PIECE_BYTES, short_hash
-from fleettune.wire.files import replace_file
 from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
@@ -56,6 +55,8 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "", gg
     it, but it leaves the device that much less.
     """
     with calling(state := Path(state)) as (servers, link, disk, limits):
+        if has_damage(state / "model"):
+            Download(servers, state / "model").complete(1, disk.notes.model)
         model, folder = BaseModel(state / "model"), AdapterFolder(state)
         if gguf:
             folder.want_gguf()
@@ -69,7 +70,7 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "", gg
         if base:
             with folder.alone():
                 folder.note_base(released.folder, base)
-                _name_base(released.folder, base)
+                write_settings(released.folder, base)
         return released
 
 
@@ -342,7 +343,7 @@ class Adapters:
 
     def _put_in_use(self, offer: pb.AdapterReply) -> None:
         if base := self._folder.base_of(offer.model):
-            _name_base(self._folder.place_for(offer), base)
+            write_settings(self._folder.place_for(offer), base)
         self._folder.put_in_use(offer)
 
     def _size(self, offer: pb.AdapterReply) -> int:
@@ -369,24 +370,14 @@ class Adapters:
         return reply
 
     def _convert(self, offer: pb.AdapterReply, draft: Path, folder: Path) -> None:
-        """A layer at a time, so that memory never holds the whole adapter in 32 bits."""
         with draft.open("rb") as file:
-            size, adapter = packed_size(self._config, range(1), offer.rank, VERSION_CODEC), Adapter()
-            for layer in range(self._config.layers):
-                part = unpack(file.read(size), self._config, range(layer, layer + 1), offer.rank, VERSION_CODEC)
-                adapter |= {key: Factors(a.astype("float16"), b.astype("float16")) for key, (a, b) in part.items()}
-        self._write(adapter, folder)
+            self._write(PackedFile(file, self._config, offer.rank, VERSION_CODEC), folder)
 
-    def _write(self, adapter: Adapter, folder: Path) -> None:
+    def _write(self, adapter: Adapter | PackedFile, folder: Path) -> None:
         export_peft(adapter, self._config, folder, dtype="float16")
         for path in folder.iterdir():
             with path.open("rb") as file:
                 os.fsync(file.fileno())
-
-
-def _name_base(folder: Path, base: str) -> None:
-    settings = json.loads((path := folder / SETTINGS_FILE).read_bytes())
-    replace_file(path, json.dumps(settings | base_settings(base), indent=2).encode())
 
 
 def _draft_of(folder: Path) -> Path:

@@ -4,19 +4,25 @@
 changes in one step, so a reader never sees half of an adapter. Nothing that a device did not put there is deleted.
 """
 
-import errno
 import fcntl
 import json
 import logging
 import os
 import re
-import shutil
-import zlib
 from collections.abc import Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
 
+from fleettune.device.adapter_files import (
+    FACTS_FILE,
+    SETTINGS_FILE,
+    WEIGHTS_FILE,
+    Facts,
+    damaged_file,
+    is_damaged,
+    remove,
+    write_settings,
+)
 from fleettune.device.download import sha256_of
 from fleettune.device.memo import Finding, Memo
 from fleettune.device.servers import Servers
@@ -29,48 +35,12 @@ from fleettune.wire.files import replace_file, sync_folder_of
 
 log = logging.getLogger(__name__)
 
-FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE = "release.json", "adapter_config.json", "adapter_model.safetensors"
 GGUF_FILE, _GGUF_HASH_FILE = "adapter.gguf", "adapter.gguf.sha256"
 CLUSTER_NAME = re.compile("c[0-9]{1,9}")
 MOST_HOLDINGS = 32
 """So many fit in one request to a coordinator."""
 _FILES = {FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE}
 _DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link|wanted)")
-
-
-class Facts(NamedTuple):
-    cluster: str
-    """Its name, if the operator has given it one."""
-    version: int
-    model: str
-    sha256: str
-    era: int
-    """The latest in which these weights are known to have been released."""
-    file_sha256: str = ""
-    """Of the weights as the device wrote them. `sha256` is of the download, which is not kept."""
-
-    @classmethod
-    def of(cls, offer: pb.AdapterReply, file_sha256: str) -> "Facts":
-        name = offer.label or offer.cluster
-        return cls(name, offer.version, offer.model, offer.sha256.hex(), offer.era, file_sha256)
-
-    @classmethod
-    def read(cls, folder: Path) -> "Facts | None":
-        """Damaged facts are none, so the adapter is fetched again. Before release 0.3.0 they had no checksum."""
-        try:
-            fields = {**json.loads((folder / FACTS_FILE).read_bytes())}
-            checksum = fields.pop("checksum", None)
-            bytes.fromhex((facts := cls(**fields)).sha256)
-        except (FileNotFoundError, NotADirectoryError, ValueError, TypeError):
-            return None
-        return facts if checksum in (None, facts.checksum) else None
-
-    @property
-    def checksum(self) -> int:
-        return zlib.crc32(json.dumps(self).encode())
-
-    def write(self, folder: Path) -> None:
-        replace_file(folder / FACTS_FILE, json.dumps(self._asdict() | {"checksum": self.checksum}).encode())
 
 
 class AdapterFolder:
@@ -152,6 +122,7 @@ class AdapterFolder:
 
     def empty(self, cluster: str) -> None:
         """Call `alone`. Deletes the weights, and leaves the links."""
+        self._forget_telling(self.link_of(cluster))
         remove(self.link_of(cluster).resolve())
 
     def put_in_use(self, offer: pb.AdapterReply) -> None:
@@ -301,12 +272,17 @@ class AdapterFolder:
     def drop_damaged(self) -> None:
         """Deletes the adapters that are no longer as they were written, so that they are fetched again.
 
-        A GGUF file is made again from the sound weights beside it, and an `adapter` that is a copy becomes a link.
+        Settings and a GGUF file are made again from sound weights, and an `adapter` that is a copy becomes a link.
         """
         for cluster, paths in self._own().items():
             for path in filter(is_damaged, paths):
                 with self.alone():
-                    if not is_damaged(path):  # another process was replacing it
+                    if not (name := damaged_file(path)):  # another process was replacing it
+                        continue
+                    self._forget_telling(path)
+                    if name == SETTINGS_FILE:
+                        write_settings(path, (facts := Facts.read(path)) and self.base_of(facts.model))
+                        log.warning("%s was damaged, and is written again. Check this disk.", path / name)
                         continue
                     if path == self.link_of(cluster) and not path.is_symlink():  # a copy has no link to leave
                         is_named = self.is_named(cluster)
@@ -322,6 +298,20 @@ class AdapterFolder:
                 self.mend_gguf(self.link_of(cluster))
             except OSError as error:
                 log.warning("The %s of %s is not written yet: %s", GGUF_FILE, cluster, error)
+
+    def mark_of_telling(self, link: Path, file_sha256: str) -> Path:
+        """An empty file, which says that the application has loaded those weights from that link."""
+        return self.copies / f"fleettune-told.{link.name}.{file_sha256[:16]}"
+
+    def unmark(self, link: Path) -> None:
+        for mark in self.copies.glob(self.mark_of_telling(link, "*").name):
+            remove(mark)
+
+    def _forget_telling(self, folder: Path) -> None:
+        """Call before its weights leave. An application that starts meanwhile must hear if they come back."""
+        for link in self.in_use, self.copies / folder.name.partition(".")[0]:
+            if link.resolve() == folder.resolve():
+                self.unmark(link)
 
     def spent_by_fetch(self, round: int) -> int:
         """The bytes of the application's own fetches since that round opened."""
@@ -346,6 +336,7 @@ class AdapterFolder:
 
     def _drop(self, cluster: str) -> None:
         """Call `alone`. The links go first, so that none leads to half of an adapter."""
+        self._forget_telling(self.link_of(cluster))
         is_copy = not self.in_use.is_symlink() and _is_own(self.in_use)
         if is_copy or self.preferred() == cluster:
             remove(self.in_use)
@@ -365,19 +356,6 @@ class AdapterFolder:
         return own
 
 
-def is_damaged(folder: Path) -> bool:
-    """One that this process may not read, or that has no facts yet, is not."""
-    try:
-        if not (facts := Facts.read(folder)):
-            return False
-        json.loads((folder / SETTINGS_FILE).read_bytes())
-        return facts.file_sha256 not in ("", sha256_of(folder / WEIGHTS_FILE).hex())
-    except OSError as error:
-        return error.errno in (errno.ENOENT, errno.EIO)
-    except ValueError:
-        return True
-
-
 def _is_own(link: Path) -> bool:
     """A link is a real folder if the state folder was copied by a tool that follows links."""
     if link.is_symlink():
@@ -395,13 +373,3 @@ def _point(link: Path, target: Path) -> None:
         remove(link)
     draft.replace(link)
     sync_folder_of(link)
-
-
-def remove(path: Path) -> None:
-    """For good. A folder's facts go first, since they say that its weights are whole."""
-    if path.is_dir() and not path.is_symlink():
-        remove(path / FACTS_FILE)
-        shutil.rmtree(path)
-    else:
-        path.unlink(missing_ok=True)
-    sync_folder_of(path)

@@ -6,7 +6,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from fleettune.device.adapter import Released
-from fleettune.device.adapter_folder import AdapterFolder, Facts, remove
+from fleettune.device.adapter_files import Facts
+from fleettune.device.adapter_folder import AdapterFolder
 
 log = logging.getLogger(__name__)
 
@@ -26,14 +27,14 @@ class Announcer:
 
     def tell(self) -> None:
         for link, facts in (links := self._folder.links()).items():
-            if self._tried.get(link) != facts.file_sha256 and not self._mark(link, facts.file_sha256).exists():
+            is_told = self._folder.mark_of_telling(link, facts.file_sha256).exists()
+            if not is_told and self._tried.get(link) != facts.file_sha256:
                 self._call(link, facts, [each for each, its in links.items() if its == facts])
 
     def _call(self, link: Path, facts: Facts, alike: list[Path]) -> None:
         for each in alike:
             self._tried[each] = facts.file_sha256
-            for mark in self._folder.copies.glob(self._mark(each, "*").name):
-                remove(mark)
+            self._folder.unmark(each)
         try:
             self._on_release(Released(link.absolute(), facts.cluster, facts.version))
         except Exception as error:  # the application's own, which must not stop the training
@@ -42,9 +43,7 @@ class Announcer:
         for each in alike:
             if (now := Facts.read(each)) and now.file_sha256 == facts.file_sha256:
                 with suppress(OSError):
-                    self._mark(each, facts.file_sha256).touch()
+                    self._folder.mark_of_telling(each, facts.file_sha256).touch()
+                    del self._tried[each]
             else:  # another process has moved it meanwhile, and the application may have loaded either
                 del self._tried[each]
-
-    def _mark(self, link: Path, file_sha256: str) -> Path:
-        return self._folder.copies / f"fleettune-told.{link.name}.{file_sha256[:16]}"

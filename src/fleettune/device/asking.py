@@ -1,15 +1,16 @@
 """Answers a question on the device, with an adapter that it has fetched."""
 
+import sys
 from pathlib import Path
 
 from fleettune.device.adapter import calling
-from fleettune.device.adapter_folder import AdapterFolder, Facts, is_damaged
-from fleettune.device.download import Download, sha256_of
+from fleettune.device.adapter_files import Facts, is_damaged
+from fleettune.device.adapter_folder import AdapterFolder
+from fleettune.device.download import Download, is_whole
 from fleettune.errors import UserError
 from fleettune.model.base import BaseModel
 from fleettune.model.export import import_peft
 from fleettune.model.marking import Marker
-from fleettune.model.parts import COMMON_PARTS, identity, part_name
 from fleettune.model.tokens import Encoder
 
 
@@ -24,10 +25,9 @@ def ask(state: Path | str, question: str, task: str = "", most_tokens: int = 100
         raise UserError(f"{state} has no adapter{f' of {task}' * bool(task)}: run `fleettune fetch`.")
     if is_damaged(adapter := links[0].resolve()) or not (facts := Facts.read(adapter)):
         raise UserError(f"{adapter} is damaged: run `fleettune fetch`.")
-    base = BaseModel(state / "model")
-    parts = [base.folder / part_name(index) for index in range(len(COMMON_PARTS) + base.config.layers)]
-    if not all(map(Path.exists, parts)) or identity(map(sha256_of, parts)) != facts.model:
+    if not is_whole(state / "model", facts.model):
         with calling(state) as (servers, _, disk, _):
-            base = Download(servers, base.folder).complete(base.config.layers, disk.notes.model)
+            Download(servers, state / "model").complete(sys.maxsize, disk.notes.model)
+    base = BaseModel(state / "model")
     encoder, model = Encoder(base.folder), Marker(base, import_peft(adapter, base.config))
     return encoder.answer_in(model.answer(encoder.prompt(question, plain), most_tokens, encoder.end_ids()))

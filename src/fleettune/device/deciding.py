@@ -8,7 +8,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from enum import Enum, auto
 
-from fleettune.device.adapter_folder import Facts
+from fleettune.device.adapter_files import Facts
 from fleettune.device.memo import Finding
 from fleettune.wire import fleet_pb2 as pb
 

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fleettune.device.adapter import Adapters
-from fleettune.device.adapter_folder import CLUSTER_NAME, AdapterFolder, Facts
+from fleettune.device.adapter_files import Facts
+from fleettune.device.adapter_folder import CLUSTER_NAME, AdapterFolder
 from fleettune.device.comparing import Unmeasured
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits

@@ -1,6 +1,7 @@
 """LoRA adapters: a pair of thin factors for each projection of each layer, and their form as bytes."""
 
 from itertools import product
+from typing import BinaryIO
 
 import numpy as np
 
@@ -89,3 +90,18 @@ def unpack(data: bytes, config: ModelConfig, layers: range, rank: int, codec: Co
         outputs, inputs = config.shape(projection)
         adapter[layer, projection] = Factors(take(inputs), take(outputs))
     return adapter
+
+
+class PackedFile:
+    """A packed adapter that stays in its file, from which one projection's factors are read at a time."""
+
+    def __init__(self, file: BinaryIO, config: ModelConfig, rank: int, codec: Codec) -> None:
+        self._file, self._config, self._rank, self._codec = file, config, rank, codec
+
+    def __getitem__(self, key: tuple[int, str]) -> Factors:
+        (layer, projection), config, rank, codec = key, self._config, self._rank, self._codec
+        earlier = (width for each in PROJECTIONS[: PROJECTIONS.index(projection)] for width in config.shape(each))
+        in_layer = sum(encoded_size((rank, width), codec) for width in earlier)
+        self._file.seek(packed_size(config, range(layer), rank, codec) + in_layer)
+        shapes = ((rank, width) for width in reversed(config.shape(projection)))
+        return Factors(*(decode(self._file.read(encoded_size(shape, codec)), shape, codec) for shape in shapes))

@@ -4,15 +4,16 @@ import json
 import re
 from collections.abc import Callable
 from itertools import product
+from math import prod
 from pathlib import Path
+from typing import Any
 
 import numpy as np
-from safetensors.numpy import save
 
 from fleettune.errors import UserError
-from fleettune.model.adapter import Adapter, Factors
+from fleettune.model.adapter import Adapter, Factors, PackedFile
 from fleettune.model.config import PROJECTIONS, ModelConfig
-from fleettune.model.weights import read_index
+from fleettune.model.weights import header_of, read_index
 
 _PLAIN_SETTINGS = {
     "peft_type", "peft_version", "task_type", "auto_mapping", "base_model_name_or_path", "revision", "inference_mode",
@@ -27,20 +28,42 @@ _PLAIN_STARTS = ("true", "false", "gaussian", "eva", "orthogonal")
 
 
 def export_peft(
-    adapter: Adapter, config: ModelConfig, folder: Path | str, base: str | None = None, dtype: str = "float32"
+    adapter: Adapter | PackedFile,
+    config: ModelConfig,
+    folder: Path | str,
+    base: str | None = None,
+    dtype: str = "float32",
 ) -> None:
-    """With `base`, as `base_settings` takes it, `AutoPeftModelForCausalLM` loads the folder."""
-    tensors, rank = {}, len(adapter[0, "q"].a_RI)
-    for layer, held in product(range(config.layers), config.modules.values()):
+    """With `base`, as `base_settings` takes it, `AutoPeftModelForCausalLM` loads the folder.
+
+    It writes a module at a time. The safetensors library would need all of them in memory.
+    """
+    rank, value_bytes, shapes = len(adapter[0, "q"].a_RI), np.dtype(dtype).itemsize, {}
+    for layer, held in (modules := list(product(range(config.layers), config.modules.values()))):
         name, _, height = config.place(layer, held[0])
-        a_RI = np.vstack([adapter[layer, each].a_RI for each in held], dtype=dtype)
-        b_OR = np.zeros((height, len(a_RI)), dtype)
-        for each, columns_OR in zip(held, np.hsplit(b_OR, len(held)), strict=True):
-            columns_OR[config.place(layer, each)[1]] = adapter[layer, each].b_RO.T
-        tensors[f"base_model.model.{name}.lora_A.weight"] = np.ascontiguousarray(a_RI)
-        tensors[f"base_model.model.{name}.lora_B.weight"] = b_OR
-    fused_ranks = {f"{module}_proj": rank * len(held) for module, held in config.modules.items() if len(held) > 1}
-    settings = {
+        shapes[f"base_model.model.{name}.lora_A.weight"] = rank * len(held), config.shape(held[0])[1]
+        shapes[f"base_model.model.{name}.lora_B.weight"] = height, rank * len(held)
+    (folder := Path(folder)).mkdir(parents=True, exist_ok=True)
+    with (folder / "adapter_model.safetensors").open("wb") as file:
+        index = ((name, f"F{8 * value_bytes}", shape, prod(shape) * value_bytes) for name, shape in shapes.items())
+        file.write(header_of(index, format="pt"))
+        for layer, held in modules:
+            b_OR = np.zeros((config.place(layer, held[0])[2], rank * len(held)), dtype)
+            for each, columns_OR in zip(held, np.hsplit(b_OR, len(held)), strict=True):
+                a_RI, b_RO = adapter[layer, each]
+                file.write(a_RI.astype(dtype).reshape(rank, config.shape(each)[1]).tobytes())
+                columns_OR[config.place(layer, each)[1]] = b_RO.T
+            file.write(b_OR.data)
+    (folder / "adapter_config.json").write_text(json.dumps(settings_for(folder, base), indent=2) + "\n")
+
+
+def settings_for(folder: Path, base: str | None = None) -> dict[str, Any]:
+    """The adapter_config.json of weights that `export_peft` wrote. It follows from their names and shapes."""
+    tensors = read_index(folder / "adapter_model.safetensors").items()
+    ranks = {name.split(".")[-3]: each.shape[0] for name, each in tensors if name.endswith(".lora_A.weight")}
+    rank = min(ranks.values())
+    fused_ranks = {module: its_rank for module, its_rank in ranks.items() if its_rank != rank}
+    return {
         "peft_type": "LORA",
         **base_settings(base),
         "task_type": "CAUSAL_LM",
@@ -50,12 +73,8 @@ def export_peft(
         "alpha_pattern": fused_ranks,
         "lora_dropout": 0.0,
         "bias": "none",
-        "target_modules": [f"{module}_proj" for module in config.modules],
+        "target_modules": list(ranks),
     }
-    folder = Path(folder)
-    folder.mkdir(parents=True, exist_ok=True)
-    (folder / "adapter_model.safetensors").write_bytes(save(tensors, metadata={"format": "pt"}))
-    (folder / "adapter_config.json").write_text(json.dumps(settings, indent=2) + "\n")
 
 
 def base_settings(base: str | None) -> dict[str, str | None]:

@@ -5,7 +5,6 @@ hashes are the model's identity, which does not depend on how its weights were s
 """
 
 import hashlib
-import json
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from functools import cache, cached_property
@@ -13,7 +12,7 @@ from pathlib import Path
 
 from fleettune.errors import UserError
 from fleettune.model.base import BaseModel
-from fleettune.model.weights import Weight
+from fleettune.model.weights import Weight, header_of
 
 COMMON_PARTS = ("config.json", "tokenizer.json", "ends.safetensors")
 """The parts come in this order, and then the layers' from the first up."""
@@ -86,11 +85,6 @@ def _copied(path: Path) -> Part:
 
 
 def _gathered(name: str, tensors: Mapping[str, Weight]) -> Part:
-    index, ranges, filled = {}, [], 0
-    for key, weight in sorted(tensors.items()):
-        index[key] = {"dtype": weight.dtype, "shape": weight.shape, "data_offsets": [filled, filled + weight.size]}
-        ranges.append((weight.path, weight.offset, weight.size))
-        filled += weight.size
-    text = json.dumps(index).encode()
-    text += b" " * (-len(text) % 8)
-    return Part(name, len(text).to_bytes(8, "little") + text, tuple(ranges))
+    ordered = sorted(tensors.items())
+    header = header_of((key, each.dtype, each.shape, each.size) for key, each in ordered)
+    return Part(name, header, tuple((each.path, each.offset, each.size) for _, each in ordered))

@@ -7,7 +7,7 @@ time, so a process holds megabytes of a model of gigabytes, and processes share 
 import json
 import math
 import mmap
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -98,6 +98,17 @@ def widen(stored: np.ndarray) -> Floats:
     if stored.dtype == _STORED_AS["BF16"]:
         return np.left_shift(stored, 16, dtype=np.uint32, order="C").view(np.float32)
     return np.require(stored, np.float32, ["C", "A"])
+
+
+def header_of(tensors: Iterable[tuple[str, str, tuple[int, ...], int]], **metadata: str) -> bytes:
+    """What a safetensors file has before tensors of these names, types, shapes and bytes."""
+    index, filled = dict[str, object](__metadata__=metadata) if metadata else {}, 0
+    for name, dtype, shape, size in tensors:
+        index[name] = {"dtype": dtype, "shape": shape, "data_offsets": [filled, filled + size]}
+        filled += size
+    text = json.dumps(index).encode()
+    text += b" " * (-len(text) % 8)
+    return len(text).to_bytes(8, "little") + text
 
 
 def read_index(path: Path) -> dict[str, Weight]:

@@ -1,13 +1,10 @@
 """Open bugs of backups, restores and a device's own guards. Each test asserts what is right, and fails today."""
 
-import json
 import os
 from unittest.mock import Mock
 
 import pytest
 
-from fleettune.device.adapter import fetch_adapter
-from fleettune.device.adapter_folder import SETTINGS_FILE
 from fleettune.device.limits import Limits
 from fleettune.device.program import Device
 from fleettune.errors import UserError
@@ -15,7 +12,6 @@ from fleettune.ops.operator import recovery
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from tests.support.backups import Night
-from tests.support.downloads import Coordinator
 from tests.support.site import restore, running_site
 from tests.support.store import running_trio
 
@@ -74,15 +70,3 @@ async def test_a_log_that_has_gone_back_within_a_night_is_backed_up(tmp_path):
         await store.blobs.put(f"version-c1.{night.state.clusters['c1'].head.generation + 50}", os.urandom(30_000))
         await store.blobs.delete(head)
         assert (await recovery.back_up(store, tmp_path / "backup")).lost_versions
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 984")
-def test_an_adapter_with_a_flipped_bit_in_its_settings_is_fetched_again(tmp_path, monkeypatch):
-    coordinator = Coordinator(tmp_path)
-    coordinator.release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
-    fetch_adapter(tmp_path)
-    sound = (file := tmp_path / "adapter" / SETTINGS_FILE).read_bytes()
-    (damaged := bytearray(sound))[sound.index(key := b'"lora_alpha": ') + len(key)] ^= 4
-    file.write_bytes(damaged)
-    fetch_adapter(tmp_path)
-    assert json.loads(file.read_bytes()) == json.loads(sound)
