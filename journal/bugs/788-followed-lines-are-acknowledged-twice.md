@@ -12,6 +12,18 @@
 4. A saved file is being copied as the folder is read. `_queue_for` does not know a file that is only the beginning of another.
 5. A device of a depot loses its state folder and its note. If its newest file is small, it does not find its former bookmark.
 
-**Open.** No fix was tried.
+There is no single cause. The second, third and fifth took a path, or the order of files, for a file's identity.
 
-**Test.** Expected failures in `tests/device/test_open_bugs.py`, for the second and the fourth. The other three have none.
+**Fix.**
+
+1. Rows are compared each time the next ones are chosen, and not only as files are read. That also covers `queue train` in mid-round.
+2. A file that was replaced is new only if it comes back under the same path.
+3. A file that begins as a saved span does is parked under any name, if it is too short to hash or the disk is an image. A device makes its database as it starts, so each image has its mark.
+4. A file that has only the first lines of another is parked, and is judged anew when it changes. Calling it a copy would lose the first lines of a new file that repeats another's by chance.
+5. The proof is a run within one file, if any has 16 lines. That file may be one that the depot shares, so a newcomer refuses a bookmark whose latest small files it lacks.
+
+Two cases remain. If all of a depot device's files have under 16 lines, its proof still spans files, and is lost when an earlier one grows. And a new state folder takes a file for new if it has another name than the saved one, is as long, and differs: that is what honest repeats look like.
+
+**Test.** `tests/device/test_copied_files.py`, `test_forerunners.py`, and the scenarios `untimely_copies*` and `rotated_files_with_old_disks` of `test_histories.py`.
+
+**Cost.** A short new file whose lines are all the first ones of another waits until it grows. After a lost or old disk, a file is parked more often for sharing its first line with a saved one. Under `unique`, choosing each 4,096 rows groups all waiting rows once more.

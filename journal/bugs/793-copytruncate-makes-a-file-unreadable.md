@@ -6,6 +6,8 @@
 
 **Cause.** `read_file` guesses the encoding from the first four bytes. It takes zero bytes for UTF-32.
 
-**Open.** No fix was tried.
+**Fix.** Four zero bytes are not shown to the guess, so the file is UTF-8. The zeros before the first line are passed over, a megabyte at a time.
 
-**Test.** An expected failure in `tests/device/test_open_bugs.py`.
+**Test.** `tests/device/test_copied_files.py`.
+
+**Cost.** None. The lines of such a log in UTF-16 are reported as broken.

@@ -1,4 +1,4 @@
-# 969. A small queue was still full for good (mended in part)
+# 969. A small queue was still full for good
 
 **Found by.** A model testing the fixes to devices' examples.
 
@@ -8,8 +8,10 @@
 
 **Fix.** A batch's finished rows now go, and its skipped and unsure ones stay. A bookmark's span ends at a missing row. Skipped text is unsaved, so it still counts, until it is trained or `forget --all` erases it.
 
-The names are still open. Dropping one would have a batch that comes again trained twice (D9), and leaving them out of the count would pass the limit (M25). The refusal now names them. The default limit holds about seven million.
+A queue that has nothing else to erase then keeps only hashes of its oldest batches: about 30 bytes each, however long the name. A batch that comes again is still known, and a restore still reports it.
 
-**Test.** `tests/device/test_small_queue.py`, with a strict xfail for the names.
+No design can go on for ever. Dropping a batch would have it trained twice if it comes again (D9), and leaving it out of the count would pass the limit (M25). The default limit holds about 35 million, projected, and the refusal names them.
 
-**Cost.** As 918's.
+**Test.** `tests/device/test_small_queue.py`.
+
+**Cost.** As 918's, and a table in `examples.db`. What a restore wants of such a batch is shown without its name.

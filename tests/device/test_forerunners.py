@@ -81,3 +81,16 @@ def test_a_thief_who_knows_one_of_a_newcomers_files_does_not_keep_it_from_traini
         patch.setattr(saving, "whole_bookmark", lambda _: Bookmark.of_anything(1))
         depot.newcomer(range(16))
     assert depot.newcomer(range(16), range(100, 150))[-50:] == list(range(100, 150))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_small_newest_file_does_not_hide_the_former_name_once_an_older_file_has_grown(tmp_path, order):
+    depot = Depot(tmp_path)
+    depot.newcomer(range(50), range(100, 105))
+    assert depot.newcomer(*[range(60), range(100, 105)][::order]) == list(range(50, 60))
+
+
+def test_neighbours_that_share_a_file_are_told_apart_by_their_small_ones(tmp_path):
+    depot = Depot(tmp_path)
+    for own in range(100, 105), range(200, 205):
+        assert len(depot.newcomer(range(50), own)) == 55 and not depot.machine.former_names

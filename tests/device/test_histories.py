@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from fleettune.device import queue
-from fleettune.device.disk import forget_examples
+from fleettune.device.disk import Disk, forget_examples
 from fleettune.device.examples.database import Database, Row, one
 from fleettune.model.fields import Fields
 from tests.support.examples import Ledger, Machine, Numbers, numbered
@@ -28,6 +28,7 @@ FILES = {
     "bring_back": 1,
 }
 REWRITES = {"sort": 2, "filter": 2, "export_a_shuffled_copy": 1}
+UNTIMELY = {"copy_across_a_night": 2, "archive_after_the_next_day": 2, "change_the_token_limit": 2, "copy": 2}
 NIGHTS = {"train": 6, "train_and_be_killed": 3}
 RESTORES = {"back_up_the_ledger": 1, "restore_the_ledger": 1}
 UNDOING = RESTORES | {"rebase": 1, "account": 3}
@@ -118,7 +119,7 @@ class History:
 
     def _read(self, path: Path) -> list[int]:
         data = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
-        return [int(json.loads(line)["prompt"]) for line in data.splitlines() if line != b"{cut"]
+        return [int(json.loads(line)["prompt"]) for line in data.splitlines() if line.endswith(b"}")]
 
     def add(self) -> None:
         self.machine.queue.add(numbered(self._some()))
@@ -164,6 +165,23 @@ class History:
 
     def copy(self) -> None:
         shutil.copy2(self._a_file(), self.machine.data / f"{next(self.names)}.jsonl.1")
+
+    def copy_across_a_night(self) -> None:
+        whole, path = self._a_file().read_bytes(), self.machine.data / f"{next(self.names)}.jsonl.1"
+        for size in sorted(self.random.sample(range(len(whole)), 2)):
+            path.write_bytes(whole[:size])
+            self.train()
+        path.write_bytes(whole)
+
+    def archive_after_the_next_day(self) -> None:
+        yesterday = gzip.compress((path := self._a_file()).read_bytes())
+        self.machine.write(path.name, self._some())
+        path.with_name(f"{next(self.names)}.jsonl.gz").write_bytes(yesterday)
+
+    def change_the_token_limit(self) -> None:
+        encoder = Numbers(self.random.choice([(), range(7, 5000, 29), [*range(7, 5000, 29), *range(2, 5000, 3)]]))
+        for machine in self.machines:
+            machine.encoder = encoder
 
     def delete(self) -> None:
         self._a_file().unlink()
@@ -223,6 +241,12 @@ class History:
     def image_the_disk(self) -> None:
         self.images.append(self.machine.clone(self.folder / next(self.names)))
 
+    def image_a_device(self) -> None:
+        """One that has been started."""
+        self.machine.queue.add([])
+        Disk(self.machine.state).prepare()
+        self.image_the_disk()
+
     def put_an_image_back(self) -> None:
         if self.images:
             shutil.rmtree(self.machine.folder)
@@ -269,6 +293,15 @@ SCENARIOS = {
     ),
     "unique_lines": (FILES | REWRITES | NIGHTS | RESTORES, "unique", False),
     "overwritten_files": ({"overwrite": 6, "new_file": 1} | NIGHTS | UNDOING, "replace", False),
+    "untimely_copies": (FILES | UNTIMELY | NIGHTS | UNDOING, "append", True),
+    "untimely_copies_of_unique_lines": (FILES | REWRITES | UNTIMELY | NIGHTS | UNDOING, "unique", True),
+    "untimely_copies_of_overwritten_files": ({"overwrite": 3} | UNTIMELY | NIGHTS | UNDOING, "replace", True),
+    "untimely_copies_with_no_restore": (FILES | UNTIMELY | NIGHTS | {"account": 3}, "append", False),
+    "rotated_files_with_old_disks": (
+        {"append": 6, "rotate": 3, "compress": 1, "image_a_device": 2, "put_an_image_back": 2} | NIGHTS | UNDOING,
+        "append",
+        True,
+    ),
     "dropped_lines": ({"append": 2, "drop_the_unsure": 5} | REWRITES | NIGHTS | UNDOING, "append", True),
     "erased_batches": ({"add_a_batch": 5, "retry_a_batch": 4, "forget": 3} | NIGHTS | UNDOING, "append", True),
     "erased_batches_with_clones": (
@@ -291,7 +324,7 @@ def check(folder: Path, scenario: str, seed: int) -> Counter[int]:
             states[state] += 1
             if state in (Row.REWRITTEN, Row.PARKED):
                 assert may_be_unsure and machine.counts["unsure"], f"{number} is unsure, after {history.log}"
-            elif number in machine.encoder.too_long:
+            elif number in machine.encoder.too_long and number not in done:
                 assert state == Row.SKIPPED
             else:
                 assert number in done, f"{number} is {Row(state).name} and was never trained, after {history.log}"

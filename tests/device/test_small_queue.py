@@ -2,7 +2,10 @@
 
 import pytest
 
-from fleettune.device.queue import Queue, QueueFull
+from fleettune.device.examples import old_batches, retention
+from fleettune.device.examples.database import Database
+from fleettune.device.queue import Queue
+from fleettune.errors import UserError
 from tests.support.examples import Machine, Numbers, numbered
 
 
@@ -46,10 +49,41 @@ def test_forgotten_examples_that_a_restore_undoes_are_reported_as_erased(tmp_pat
         assert (machine.night(), count(machine, "erased")) == (list(range(500, 1000)), lost - 500)
 
 
-@pytest.mark.xfail(strict=True, raises=QueueFull, reason="969: batches' names are kept for ever, within the limit")
 def test_the_names_of_saved_batches_do_not_keep_a_small_queue_full(tmp_path):
     machine = Machine(tmp_path)
     for day in range(12):
         for number in range(30 * day, 30 * day + 30):
             Queue(machine.state, most_mb=0.15).add(numbered([number]), batch=f"{number:0200}")
         assert len(machine.night()) == 30
+
+
+def shrink_all(machine: Machine) -> None:
+    with Database(machine.state).writing() as db:
+        while retention.erase_oldest_texts(db) or retention.forget_oldest_batch(db):
+            pass
+        assert old_batches.shrink_oldest(db)
+
+
+def test_a_batch_of_which_only_hashes_are_kept_adds_nothing_again_and_keeps_its_name(tmp_path):
+    machine = Machine(tmp_path, leg_size=4)
+    machine.queue.add(numbered(range(10)), "damage", "monday")
+    machine.night(), shrink_all(machine)
+    for numbers, task in (range(11), "damage"), (range(10), "chat"):
+        with pytest.raises(UserError, match="name this one anew"):
+            machine.queue.add(numbered(numbers), task, "monday")
+    assert (machine.queue.add(numbered(range(10)), "damage", "monday"), machine.night()) == (0, [])
+    shrink_all(machine)
+    assert machine.queue.add_rest(enumerate(numbered(range(12))), "monday", "damage") == 2
+    assert machine.night() == [10, 11]
+
+
+def test_a_restore_reports_what_it_undoes_of_a_batch_of_which_only_hashes_are_kept(tmp_path):
+    machine = Machine(tmp_path, leg_size=4)
+    machine.queue.add(numbered(range(10)), batch="monday")
+    machine.night(most_legs=1)
+    backup = machine.ledger.backup()
+    machine.night(), shrink_all(machine)
+    machine.ledger.restore(backup)
+    assert (machine.night(), machine.counts["erased"], count(machine, "erased")) == ([], 6, 6)
+    machine.queue.add(numbered(range(10)), batch="monday")
+    assert machine.queue.counts() == {"monday": {"parked": 10}}

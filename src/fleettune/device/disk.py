@@ -114,6 +114,8 @@ class Disk:
             self.database.verify()
         histories = self._history.with_suffix(".old"), self._history
         from_0_1.convert(self.database, (pending.night, pending.cluster) if pending else None, histories)
+        with self.database.reading():  # which makes it, so that any later image of this disk has its mark
+            pass
 
     @property
     def position(self) -> int:
@@ -188,9 +190,12 @@ class Disk:
             proofs = forerunners.all_proofs(db, self._bookmark_key, self.model.parent)
             shown = dict.fromkeys(each for each in proofs if tag_of(each) in tags)
         found = dict(ask(pb.ForerunnersRequest(proofs=[*shown][-MOST_PROOFS:])).bookmarks) if shown else {}
-        for encrypted in found.values():
+        for name, encrypted in list(found.items()):
             backlog.examine()
             with suppress(UserError), self.database.writing() as db:
+                if forerunners.is_a_neighbours(db, Bookmark.decrypt(encrypted, self._bookmark_key)):
+                    del found[name]
+                    continue
                 self._catch_up(db, _ANY_POSITION, encrypted, backlog.followed)
                 forerunners.inherit(db)
         return sorted(found)

@@ -297,7 +297,7 @@ class Device:
         backlog.select(self._adopting.most_held_back, spent)
         if self._disk.is_private and (backlog.taught.is_set_aside or not backlog.is_replay):
             with self._disk.database.writing() as db:
-                parked = park_taught(db, backlog.taught, backlog.followed)
+                parked = park_taught(db, backlog.taught, backlog.followed, self._night)
             if parked:
                 backlog.select(self._adopting.most_held_back, spent)
         self._placing.read(backlog)

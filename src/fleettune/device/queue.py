@@ -15,6 +15,7 @@ from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from fleettune.device.examples import old_batches
 from fleettune.device.examples.adding import Spool, beginning_of, give_texts_back, has_texts
 from fleettune.device.examples.adding import insert as _insert
 from fleettune.device.examples.database import (
@@ -113,13 +114,14 @@ class Queue:
         """Adds a file's records, unless one of that name and content has been added."""
         return self._add(records, name, task, name, is_name_unique=False)
 
-    def add_rest(self, records: Numbered, name: str) -> int:
+    def add_rest(self, records: Numbered, name: str, task: str) -> int:
         """Adds what a file has gained since `add_dropped` took it. Returns how many examples."""
         with self._spooled(records, name) as (spool, _), self._database.writing() as db:
+            self._make_room(db, spool.size)
+            old_batches.revive(db, printable(name), task, spool)
             if not (known := beginning_of(db, printable(name), spool)):
                 raise NotExamples(f"Nothing was added, since {name} no longer begins with what was taken from it.")
             queue, length, chain = known
-            self._make_room(db, spool.size)
             _insert(db, queue, length, chain, islice(spool, length, None))
             db.execute("UPDATE queues SET salt = ? WHERE id = ?", [spool.content, queue])
         return spool.count - length
@@ -209,6 +211,9 @@ class Queue:
                 if queue and has_texts(db, queue, spool):
                     return Added(0, broken, was_there=True)
                 self._make_room(db, spool.size)
+                if name:  # making room may have shrunk this very batch
+                    old_batches.revive(db, name, task, spool)
+                    queue = _earlier(db, name, task, spool.content, is_name_unique)
                 if name is None:
                     queue, length, chain = self._own_queue(db, task)
                 elif queue:
@@ -254,7 +259,7 @@ class Queue:
             return int(one(db, f"PRAGMA {what}") * one(db, "PRAGMA page_size"))
 
         while measure("page_count") - measure("freelist_count") + size > self._most_bytes:
-            if not (erase_oldest_texts(db) or forget_oldest_batch(db)):
+            if not (erase_oldest_texts(db) or forget_oldest_batch(db) or old_batches.shrink_oldest(db)):
                 raise self._full()
         require_room(self._folder, max(0, size - measure("freelist_count")))
 
@@ -299,8 +304,9 @@ def records_in(path: Path, fields: Fields, may_grow: bool = False) -> Numbered:
 def _earlier(db: sqlite3.Connection, name: str, task: str, content: int, is_name_unique: bool) -> int:
     """The queue of the batch that was added with this name and content, or 0."""
     batches = f"FROM queues WHERE name = ? AND kind = {Kind.ADDED}"
-    earlier = db.execute(f"SELECT salt, task {batches}", [name]).fetchall()
-    if is_name_unique and earlier and (content, task) not in earlier:
+    matches = [each == (content, task) for each in db.execute(f"SELECT salt, task {batches}", [name])]
+    matches += old_batches.matches(db, name, task, content)
+    if is_name_unique and matches and not any(matches):
         raise UserError(
             f"Nothing was added: the batch {name!r} had other examples or another task, so name this one anew."
         )

@@ -20,11 +20,11 @@ from fleettune.device.examples.database import AMONG, UNSURE, Kind, Row, one
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.examples.erasing import Permit
 from fleettune.device.examples.findings import Findings
-from fleettune.device.examples.following import Followed
+from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import IS_CONFIRMED, hold, how_many
 from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.retention import retrain, tidy
-from fleettune.device.examples.spent import park_unseen
+from fleettune.device.examples.spent import park_batches, park_unseen
 from fleettune.device.examples.texts import Text, Texts
 from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.model.batch import Tokens
@@ -123,6 +123,7 @@ class Backlog:
         with database.writing() as db:
             seek(db, followed.files, followed.is_whole)
             park_unseen(db, followed)
+            park_batches(db, night)
         tidy(database, night, followed.is_whole)
 
     @property
@@ -173,6 +174,8 @@ class Backlog:
         The cluster of the device's latest work is trained last, since a device is said to be in its last one. Only
         "", and then those whose allowance is `spent`, come after it.
         """
+        with self._database.writing() as db:  # rows that were skipped or unsure at the reading may wait by now
+            settle_alike(db, self.followed.files)
         counts, window = self._next_window(spent)
         for words in self._skipped.in_words("skipped because"):
             log.warning("%s", words)

@@ -40,11 +40,12 @@ def catch_up(db: sqlite3.Connection, position: int, bookmark: Bookmark, files: F
     if position > since:  # another disk may have trained what this one knew to be untrained
         db.execute(f"UPDATE rows SET position = 0 WHERE state = {Row.DROPPED} AND position = {FORGOTTEN}")
         db.execute("UPDATE rows SET is_called_new = 0 WHERE is_called_new")
+        db.execute("UPDATE queues SET is_partial = 0 WHERE is_partial")
     spans = [span for span in bookmark.spans if span.position > since]
     unmatched = [span for span in spans if not _find(db, span, since)]
-    for span in unmatched:
-        _find_its_beginning(db, span, since)
     has_trained = bookmark.marks & mark == mark
+    for span in unmatched:
+        _find_its_beginning(db, span, since, has_trained)
     is_too_old = since < bookmark.forgotten_through
     if files == "unique" and (is_too_old or any(span.name % 2 for span in unmatched)):
         # Saved lines are unaccounted for, and a rewritten file may have them anywhere.
@@ -119,12 +120,16 @@ def _find(db: sqlite3.Connection, span: Span, since: int) -> bool:
     return bool(found)
 
 
-def _find_its_beginning(db: sqlite3.Connection, span: Span, since: int) -> None:
-    """Only one writer ever adds to a queue, so a shorter one is an earlier state of it. A file may have forked."""
+def _find_its_beginning(db: sqlite3.Connection, span: Span, since: int, is_an_image: bool) -> None:
+    """Only one writer ever adds to a queue, so a shorter one is an earlier state of it. A file may have forked.
+
+    A file may have been renamed before it was saved. So one that begins alike is new only if the hash shows that it
+    goes on differently, and neither its path nor an old or cloned disk suggests a fork.
+    """
     for queue, length, name in queues_with(db, span.start, span.head):
         if name % 2 == 0 and length < span.stop:
             _take(db, span, queue, since, is_whole=False)
-        elif span.start or name == span.name:
+        elif span.start or length < span.stop or name == span.name or is_an_image:
             rows = f"queue = {queue} AND seq >= {span.start} AND seq < {span.stop}"
             settle(db, f"{rows} AND +state <= {Row.SKIPPED}", Row.PARKED, span.position, since)
 

@@ -158,6 +158,14 @@ _TO_FORMAT_4 = (
     # How many rows of an added queue were forgotten with each position. Once a restore has undone them, that is the
     # position of the update before which the servers were told so.
     "CREATE TABLE forgotten (queue INTEGER, count INTEGER, position INTEGER, is_undone INTEGER NOT NULL DEFAULT 0)",
+    # See `old_batches.py`. `count` rows were forgotten at `settled_at`. `forgotten` has any others, by -name - content.
+    """CREATE TABLE old_batches (
+        name INTEGER, content INTEGER, task INTEGER, settled_at INTEGER, count INTEGER, PRIMARY KEY (name, content)
+    ) WITHOUT ROWID""",
+    # See `partial_copies.py`.
+    "ALTER TABLE queues ADD COLUMN is_partial INTEGER NOT NULL DEFAULT 0",
+    # The round in which it heard of a leg that another disk left unfinished: see `spent.park_batches`.
+    "ALTER TABLE device ADD COLUMN doubts_batches_from INTEGER",
 )
 
 

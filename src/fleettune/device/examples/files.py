@@ -43,7 +43,7 @@ def read_file(path: Path, fields: Fields = NO_FIELDS, may_grow: bool = False) ->
         raise OSError("it is a pipe or a device, and not a file")
     with gzip.open(path) if path.suffix.lower() == ".gz" else path.open("rb") as data:
         try:
-            encoding = json.detect_encoding(data.read(4))
+            encoding = json.detect_encoding(data.read(4).removeprefix(bytes(4)))  # see `_after_the_hole`
             data.seek(0)
             file = io.TextIOWrapper(data, encoding, "surrogateescape")
             for number, record in _table(file, fields, may_grow) if is_table(path) else _json(file):
@@ -105,7 +105,7 @@ def _document(file: TextIO) -> Numbered:
 
 def _lines(file: TextIO) -> Numbered:
     for number in count(1):
-        if not (line := file.readline(MAX_LINE_BYTES)):
+        if not (line := file.readline(MAX_LINE_BYTES) if number > 1 else _after_the_hole(file)):
             return
         if len(line) == MAX_LINE_BYTES and not line.endswith("\n"):
             while len(line) == MAX_LINE_BYTES and not line.endswith("\n"):
@@ -113,6 +113,14 @@ def _lines(file: TextIO) -> Numbered:
             yield number, Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB", _bytes(line))
         elif line := line.lstrip("\ufeff").strip():  # files that were joined have a byte order mark each
             yield number, _parsed(line)
+
+
+def _after_the_hole(file: TextIO) -> str:
+    """The first line. If a file is truncated and its writer goes on at its old offset, zero bytes come before that."""
+    while line := file.readline(MAX_LINE_BYTES):
+        if line := line.lstrip("\0"):
+            return line if line.endswith("\n") else line + file.readline(MAX_LINE_BYTES - len(line))
+    return ""
 
 
 def _parsed(line: str) -> object:

@@ -3,6 +3,7 @@
 - A file that begins with all that was read of a known file continues it, though its broken lines are mended or
   it is read by other fields. Any other file is new.
 - Where a new file has the path of one that has gone, its lines that equal the saved ones of that path are unsure.
+- A file that has only the first lines of another is parked, as `partial_copies.py` says.
 - With `replace`, a changed file is wholly new, however it begins. With `unique`, equal lines are one example.
 """
 
@@ -11,6 +12,7 @@ import sqlite3
 from array import array
 from collections.abc import Callable, Iterator, Sequence
 
+from fleettune.device.examples import partial_copies
 from fleettune.device.examples.database import (
     CHAIN_MASK,
     OF_FILES,
@@ -55,9 +57,11 @@ class Followed:
         """Of all that were parsed, even if they have no example."""
         with database.reading() as db:
             db.execute("CREATE TEMP TABLE scan (seq INTEGER PRIMARY KEY, digest INTEGER, chain INTEGER)")
+            partial_copies.keep_settled(db)
             # What had been read of each file before this reading, and what has since.
             db.execute(
-                f"CREATE TEMP TABLE ends AS SELECT id AS queue, length, chain FROM queues WHERE kind = {Kind.FILE}"
+                "CREATE TEMP TABLE ends AS SELECT id AS queue, length, chain FROM queues "
+                f"WHERE kind = {Kind.FILE} AND NOT is_partial"
             )
             for source in sources:
                 self._follow(db, source)
@@ -109,13 +113,14 @@ class Followed:
         """The queue of the file that was scanned, with rows for its new lines."""
         path = printable(source.name)
         chain = one(db, "SELECT chain FROM scan WHERE seq = ?", length - 1)
-        is_unchanged = f"""ends.length = :length AND NOT EXISTS (SELECT 1 FROM queues AS later WHERE kind = {Kind.FILE}
+        was_replaced = f"""EXISTS (SELECT 1 FROM queues AS later WHERE kind = {Kind.FILE} AND NOT is_partial
             AND later.name = queues.name AND later.name != '{UNKNOWN_PATH}' AND later.id > queues.id)"""
+        is_unchanged = f"ends.length = :length AND NOT (name IS :path AND {was_replaced})"
         known = db.execute(
             f"""SELECT id, family, salt, ends.length, name FROM ends
             CROSS JOIN scan ON seq = ends.length - 1 AND scan.chain = ends.chain CROSS JOIN queues ON id = queue
             WHERE {is_unchanged if self.files == "replace" else "TRUE"}
-            ORDER BY ends.length DESC, name IS :path DESC, id""",
+            ORDER BY ends.length DESC, name IS :path DESC, {self.files == "replace"} AND {was_replaced}, id""",
             {"length": length, "path": path},
         ).fetchall()
         longest = [each for each in known if each[3] == known[0][3]]
@@ -178,13 +183,16 @@ def _compare(db: sqlite3.Connection, files: Files) -> None:
     db.execute(
         f"UPDATE rows SET state = {Row.AWAY} WHERE state = {Row.WAITING} AND {OF_FILES} AND NOT {OF_PRESENT_FILES}"
     )
+    partial_copies.forget_outgrown(db)
     note_rewrites(db)
+    if files != "unique":
+        partial_copies.park(db)
     settle_alike(db, files)
     list_vanished(db, files)
 
 
 def settle_alike(db: sqlite3.Connection, files: Files) -> None:
-    """Takes out the waiting lines that are, or may be, the same as others. Call whenever more are found saved."""
+    """Takes out the waiting lines that are, or may be, the same as others. Call whenever more are saved, or wait."""
     settle_twins(db, files)
     doubts = {"append": (Row.REWRITTEN, Row.PARKED), "unique": (Row.PARKED,), "replace": ()}
     for doubt in doubts[files]:

@@ -13,8 +13,9 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import OF_PRESENT_FILES, Row, one
-from fleettune.device.examples.saving import bookmark_of_rows
+from fleettune.device.examples.saving import bookmark_of_rows, queues_with
 
 RUN_LINES = 16
 """Fewer, or so many of which most are alike, could be a neighbour's by chance, or be guessed by one."""
@@ -22,8 +23,10 @@ _DIGESTS = f"SELECT digest FROM rows WHERE {OF_PRESENT_FILES}"
 
 
 def latest_proof(db: sqlite3.Connection, key: bytes, folder: Path) -> bytes | None:
+    """Its run lies within one file if any is long enough, since files grow, and may be listed in another order."""
     saved = f"SELECT queue, max(seq, {RUN_LINES - 1}) FROM rows WHERE {OF_PRESENT_FILES} AND +state = {Row.SAVED}"
-    if not (last := db.execute(f"{saved} ORDER BY queue DESC, seq DESC LIMIT 1").fetchone()):
+    latest = f"{saved} AND (SELECT length FROM queues WHERE id = queue) >= ? ORDER BY queue DESC, seq DESC LIMIT 1"
+    if not (last := db.execute(latest, [RUN_LINES]).fetchone() or db.execute(latest, [0]).fetchone()):
         return None
     before = f"{_DIGESTS} AND (queue, seq) <= (?, ?) ORDER BY queue DESC, seq DESC LIMIT {RUN_LINES}"
     if len(run := db.execute(before, last).fetchall()[::-1]) < RUN_LINES:
@@ -33,6 +36,13 @@ def latest_proof(db: sqlite3.Connection, key: bytes, folder: Path) -> bytes | No
 
 def all_proofs(db: sqlite3.Connection, key: bytes, folder: Path) -> Iterator[bytes]:
     return _proofs(db.execute(f"{_DIGESTS} ORDER BY queue, seq"), key, folder)
+
+
+def is_a_neighbours(db: sqlite3.Connection, bookmark: Bookmark | None) -> bool:
+    """Whether it last saved small files, of which none is here. Its proof may be of a file that the depot shares."""
+    of_files = [span for span in bookmark.spans if span.name % 2] if bookmark else []
+    small = [span for span in of_files if span.stop < RUN_LINES and span.position == of_files[-1].position]
+    return bool(small) and not any(queues_with(db, span.start, span.head) for span in small)
 
 
 def inherit(db: sqlite3.Connection) -> None:

@@ -68,10 +68,10 @@ class Inbox:
         return unfinished + sum(len(_files_in(each)) for each in (self.folder / REJECTED, taken, self.folder))
 
     def _add(self, path: Path) -> None:
-        (source,), stamp = with_tasks([Source(path.name, list)], self.tasks), _stamp(path)
+        stamp = _stamp(path)
         may_grow = not _is_closed(path, stamp)
         try:
-            added = self.queue.add_dropped(self._records(path, stamp, may_grow), path.name, source.task)
+            added = self.queue.add_dropped(self._records(path, stamp, may_grow), path.name, self._task_of(path))
             if may_grow and not (added.examples or added.was_there):
                 stamp += _NO_BATCH
         except NotExamples as why:
@@ -107,10 +107,14 @@ class Inbox:
                 if not (place := self.folder / TAKEN / path.name).exists():
                     path.rename(place)
                 return
-            count = self.queue.add_rest(self._records(path, _stamp(path), not _is_closed(path, stamp)), path.name)
+            records = self._records(path, _stamp(path), not _is_closed(path, stamp))
+            count = self.queue.add_rest(records, path.name, self._task_of(path))
             log.info("Took %s more examples from %s.", f"{count:,}", path.name)
             stamp = now
         self._delete_if_finished(path, stamp)
+
+    def _task_of(self, path: Path) -> str:
+        return with_tasks([Source(path.name, list)], self.tasks)[0].task
 
     def _records(self, path: Path, stamp: str, may_grow: bool) -> Numbered:
         yield from records_in(path, self.fields, may_grow)

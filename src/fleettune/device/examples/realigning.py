@@ -33,7 +33,7 @@ def realign(db: sqlite3.Connection, present: Mapping[int, Source], may_have_grow
         for former, fields, holes in db.execute(
             f"""SELECT id, fields, iif(has_vanished, holes, x'')
             FROM (SELECT *, coalesce(heir, id) IN {vanished} AS has_vanished FROM queues)
-            WHERE kind = {Kind.FILE} AND id NOT IN ({numbers})
+            WHERE kind = {Kind.FILE} AND id NOT IN ({numbers}) AND NOT is_partial
             AND iif(fields IS ?, has_vanished AND holes != x'', has_vanished OR ?)""",
             [own, may_have_grown],
         ).fetchall():

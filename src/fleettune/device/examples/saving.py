@@ -125,6 +125,9 @@ def rewind(db: sqlite3.Connection, position: int, to: Row = Row.WAITING) -> None
     db.execute(f"UPDATE rows SET state = {to}, round = NULL, leg = NULL, position = NULL, since = NULL WHERE {undone}")
     db.execute("UPDATE queues SET settled_at = NULL WHERE settled_at > ?", [position])
     db.execute("UPDATE forgotten SET is_undone = 1, position = NULL WHERE position > ?", [position])
+    old = "SELECT -name - content, count, NULL, 1 FROM old_batches WHERE settled_at > ? AND count"
+    db.execute(f"INSERT INTO forgotten {old}", [position])
+    db.execute("UPDATE old_batches SET settled_at = NULL, count = 0 WHERE settled_at > ?", [position])
     db.execute("UPDATE device SET position = ?", [position])
     commit_leg(db, None)
     # A bookmark does not say which of its rows were saved before that position, so they are all looked up again.
@@ -142,10 +145,11 @@ def bookmark_of_rows(db: sqlite3.Connection, position: int) -> Bookmark:
 
 
 def move_spans(db: sqlite3.Connection, former: int, heir: int) -> None:
-    """Has the bookmark tell of a file's saved lines by their new rows."""
+    """Has the bookmark tell of a file's saved lines by their new rows. A span that a copy shares is kept for that."""
     if stored := one(db, "SELECT bookmark FROM device"):
         bookmark = Bookmark.from_bytes(stored)
-        kept = (old for old in bookmark.spans if old.tail not in (_chain(db, x, old.stop - 1) for x in (former, heir)))
+        owners = ((old, {each[0] for each in queues_with(db, old.stop - 1, old.tail)}) for old in bookmark.spans)
+        kept = (old for old, queues in owners if not queues or queues - {former, heir})
         bookmark = replace(bookmark, spans=tuple(kept)).with_spans(_saved_spans(db, heir))
         db.execute("UPDATE device SET bookmark = ?", [bookmark.to_bytes()])
 

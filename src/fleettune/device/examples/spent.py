@@ -34,12 +34,27 @@ def park_unseen(db: sqlite3.Connection, followed: Followed) -> None:
         db.execute("UPDATE device SET unseen = ?", [json.dumps([*left])])
 
 
-def park_taught(db: sqlite3.Connection, taught: pb.Taught, followed: Followed) -> int:
+def park_batches(db: sqlite3.Connection, night: int) -> None:
+    """Call after each reading. Another disk's unfinished leg may have been of a batch that has yet to be added again.
+
+    So named batches are parked, up to the first later round for which the application has given any examples.
+    """
+    if (heard_in := one(db, "SELECT doubts_batches_from FROM device WHERE is_private")) is None:
+        return
+    if night != heard_in and one(db, f"SELECT 1 FROM rows WHERE state = {Row.WAITING} AND NOT is_called_new"):
+        db.execute("UPDATE device SET doubts_batches_from = NULL")
+    named = f"SELECT id FROM queues WHERE kind = {Kind.ADDED} AND name IS NOT NULL"
+    db.execute(f"{_PARK} AND queue IN ({named}) AND NOT is_called_new")
+
+
+def park_taught(db: sqlite3.Connection, taught: pb.Taught, followed: Followed, night: int) -> int:
     """Parks what is left of that leg's stored passes, once no more of them can be replayed. Returns how many rows."""
     if not taught.examples:
         return 0
     noted = one(db, "SELECT rows FROM legs WHERE number = ?", taught.leg)
     parked = _park_like(db, json.loads(noted)[: taught.examples]) if noted else park_all(db, followed)
+    if not noted:
+        db.execute("UPDATE device SET doubts_batches_from = ?", [night])
     if parked or not noted:
         pass_on(db)
         db.execute("INSERT OR REPLACE INTO legs VALUES (?, 0, '[]', '[]')", [taught.leg])
