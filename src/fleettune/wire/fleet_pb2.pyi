@@ -226,16 +226,20 @@ class FetchReply(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     DATA_FIELD_NUMBER: _builtins.int
+    ROUND_FIELD_NUMBER: _builtins.int
     data: _builtins.bytes
     """the next piece"""
+    round: _builtins.int
+    """the latest, against whose byte cap this call counts"""
     def __init__(
         self,
         *,
         data: _builtins.bytes = ...,
+        round: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["data", b"data"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["data", b"data", "round", b"round"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -634,6 +638,7 @@ class AdapterReply(_message.Message):
     IS_ROLLED_BACK_FIELD_NUMBER: _builtins.int
     IS_FALLBACK_FIELD_NUMBER: _builtins.int
     UNDONE_SHA256_FIELD_NUMBER: _builtins.int
+    KEPT_VERSION_FIELD_NUMBER: _builtins.int
     ERAS_FIELD_NUMBER: _builtins.int
     EXAMINED_FIELD_NUMBER: _builtins.int
     IS_UNCONFIRMED_FIELD_NUMBER: _builtins.int
@@ -645,6 +650,7 @@ class AdapterReply(_message.Message):
     MOVES_LINK_FIELD_NUMBER: _builtins.int
     COMMANDED_IN_FIELD_NUMBER: _builtins.int
     USUAL_LOSS_FIELD_NUMBER: _builtins.int
+    ROUND_FIELD_NUMBER: _builtins.int
     cluster: _builtins.str
     label: _builtins.str
     """the operator's name for the cluster"""
@@ -668,6 +674,8 @@ class AdapterReply(_message.Message):
     """they are a later release than this one, and their blob is lost"""
     undone_sha256: _builtins.bytes
     """`worse_sha256`, if all that it had over the kept weights is withdrawn"""
+    kept_version: _builtins.int
+    """the highest number under which this cluster has offered the kept weights, or 0"""
     is_unconfirmed: _builtins.bool
     """it was found after the first releases, and may be spoilt work"""
     is_released: _builtins.bool
@@ -683,6 +691,8 @@ class AdapterReply(_message.Message):
     """as in a HelloReply"""
     usual_loss: _builtins.float
     """in nats per token, as the cluster's devices measured these weights; 0 if none did"""
+    round: _builtins.int
+    """the latest, against whose byte cap this call counts"""
     @_builtins.property
     def eras(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """earlier ones in which `cluster` is known to have been this very cluster"""
@@ -711,6 +721,7 @@ class AdapterReply(_message.Message):
         is_rolled_back: _builtins.bool = ...,
         is_fallback: _builtins.bool = ...,
         undone_sha256: _builtins.bytes = ...,
+        kept_version: _builtins.int = ...,
         eras: _abc.Iterable[_builtins.int] | None = ...,
         examined: _abc.Iterable[_builtins.str] | None = ...,
         is_unconfirmed: _builtins.bool = ...,
@@ -722,10 +733,11 @@ class AdapterReply(_message.Message):
         moves_link: _builtins.bool = ...,
         commanded_in: _builtins.int = ...,
         usual_loss: _builtins.float = ...,
+        round: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "eras", b"eras", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_unconfirmed", b"is_unconfirmed", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "sha256", b"sha256", "size", b"size", "undone_sha256", b"undone_sha256", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "eras", b"eras", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_unconfirmed", b"is_unconfirmed", "kept_version", b"kept_version", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "round", b"round", "sha256", b"sha256", "size", b"size", "undone_sha256", b"undone_sha256", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -759,8 +771,11 @@ class CompareReply(_message.Message):
 
     TICKET_FIELD_NUMBER: _builtins.int
     IS_GONE_FIELD_NUMBER: _builtins.int
+    ROUND_FIELD_NUMBER: _builtins.int
     is_gone: _builtins.bool
     """the servers no longer have these weights"""
+    round: _builtins.int
+    """the latest, against whose byte cap this call counts"""
     @_builtins.property
     def ticket(self) -> Global___Sealed:
         """an EvaluationTicket; unset if no split server is up"""
@@ -770,10 +785,11 @@ class CompareReply(_message.Message):
         *,
         ticket: Global___Sealed | None = ...,
         is_gone: _builtins.bool = ...,
+        round: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["is_gone", b"is_gone", "ticket", b"ticket"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["is_gone", b"is_gone", "round", b"round", "ticket", b"ticket"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1513,6 +1529,9 @@ class CandidatesReply(_message.Message):
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
     TICKETS_FIELD_NUMBER: _builtins.int
+    ROUND_FIELD_NUMBER: _builtins.int
+    round: _builtins.int
+    """the latest, against whose byte cap this call counts"""
     @_builtins.property
     def tickets(self) -> _containers.MessageMap[_builtins.str, Global___Sealed]:
         """an EvaluationTicket for each that has a release; none while no split server is up"""
@@ -1521,10 +1540,11 @@ class CandidatesReply(_message.Message):
         self,
         *,
         tickets: _abc.Mapping[_builtins.str, Global___Sealed] | None = ...,
+        round: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["tickets", b"tickets"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["round", b"round", "tickets", b"tickets"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
