@@ -6,6 +6,7 @@ from fleettune.device.examples import old_batches, retention
 from fleettune.device.examples.database import Database
 from fleettune.device.queue import Queue
 from fleettune.errors import UserError
+from fleettune.wire import fleet_pb2 as pb
 from tests.support.examples import Machine, Numbers, numbered
 
 
@@ -87,3 +88,14 @@ def test_a_restore_reports_what_it_undoes_of_a_batch_of_which_only_hashes_are_ke
     assert (machine.night(), machine.counts["erased"], count(machine, "erased")) == ([], 6, 6)
     machine.queue.add(numbered(range(10)), batch="monday")
     assert machine.queue.counts() == {"monday": {"parked": 10}}
+
+
+def test_forgotten_examples_that_an_order_wants_are_reported_as_erased_while_it_stands(tmp_path):
+    machine = Machine(tmp_path, leg_size=4)
+    machine.queue.add(numbered(range(10)), batch="monday")
+    machine.night(), shrink_all(machine)
+    machine.ledger.retrains.append(pb.Retrain(number=1, last_leg=2**60, cluster="c1", round=1))
+    for _ in range(2):
+        assert (machine.night(), machine.counts["erased"], count(machine, "erased")) == ([], 10, 10)
+    machine.ledger.retrains.clear()
+    assert (machine.night(), machine.counts["erased"], count(machine, "erased")) == ([], 0, 0)

@@ -46,12 +46,21 @@ def with_dropped_lines(folder, lines=range(80)) -> Machine:
 def as_of_0_2(machine: Machine) -> None:
     with Database(machine.state).writing() as db:
         db.execute(f"UPDATE rows SET position = 0 WHERE state = {Row.DROPPED}")
-        for column in "rewrite", "settled_at", "settled_length", "has_lapsed", "is_partial":
+        for column in (
+            "rewrite",
+            "settled_at",
+            "settled_length",
+            "has_lapsed",
+            "is_partial",
+            "salt_in_0_2",
+            "written_at",
+        ):
             db.execute(f"ALTER TABLE queues RENAME {column} TO unused_{column}")
         for column in "is_called_new", "copy_of":
             db.execute(f"ALTER TABLE rows RENAME {column} TO unused_{column}")
         db.execute("ALTER TABLE device RENAME doubts_batches_from TO unused")
         db.execute("DROP TABLE old_batches")
+        db.execute("DROP TABLE forgotten_legs")
         db.execute("DROP TABLE vanished")
         db.execute("DROP TABLE forgotten")
         db.execute("PRAGMA user_version = 3")

@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 
+from fleettune.device.examples.database import Database
 from fleettune.model import shapes
 from fleettune.model.fields import Fields
 from tests.support.examples import Machine, numbered
@@ -26,6 +27,8 @@ def as_in_0_2(machine, names):
         patch.setattr(shapes, "_check_is_not_withheld", lambda *_: None)
         yield
     machine.fields = Fields(names)
+    with Database(machine.state).writing() as db:
+        db.execute("UPDATE queues SET salt_in_0_2 = NULL")
 
 
 def append(machine, name, lines):
@@ -79,7 +82,8 @@ def test_a_queued_example_is_trained_as_it_was_confirmed_unless_it_is_marked_as_
     ],
 )
 def test_a_batch_that_now_reads_otherwise_is_still_the_same_batch(machine, then, table, names, as_it_was_read):
-    machine.queue.add([as_it_was_read], batch="monday")
+    with as_in_0_2(machine, {}):
+        machine.queue.add([as_it_was_read], batch="monday")
     trained = [] if then == "waits" else machine.night()
     if then == "is wiped":
         machine.wipe()
@@ -115,3 +119,24 @@ def test_a_batch_whose_line_is_now_skipped_as_broken_is_still_the_same_batch(mac
     assert machine.night() == []
     assert add(batch="tuesday").examples == 2 and machine.night() == [1, 3] and add(batch="tuesday").was_there
     assert add(batch="tuesday", fields=Fields({"remark": ""})).examples == 1 and machine.night() == [2]
+
+
+def test_a_device_that_is_wiped_at_the_upgrade_parks_all_that_follows_a_line_that_is_now_broken(machine):
+    with as_in_0_2(machine, {}):
+        for lines in numbered([1, 2]), [*numbered([3]), numbered([4])[0] | NOTE], numbered([5, 6]):
+            append(machine, "log.jsonl", lines)
+            machine.night()
+    machine.wipe()
+    assert (machine.night(), machine.counts["unsure"]) == ([], 3)
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_a_batch_whose_indented_cell_is_now_skipped_as_broken_is_still_the_same_batch(machine, is_wiped):
+    with as_in_0_2(machine, {}):
+        machine.queue.add(numbered([1, 2]), batch="monday")
+        machine.night()
+    if is_wiped:
+        machine.wipe()
+    (path := machine.folder / "monday.csv").write_text("prompt,completion\n1,  yes\n2,yes\n")
+    assert machine.queue.add_file(path, batch="monday", skip_broken=True).broken.total() == 1
+    assert machine.night() == []

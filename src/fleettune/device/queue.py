@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from fleettune.device.examples import old_batches
-from fleettune.device.examples.adding import Spool, beginning_of, give_texts_back, has_texts
+from fleettune.device.examples.adding import Spool, beginning_of, give_texts_back, has_texts, was_added_by_0_2
 from fleettune.device.examples.adding import insert as _insert
 from fleettune.device.examples.database import (
     FORGOTTEN,
@@ -140,7 +140,8 @@ class Queue:
             ):
                 counts.setdefault(name, Counter())[word or _STATES[state]] += count
             for name, count in db.execute(
-                "SELECT coalesce(name, ''), count FROM forgotten LEFT JOIN queues ON id = queue WHERE is_undone"
+                "SELECT coalesce(name, ''), count FROM forgotten LEFT JOIN queues ON id = queue "
+                "WHERE is_undone AND has_lapsed IS NOT 1"
             ):
                 counts.setdefault(name, Counter())["erased"] += count
         return counts
@@ -207,6 +208,7 @@ class Queue:
                 return Added(0, broken)
             name = printable(batch) if batch else None
             with self._database.writing() as db:
+                spool.is_of_0_2 = bool(name and was_added_by_0_2(db, name, spool))
                 queue = _earlier(db, name, task, spool.content, is_name_unique) if name else 0
                 if queue and has_texts(db, queue, spool):
                     return Added(0, broken, was_there=True)
@@ -219,8 +221,9 @@ class Queue:
                 elif queue:
                     return Added(give_texts_back(db, queue, name, spool), broken, was_there=True)
                 else:  # a batch's rows are the same on every disk that it is added to
-                    new = f"INSERT INTO queues (kind, name, task, salt) VALUES ({Kind.ADDED}, ?, ?, ?)"
-                    queue, length, chain = inserted(db, new, name, task, spool.content), 0, hashed(name, spool.content)
+                    new = f"INSERT INTO queues (kind, name, task, salt, salt_in_0_2) VALUES ({Kind.ADDED}, ?, ?, ?, ?)"
+                    queue = inserted(db, new, name, task, spool.content, spool.content_in_0_2)
+                    length, chain = 0, hashed(name, spool.content)
                 chain = _insert(db, queue, length, chain, spool)
             if name is None:
                 _writing[os.getpid(), self._database.path, task] = queue, chain

@@ -18,7 +18,7 @@ _ROW_BYTES = 80
 class Spooled(NamedTuple):
     digest: int
     mark: int
-    """The digest by which its batch is known: see `Reread`."""
+    """The digest by which its batch is known. It differs only if release 0.2.0 added that: see `Reread`."""
     text: str
     """Empty for a line that is left out."""
 
@@ -29,8 +29,14 @@ class Spool:
     def __init__(self, file: IO[bytes]) -> None:
         self._file = file
         self.count = self.size = 0
-        self.content = hashed()
+        self._content = self.content_in_0_2 = hashed()
+        self.is_of_0_2 = False
+        """Whether they are a batch that release 0.2.0 added."""
+
+    @property
+    def content(self) -> int:
         """The hash of all of them."""
+        return self.content_in_0_2 if self.is_of_0_2 else self._content
 
     def write(self, record: object) -> None:
         """Raises `Broken` unless what will be read back is an example."""
@@ -44,14 +50,14 @@ class Spool:
     def _write(self, record: object, digest: int, text: str) -> None:
         before = isinstance(record, Reread) and example_in_0_2(json.loads(_as_json(record.before)))
         mark = signed(digest_of(before)) if before else digest
-        self.content = chained(self.content, mark)
+        self._content, self.content_in_0_2 = chained(self._content, digest), chained(self.content_in_0_2, mark)
         self.size += self._file.write(b"%d %d %b\n" % (digest, mark, text.encode())) + _ROW_BYTES
 
     def __iter__(self) -> Iterator[Spooled]:
         self._file.seek(0)
         for line in self._file:
             digest, mark, text = line[:-1].decode().split(" ", 2)
-            yield Spooled(int(digest), int(mark), text)
+            yield Spooled(int(digest), int(mark if self.is_of_0_2 else digest), text)
 
 
 def _stored(record: object) -> tuple[int, str]:
@@ -103,6 +109,12 @@ def insert(db: sqlite3.Connection, queue: int, length: int, chain: int, examples
         length += 1
     db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [length, chain, queue])
     return chain
+
+
+def was_added_by_0_2(db: sqlite3.Connection, name: str, spool: Spool) -> bool:
+    either = f"""SELECT 1 FROM queues WHERE name = ?1 AND kind = {Kind.ADDED} AND salt = ?3 AND salt_in_0_2 IS NULL
+        UNION ALL SELECT 1 FROM old_batches WHERE name = ?2 AND content = ?3 AND is_of_0_2"""
+    return bool(one(db, either, name, hashed(name), spool.content_in_0_2))
 
 
 def beginning_of(db: sqlite3.Connection, name: str, spool: Spool) -> tuple[int, int, int] | None:
@@ -158,8 +170,12 @@ def give_texts_back(db: sqlite3.Connection, queue: int, name: str, spool: Spool)
     )
     db.executemany(
         f"""UPDATE rows SET digest = ?1 WHERE digest = ?2 AND ?3 = (SELECT json FROM texts WHERE row = rows.id)
-        AND id IN (SELECT id FROM rows WHERE queue = {queue} AND seq = ?4 UNION ALL {ordered_again})""",
-        ((*each, seq) for seq, each in enumerate(spool) if each.mark != each.digest),
+        AND id IN ({ordered_again})""",
+        (each for each in spool if each.mark != each.digest),
+    )
+    db.executemany(
+        f"UPDATE rows SET digest = ?1 WHERE queue = {queue} AND seq = ?2 AND digest != ?1",
+        ((each.digest, seq) for seq, each in enumerate(spool) if each.text),
     )
     return wanted
 

@@ -189,7 +189,8 @@ class Backlog:
                 f"FROM rows JOIN queues ON queues.id = queue WHERE state IN {UNSURE} AND {_IS_THERE}"
             ).fetchone()
             self._count_vanished(db)
-            undone = one(db, "SELECT coalesce(sum(count), 0) FROM forgotten WHERE position IS NULL")
+            unreported = "LEFT JOIN queues ON id = queue WHERE position IS NULL AND has_lapsed IS NOT 1"
+            undone = one(db, f"SELECT coalesce(sum(count), 0) FROM forgotten {unreported}")
             self.counts["erased"] += max(0, undone - self._undone)
             self._undone = undone
             never_trained = f"SELECT id FROM rows WHERE {AMONG} AND {_IS_NEW} ORDER BY id"

@@ -4,9 +4,10 @@ A row is called saved only where a hash proves it. One that may or may not be sa
 """
 
 import sqlite3
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from itertools import accumulate, chain
 
 from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
 from fleettune.device.examples.database import (
@@ -18,17 +19,17 @@ from fleettune.device.examples.database import (
     Kind,
     Row,
     chained,
+    hashed,
     one,
     signed,
 )
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.following import settle_alike
-from fleettune.device.examples.saving import GAPS, commit_leg, name_of, outside, queues_with
+from fleettune.device.examples.saving import IS_GAP, IS_LEFT_OUT, commit_leg, name_of, outside, queues_with
 from fleettune.device.examples.sources import Source
 from fleettune.model.fields import Fields
 
 UNTRAINED = f"+state < {Row.SKIPPED}"
-_IS_GAP = f"+state IN ({', '.join(map(str, GAPS))})"
 
 
 def catch_up(db: sqlite3.Connection, position: int, bookmark: Bookmark, files: Files, is_whole: bool) -> None:
@@ -70,6 +71,7 @@ def seek(db: sqlite3.Connection, files: Files, is_whole: bool, since: int = 0) -
     """Looks for saved rows that a bookmark told of, and that were not there then."""
     bookmark, sought = map(Bookmark.from_bytes, db.execute("SELECT bookmark, sought FROM device").fetchone())
     left = replace(sought, spans=tuple(span for span in sought.spans if not _find(db, span, since)))
+    _park_batches_added_otherwise(db, left.spans, since)
     if sought.older.openings and (_find_older(db, sought, bookmark, since) or is_whole):
         left = Bookmark(left.spans)
     if left != sought:
@@ -77,27 +79,41 @@ def seek(db: sqlite3.Connection, files: Files, is_whole: bool, since: int = 0) -
         settle_alike(db, files)
 
 
+def _park_batches_added_otherwise(db: sqlite3.Connection, spans: Sequence[Span], since: int) -> None:
+    """A batch has other hashes if it was added in other parts, or read by release 0.2.0. Only a span's name tells."""
+    if not (by_name := {span.name: span for span in sorted(spans) if span.name and span.name % 2 == 0}):
+        return
+    is_untrained = f"+state <= {Row.SKIPPED} AND NOT is_called_new"
+    for queue, name, former in db.execute(
+        f"""SELECT id, name, salt_in_0_2 FROM queues WHERE kind = {Kind.ADDED} AND name IS NOT NULL
+        AND id IN (SELECT queue FROM rows WHERE state <= {Row.SKIPPED})"""
+    ).fetchall():
+        digests = (digest for (digest,) in db.execute("SELECT digest FROM rows WHERE queue = ? ORDER BY seq", [queue]))
+        contents = chain([former], accumulate(digests, chained, initial=hashed()))
+        for span in [found for each in contents if (found := by_name.get(name_of(Kind.ADDED, name, each)))]:
+            settle(db, f"queue = {queue} AND seq < {span.stop} AND {is_untrained}", Row.PARKED, span.position, since)
+
+
 def park_lines_read_otherwise(db: sqlite3.Connection, sources: Mapping[int, Source], openings: int, since: int) -> None:
-    """Call after `catch_up`. A file that release 0.2.0 saved may now begin with another example, and match no hash."""
+    """Call after `catch_up`. A file that release 0.2.0 saved may now give other examples, and match no hash."""
     position, stored = db.execute("SELECT position, sought FROM device").fetchone()
-    heads = {span.head for span in Bookmark.from_bytes(stored).spans if span.name % 2 and not span.start}
+    heads = {span.head for span in Bookmark.from_bytes(stored).spans if span.name % 2}
     for queue, source in sources.items() if heads or openings else ():
-        first, last = _chains_in_0_2(source)
-        now = one(db, "SELECT chain FROM queues WHERE id = ?", queue)
+        first, last, has_a_head = 0, 0, False
+        for last in _chains_in_0_2(source):
+            first, has_a_head = first or last, has_a_head or last in heads
         then = {first, (first + last) & CHAIN_MASK}  # the second has the salt of `replace`
-        if last != now and any(each in heads or openings & filter_bits(each) == filter_bits(each) for each in then):
+        is_saved = has_a_head or any(x in heads or openings & filter_bits(x) == filter_bits(x) for x in then)
+        if is_saved and last != one(db, "SELECT chain FROM queues WHERE id = ?", queue):
             settle(db, f"queue = {queue} AND +state <= {Row.SKIPPED}", Row.PARKED, position, since)
 
 
-def _chains_in_0_2(source: Source) -> tuple[int, int]:
-    """At its first row and its last."""
-    first, last, fields = 0, 0, source.fields.in_0_2 or source.fields
+def _chains_in_0_2(source: Source) -> Iterator[int]:
+    last, fields = 0, source.fields.in_0_2 or source.fields
     with suppress(OSError):
         for _, record in source.numbered(Fields()):
             if example := fields.example_in(record):
-                last = chained(last, signed(digest_of(example)))
-                first = first or last
-    return first, last
+                yield (last := chained(last, signed(digest_of(example))))
 
 
 def settle(db: sqlite3.Connection, which: str, state: Row, position: int, since: int) -> int:
@@ -137,18 +153,19 @@ def _find_its_beginning(db: sqlite3.Connection, span: Span, since: int, is_an_im
 def _take(db: sqlite3.Connection, span: Span, queue: int, since: int, is_whole: bool) -> None:
     """The span says how many of its rows were gaps, and not which. If this disk has as many, they are those."""
     rows = f"queue = {queue} AND seq >= {span.start} AND seq < {span.stop}"
-    gaps = one(db, f"SELECT count(*) FROM rows WHERE {rows} AND {_IS_GAP}")
+    gaps = one(db, f"SELECT count(*) FROM rows WHERE {rows} AND {IS_GAP}")
     if span.gaps and gaps != span.gaps:
         settle(db, f"{rows} AND +state <= {Row.SKIPPED}", Row.PARKED, span.position, since)
+        db.execute(f"UPDATE rows SET position = 0 WHERE {rows} AND {IS_LEFT_OUT}")  # parked, if they get a text
         return
-    rows += f" AND (+state < {Row.SKIPPED if span.gaps else Row.DROPPED} OR +state > {Row.DROPPED} OR position < 0)"
+    rows += f" AND NOT {IS_GAP}" if span.gaps else ""
     _mark_saved(db, rows, span.held_back if is_whole else 0, span.position, since)
 
 
 def _mark_saved(db: sqlite3.Connection, rows: str, held_back: int, position: int, since: int) -> None:
     """So many of them count as held back, though a bookmark does not say which were."""
     held_back -= one(db, f"SELECT count(*) FROM rows WHERE {rows} AND +state = {Row.HELD_BACK}")
-    rows += f" AND (+state < {Row.DROPPED} OR position < 0)"  # those are dropped only while they are untrained
+    rows += f" AND (+state < {Row.DROPPED} OR position < 0 OR {IS_LEFT_OUT})"  # dropped only while they are untrained
     settle(db, f"id IN (SELECT id FROM rows WHERE {rows} LIMIT {max(0, held_back)})", Row.HELD_BACK, position, since)
     settle(db, rows, Row.SAVED, position, since)
 

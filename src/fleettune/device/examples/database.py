@@ -160,8 +160,15 @@ _TO_FORMAT_4 = (
     "CREATE TABLE forgotten (queue INTEGER, count INTEGER, position INTEGER, is_undone INTEGER NOT NULL DEFAULT 0)",
     # See `old_batches.py`. `count` rows were forgotten at `settled_at`. `forgotten` has any others, by -name - content.
     """CREATE TABLE old_batches (
-        name INTEGER, content INTEGER, task INTEGER, settled_at INTEGER, count INTEGER, PRIMARY KEY (name, content)
+        name INTEGER, content INTEGER, task INTEGER, settled_at INTEGER, count INTEGER, is_of_0_2 INTEGER,
+        PRIMARY KEY (name, content)
     ) WITHOUT ROWID""",
+    # How many saved rows of each recent leg were forgotten, in case the operator wants them trained again.
+    "CREATE TABLE forgotten_legs (leg INTEGER, cluster TEXT, round INTEGER, position INTEGER, count INTEGER)",
+    # A batch's content as release 0.2.0 would have read it. NULL if that release added it.
+    "ALTER TABLE queues ADD COLUMN salt_in_0_2 INTEGER",
+    # When a followed file was last written, as of its last reading.
+    "ALTER TABLE queues ADD COLUMN written_at INTEGER",
     # See `partial_copies.py`.
     "ALTER TABLE queues ADD COLUMN is_partial INTEGER NOT NULL DEFAULT 0",
     # The round in which it heard of a leg that another disk left unfinished: see `spent.park_batches`.

@@ -12,9 +12,9 @@ from pathlib import Path
 from typing import TextIO
 
 from fleettune.device.examples.documents import PIECE, read_document
-from fleettune.device.examples.tables import read_table
+from fleettune.device.examples.tables import Indented, read_table
 from fleettune.model.fields import Fields
-from fleettune.model.shapes import Broken
+from fleettune.model.shapes import Broken, Withheld
 
 MAX_LINE_BYTES = 1 << 20
 MAX_DOCUMENT_BYTES = 8 << 20
@@ -27,6 +27,7 @@ _TABLE = re.compile(rf".*\.(csv|tsv){ROTATED}(\.gz)?", re.IGNORECASE)
 _OTHER_FORMAT = re.compile(rf".*\.(parquet|arrow|xlsx?|zip|tar|bz2|xz|zst){ROTATED}(\.gz)?", re.IGNORECASE)
 _UNDECODED = re.compile("[\udc80-\udcff]")
 _NOT_UTF_8 = "it is not UTF-8 (save the file in that encoding)"
+_INDENTED = "a cell begins with what may be indentation or padding (quote the cell to keep that, or remove it)"
 
 Numbered = Iterator[tuple[int, object]]
 
@@ -141,4 +142,8 @@ def _table(file: TextIO, fields: Fields, may_grow: bool) -> Numbered:
         if may_grow and not text.endswith("\n"):
             raise OSError("it may still be open, and its last row has no line break: end it with one")
         why = _NOT_UTF_8 if _UNDECODED.search(text) else record
-        yield number, Broken(why, _bytes(text)) if isinstance(why, str) else record
+        if isinstance(why, Indented):
+            example = (fields.in_0_2 or fields).example_in(why)
+            yield number, Withheld(_INDENTED, example) if example else Broken(_INDENTED, _bytes(text))
+        else:
+            yield number, Broken(why, _bytes(text)) if isinstance(why, str) else record

@@ -13,14 +13,14 @@ AT_ONCE = 100
 def shrink_oldest(db: sqlite3.Connection) -> bool:
     """Some of the batches that have no rows left. False if there is none."""
     oldest = db.execute(
-        f"""SELECT id, name, salt, task, settled_at FROM queues WHERE kind = {Kind.ADDED}
+        f"""SELECT id, name, salt, task, settled_at, salt_in_0_2 IS NULL FROM queues WHERE kind = {Kind.ADDED}
         AND NOT EXISTS (SELECT 1 FROM rows WHERE queue = queues.id) ORDER BY id LIMIT {AT_ONCE}"""
     ).fetchall()
     last = "FROM forgotten WHERE queue = ? AND position = ? AND NOT is_undone"
-    for queue, name, content, task, settled_at in oldest:
+    for queue, name, content, task, settled_at, is_of_0_2 in oldest:
         count = one(db, f"SELECT coalesce(sum(count), 0) {last}", queue, settled_at)
-        new = "INSERT OR REPLACE INTO old_batches VALUES (?, ?, ?, ?, ?)"
-        db.execute(new, [hashed(name), content, _short(task), settled_at, count])
+        new = "INSERT OR REPLACE INTO old_batches VALUES (?, ?, ?, ?, ?, ?)"
+        db.execute(new, [hashed(name), content, _short(task), settled_at, count, is_of_0_2])
         db.execute(f"DELETE {last}", [queue, settled_at])
         db.execute("UPDATE forgotten SET queue = ? WHERE queue = ?", [-hashed(name) - content, queue])
         db.execute("DELETE FROM queues WHERE id = ?", [queue])
@@ -38,18 +38,19 @@ def matches(db: sqlite3.Connection, name: str, task: str, content: int) -> list[
 
 def revive(db: sqlite3.Connection, name: str, task: str, spool: Spool) -> None:
     """Gives a queue again, with no rows, to each one of that name with which these examples begin."""
-    stored = db.execute("SELECT content, settled_at, count FROM old_batches WHERE name = ?", [hashed(name)])
+    stored = db.execute("SELECT content, settled_at, count, is_of_0_2 FROM old_batches WHERE name = ?", [hashed(name)])
     by_content, content = {each[0]: each[1:] for each in stored}, hashed()
-    new = "INSERT INTO queues (kind, name, task, salt, length, chain, settled_at) VALUES (?, ?, ?, ?, ?, ?, ?)"
+    new = f"""INSERT INTO queues (kind, name, task, salt, length, chain, settled_at, salt_in_0_2)
+        VALUES ({Kind.ADDED}, ?, ?, ?, ?, ?, ?, ?)"""
     found = [
         (length, content)
         for length, each in enumerate(spool if by_content else (), 1)
         if (content := chained(content, each.mark)) in by_content
     ]
     for length, content in found:
-        settled_at, count = by_content[content]
+        settled_at, count, is_of_0_2 = by_content[content]
         chain = reduce(chained, (each.mark for each in islice(spool, length)), hashed(name, content))
-        queue = inserted(db, new, Kind.ADDED, name, task, content, length, chain, settled_at)
+        queue = inserted(db, new, name, task, content, length, chain, settled_at, None if is_of_0_2 else content)
         db.execute("DELETE FROM old_batches WHERE name = ? AND content = ?", [hashed(name), content])
         db.execute("UPDATE forgotten SET queue = ? WHERE queue = ?", [queue, -hashed(name) - content])
         if count:

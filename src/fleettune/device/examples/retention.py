@@ -54,6 +54,7 @@ def _forget_rows(db: sqlite3.Connection, night: int, is_whole: bool) -> None:
         ) WHERE later >= {REMEMBERED_ROWS} + (SELECT most_lines FROM device)"""
     ).fetchall()
     _forget(db, forgotten, Row.WAITING)
+    db.execute("DELETE FROM forgotten_legs WHERE round < ?", [night - TEXT_ROUNDS])
 
 
 def forget_oldest_batch(db: sqlite3.Connection) -> bool:
@@ -77,6 +78,8 @@ def _forget(db: sqlite3.Connection, queues: list[tuple[int]], first: Row) -> Non
     for statement in (
         f"""INSERT INTO forgotten (queue, count, position) SELECT ?1, count(*), position {chosen} AND {is_settled}
         AND (SELECT kind FROM queues WHERE id = ?1) != {Kind.FILE} GROUP BY position""",
+        f"""INSERT INTO forgotten_legs SELECT leg, cluster, round, position, count(*) {chosen}
+        AND +state = {Row.SAVED} AND leg > 0 GROUP BY 1, 2, 3, 4""",
         f"""UPDATE queues SET is_open = 0, settled_at = max(
             (SELECT iif(min({is_settled}), max(position), NULL) {chosen}),
             iif((SELECT count(*) {its}) < length, settled_at, 0)
@@ -177,10 +180,12 @@ def _list_wanted(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
 def _add_again(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
     if one(db, f"SELECT 1 FROM queues WHERE name = ? AND kind = {Kind.RETRAINED}", name):
         return
+    is_ordered = "cluster = ? AND round >= ? AND leg BETWEEN ? AND ?"
+    values = order.cluster, order.round, order.number, order.last_leg
     saved = db.execute(
         "SELECT task, rows.id, digest, coalesce(origin, rows.id) FROM rows JOIN queues ON queues.id = queue "
-        f"WHERE state = {Row.SAVED} AND cluster = ? AND round >= ? AND leg BETWEEN ? AND ? ORDER BY 1, 2",
-        [order.cluster, order.round, order.number, order.last_leg],
+        f"WHERE state = {Row.SAVED} AND {is_ordered} ORDER BY 1, 2",
+        values,
     ).fetchall()
     for task, rows in groupby(saved, key=lambda row: row[0]):
         queue = inserted(db, f"INSERT INTO queues (kind, name, task) VALUES ({Kind.RETRAINED}, ?, ?)", name, task)
@@ -190,3 +195,6 @@ def _add_again(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
             copy = inserted(db, new, queue, seq, digest, chain := chained(chain, digest), origin, order.cluster, row)
             db.execute("INSERT INTO texts SELECT ?, json FROM texts WHERE row = ?", [copy, row])
         db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [seq + 1, chain, queue])
+    if count := one(db, f"SELECT sum(count) FROM forgotten_legs WHERE {is_ordered}", *values):
+        queue = inserted(db, f"INSERT INTO queues (kind, name) VALUES ({Kind.RETRAINED}, ?)", name)
+        db.execute("INSERT INTO forgotten (queue, count, is_undone) VALUES (?, ?, 1)", [queue, count])

@@ -15,6 +15,9 @@ KEPT_LEGS = 32
 IS_UNFINISHED = "stop > (SELECT position FROM device)"
 GAPS = Row.SKIPPED, Row.REWRITTEN, Row.PARKED
 """A span runs across these, and counts them."""
+IS_LEFT_OUT = f"(+state = {Row.DROPPED} AND position IS NULL)"
+"""Whether it only keeps the place of a batch's broken line. That is a gap too."""
+IS_GAP = f"(+state IN ({', '.join(map(str, GAPS))}) OR {IS_LEFT_OUT})"
 SAME_LINE = "(chain + (SELECT family FROM queues WHERE id = queue))"
 """What a followed line has in common with itself in each copy of its file."""
 
@@ -125,6 +128,7 @@ def rewind(db: sqlite3.Connection, position: int, to: Row = Row.WAITING) -> None
     db.execute(f"UPDATE rows SET state = {to}, round = NULL, leg = NULL, position = NULL, since = NULL WHERE {undone}")
     db.execute("UPDATE queues SET settled_at = NULL WHERE settled_at > ?", [position])
     db.execute("UPDATE forgotten SET is_undone = 1, position = NULL WHERE position > ?", [position])
+    db.execute("DELETE FROM forgotten_legs WHERE position > ?", [position])
     old = "SELECT -name - content, count, NULL, 1 FROM old_batches WHERE settled_at > ? AND count"
     db.execute(f"INSERT INTO forgotten {old}", [position])
     db.execute("UPDATE old_batches SET settled_at = NULL, count = 0 WHERE settled_at > ?", [position])
@@ -230,14 +234,14 @@ def _spans(
     """The stretches of those rows in which none waits or is missing, each with the latest position of its rows."""
     name, spans = name_of(*db.execute("SELECT kind, name, salt FROM queues WHERE id = ?", [queue]).fetchone()), []
     rows = db.execute(
-        "SELECT seq, state, position, seq - row_number() OVER (ORDER BY seq) FROM rows "
+        f"SELECT seq, state, position, seq - row_number() OVER (ORDER BY seq), {IS_GAP} FROM rows "
         "WHERE queue = ? AND seq >= ? AND seq < ? ORDER BY seq",
         [queue, start, stop],
     )
     for (waits, _), stretch in groupby(rows, key=lambda row: (row[1] < Row.SKIPPED or row[2] == FORGOTTEN, row[3])):
         length = gaps = held_back = newest = 0
-        for seq, state, its_position, _ in stretch:  # noqa: B007
-            length, gaps, held_back = length + 1, gaps + (state in GAPS), held_back + (state == Row.HELD_BACK)
+        for seq, state, its_position, _, is_gap in stretch:  # noqa: B007
+            length, gaps, held_back = length + 1, gaps + is_gap, held_back + (state == Row.HELD_BACK)
             newest = max(newest, its_position or 0) if state > Row.DROPPED else newest
         if not waits:
             before, head, tail = (_chain(db, queue, each) for each in (seq - length, seq - length + 1, seq))

@@ -17,6 +17,10 @@ _JSON_COLUMNS = ("messages", "conversations", "tools", "chat_template_kwargs")
 _INDENTED = re.compile(r'(?! *")(\t|\s\s)\s*\S')
 
 
+class Indented(dict[str, Any]):
+    """A row with a cell that can be read in two ways, as release 0.2.0 took it."""
+
+
 class _Header(NamedTuple):
     names: list[str]
     delimiter: str
@@ -113,7 +117,7 @@ def _record(header: _Header, cells: list[str], written: list[str], fields: Field
     if len(cells) < header.width or any(cells[header.width :]):
         return "it does not have one cell for each column (quote a cell that has the delimiter in it)"
     if any(map(_INDENTED.match, written)) and not header.is_padded:
-        return "a cell begins with what may be indentation or padding (quote the cell to keep that, or remove it)"
+        return Indented(_named(header, [cell.strip() for cell in cells], fields))
     record, stripped = _named(header, cells, fields), [cell.strip() for cell in cells]
     return record if stripped == cells else Reread(record, before=_named(header, stripped, fields))
 
