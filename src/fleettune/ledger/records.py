@@ -150,6 +150,8 @@ class BacklogReport(Record, frozen=True):
     """The cluster of its latest work. Earlier work that waited for a census is trained after that."""
     nonce: int = 0
     """That of the state folder which reports: see `twins.py`."""
+    unlike_clusters: int = 0
+    """Of a stray that has had its census and waits for more devices with its work: how many clusters there were."""
 
 
 class TwinCalled(Record, frozen=True):
@@ -266,6 +268,8 @@ class Assignment(Record, frozen=True):
     """Its device's when that was told of its stored passes, if it was. See `replay.py`."""
     lost_leg: int = 0
     """The leg that its device said it had just lost."""
+    nonce: int = 0
+    """That of the state folder which asked: see `twins.py`."""
 
     @property
     def replica_weight(self) -> float:

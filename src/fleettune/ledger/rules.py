@@ -215,7 +215,8 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         device.excuse = record.excuse
     if record.cluster in state.clusters and not state.clusters[record.cluster].ended:
         device.cluster, state.clusters[record.cluster].used_in = record.cluster, record.round
-    device.stray_since = state.number if record.is_stray else 0
+    if not (record.unlike_clusters and device.stray_since > state.round.opened_in):  # or it has had its census
+        device.stray_since = state.number if record.is_stray else 0
     state.latest_stray = max(state.latest_stray, device.stray_since)
     return None
 

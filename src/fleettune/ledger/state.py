@@ -147,6 +147,8 @@ class Twin(Struct, frozen=True, array_like=True, gc=False):
     left: int | None
     heard_at: float
     parked: int = 0
+    known_in: int = 0
+    """The number of a record by which it had called. A leg that began later is no leg of a disk that it replaced."""
 
 
 class Device(Struct, gc=False):

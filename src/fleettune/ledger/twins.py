@@ -7,7 +7,7 @@ An old disk that is put back also leaves a twin, which never calls again, so a r
 
 from fleettune.ledger.company import HERE_IN_A_LEG_S, HERE_S
 from fleettune.ledger.records import TwinCalled
-from fleettune.ledger.state import Device, State, Twin
+from fleettune.ledger.state import Device, Leg, State, Twin
 
 MOST_TWINS = 16
 
@@ -16,7 +16,8 @@ def note_call(state: State, record: TwinCalled) -> str | None:
     device = state.devices.get(record.device)
     if record.round != state.round.number or not (device and is_twin(device, record.nonce)):
         return f"no other state folder has reported under this name in round {record.round}"
-    _note(device, record.nonce, Twin(record.left, state.time))
+    known_in = known.known_in if (known := device.twins.get(record.nonce)) else state.number
+    _note(device, record.nonce, Twin(record.left, state.time, known_in=known_in))
     return None
 
 
@@ -40,6 +41,12 @@ def forget(device: Device) -> None:
 
 def is_twin(device: Device, nonce: int) -> bool:
     return bool(nonce) and device.nonce not in (0, nonce)
+
+
+def is_anothers(leg: Leg, device: Device, nonce: int) -> bool:
+    """Whether the leg was given to another state folder after this one had called."""
+    twin = device.twins.get(nonce)
+    return bool(twin and twin.known_in < leg.number and leg.assignment.nonce not in (0, nonce))
 
 
 def unfinished(device: Device) -> list[Twin]:

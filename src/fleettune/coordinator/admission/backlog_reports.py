@@ -30,7 +30,12 @@ class BacklogReporter:
         return self._limiter.take(name, self._ledger.now())
 
     async def record(
-        self, name: str, request: pb.CheckInRequest, cluster: str | None, excuse: Reason | None = None
+        self,
+        name: str,
+        request: pb.CheckInRequest,
+        cluster: str | None,
+        excuse: Reason | None = None,
+        awaits_founders: bool = False,
     ) -> bool:
         """False if the device is over its rate limit. Raising an error would only make it retry at the next
         coordinator."""
@@ -51,17 +56,22 @@ class BacklogReporter:
             request.is_stray,
             home=request.home if request.home in self._ledger.state.centres else "",
             nonce=request.nonce,
+            unlike_clusters=len(self._ledger.state.clusters) if awaits_founders else 0,
         )
         await self._propose(backlog_report)
         return True
 
     async def record_twin(self, name: str, request: pb.CheckInRequest) -> None:
-        """Keeps a twin present in the ledger, with what it has left. Any other caller costs no record."""
+        """Keeps a twin present in the ledger, with what it has left. Any other caller costs no record.
+
+        Only news is rate-limited. The ledger knows few twins, and none that calls may seem absent for others' calls.
+        """
         device, backlog, now = self._ledger.state.devices[name], request.backlog, self._ledger.now()
         if twins.is_twin(device, request.nonce) and not request.rehearses:
             left = None if request.wants_bookmark or request.at_byte_cap else backlog.total - backlog.position
             known = device.twins.get(request.nonce)
-            if not (known and known.left == left and now < known.heard_at + HERE_S / 3) and self._twins.take(name, now):
+            is_due = known and now >= known.heard_at + HERE_S / 3
+            if is_due or (not (known and known.left == left) and self._twins.take(name, now)):
                 await self._propose(TwinCalled(device=name, round=request.round, nonce=request.nonce, left=left))
 
     async def record_pause(self, name: str, why: str) -> None:

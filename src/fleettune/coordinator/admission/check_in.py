@@ -23,10 +23,10 @@ from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.clusters import clustering
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.fleet_view import FleetView
-from fleettune.coordinator.rounds import timing
+from fleettune.coordinator.rounds import timing, waits
 from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger import replay, retraining
+from fleettune.ledger import replay, retraining, twins
 from fleettune.ledger.state import Device
 from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.store.settling import Settling, Unfinished
@@ -161,9 +161,9 @@ class CheckInService:
             return pb.CheckInReply(call_again_s=max(clustering.STRAY_WAIT_S, waited_s / 10))
         if 0 < request.layers < waiting.plan.cut:
             return pb.CheckInReply(fetch_layers=waiting.plan.cut)
-        # Each of these costs the ledger a record, and no update comes of it.
+        # Each of these costs the ledger a record, and no update comes of it. A call counts against the limit once.
         is_wasteful = device.leg is not None or request.highest_version > device.highest_version
-        if is_wasteful and not self._reporter.may_cause_record(name):
+        if is_wasteful and not has_changed and not self._reporter.may_cause_record(name):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         return await self._hold_in_company(device, waiting)
 
@@ -258,8 +258,16 @@ class CheckInService:
         request.is_stray = bool(why)
         if not why:
             return None
-        is_due = is_first or is_news(device, request, device.cluster)
-        if is_due and not await self._reporter.record(name, request, None):
+        awaits_founders = why == clustering.FOR_FOUNDERS
+        if twins.is_twin(device, request.nonce):  # twins that reported by turns would ask for censuses without end
+            is_due = device.done
+        else:
+            is_due = is_news(device, request, device.cluster) or (
+                awaits_founders and not waits.awaits_founders(state, device)
+            )
+        if (is_first or is_due) and not await self._reporter.record(
+            name, request, None, awaits_founders=awaits_founders
+        ):
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         return clustering.wait(state, why, now)
 
@@ -269,9 +277,10 @@ class CheckInService:
         Only one machine can have lost a given leg. So one that was assigned in its place is the caller's own.
         """
         leg = self._ledger.state.legs.get(device.leg or 0)
-        if leg is None or leg.assignment.is_rehearsal or leg.assignment.lost_leg == request.lost_leg:
+        if leg is None or leg.assignment.is_rehearsal or self._ledger.now() >= leg.heard_at + CLONE_SILENT_S:
             return False
-        return 0 < request.lost_leg < leg.number and self._ledger.now() < leg.heard_at + CLONE_SILENT_S
+        has_lost_to_it = 0 < request.lost_leg < leg.number and leg.assignment.lost_leg != request.lost_leg
+        return has_lost_to_it or twins.is_anothers(leg, device, request.nonce)
 
     def _share(self, device: Device, cluster: str, left: int) -> Share:
         allowance, company = self._view.allowance(cluster), self._view.company(cluster) or Company()

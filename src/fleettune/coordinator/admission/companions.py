@@ -9,7 +9,7 @@ from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.coordinator.admission.wait_queue import WaitingDevice
 from fleettune.coordinator.fleet_view import FleetView
-from fleettune.coordinator.rounds import company
+from fleettune.coordinator.rounds import company, waits
 from fleettune.coordinator.rounds.timing import LONGEST_WAIT_SHARE
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.company import HERE_S, may_rehearse
@@ -120,7 +120,7 @@ class Companions:
 
     def _needs_meanwhile(self, cluster: str, counted: company.Company, device: Device) -> bool:
         is_short = 0 < counted.working < self._settings.quorum and counted.wants_rehearsal(self._view.slots)
-        return is_short and company.comes_before(cluster, device.cluster)
+        return is_short and waits.comes_after(self._ledger.state, device, cluster)
 
     async def _record_waiting(self, name: str, cluster: str | None = None, begins_anew: bool = False) -> None:
         if self._limiter.take(name, self._ledger.now()):

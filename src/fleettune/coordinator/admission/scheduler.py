@@ -147,6 +147,7 @@ class Scheduler:
             most_rehearsals=most_rehearsals if request.rehearses else None,
             mark=[*request.mark] or None,
             lost_leg=request.lost_leg,
+            nonce=request.nonce,
         )
         if state.is_private:
             assignment = privacy.fitted(assignment)

@@ -8,6 +8,7 @@ import numpy as np
 
 from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.rounds.usual import Usual, usual_of
+from fleettune.coordinator.rounds.waits import awaits_founders
 from fleettune.ledger import twins
 from fleettune.ledger.roll_call import FEWEST_USUAL, count_invited
 from fleettune.ledger.state import Device, State
@@ -103,11 +104,12 @@ class FleetCensus:
 
 
 def _by_cluster(state: State) -> tuple[dict[str, Usual], dict[str, Company], dict[str | None, int]]:
-    """A cluster's devices are those that have trained it tonight, or are in it and not done."""
+    """A cluster's devices are those that have trained it tonight, or are in it and may have more for it."""
     members: dict[str | None, list[Device]] = defaultdict(list)
     for device in state.devices.values():
         if not device.revoked:
-            for name in device.pulls if device.done else {*device.pulls, device.cluster}:
+            has_no_more = device.done or awaits_founders(state, device)
+            for name in device.pulls if has_no_more else {*device.pulls, device.cluster}:
                 members[name].append(device)
     unplaced, usual, companies = members[None], {}, {}
     may_come = sum(each.is_expected for each in unplaced)

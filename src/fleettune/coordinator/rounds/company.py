@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from fleettune.coordinator.admission.pacing import LAST_PART, rehearsal_left
+from fleettune.coordinator.rounds.waits import awaits_founders, comes_after
 from fleettune.ledger.company import HERE_IN_A_LEG_S, HERE_S
 from fleettune.ledger.release_state import lot
 from fleettune.ledger.state import Device, State
@@ -70,12 +71,14 @@ class Company:
             has_leg = bool(leg and state.time < leg.heard_at + HERE_IN_A_LEG_S)
             is_in_leg = bool(leg and has_leg and leg.assignment.cluster == cluster)
             is_rehearsing = bool(leg and is_in_leg and leg.assignment.is_rehearsal)
-            is_unfinished = device.cluster == cluster and device.remaining > 0
+            is_stray = awaits_founders(state, device)
+            is_unfinished = device.cluster == cluster and device.remaining > 0 and not is_stray
             is_paused = bool(device.backlog_report and device.backlog_report.pause)
             is_here = not is_paused and (has_leg or state.time < device.heard_at + HERE_S)
             is_working = is_unfinished and is_here and has_leg == is_in_leg
             is_elsewhere = is_here and device.remaining > 0 and not (is_working or is_rehearsing)
-            is_stuck = is_elsewhere and device.waiting_since is not None and comes_before(cluster, device.cluster)
+            is_waiting = is_stray or (is_elsewhere and device.waiting_since is not None)
+            is_stuck = is_waiting and comes_after(state, device, cluster)
             count.members += not device.is_slow
             count.trained += has_trained
             count.unfinished += is_unfinished
@@ -139,11 +142,6 @@ class Company:
 def slots_for_rehearsal(slots: int) -> int:
     """A quarter is always left for new work."""
     return 3 * slots // 4
-
-
-def comes_before(cluster: str | None, other: str | None) -> bool:
-    """In the order of their founding. Where devices wait for one another in two clusters, the earlier goes first."""
-    return bool(cluster and other and (len(cluster), cluster) < (len(other), other))
 
 
 def _is_behind(device: Device) -> bool:
