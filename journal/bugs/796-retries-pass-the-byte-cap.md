@@ -6,6 +6,8 @@
 
 **Cause.** `Servers.fetch` asks the cap once, and `_ask_coordinator` repeats the call without asking. The retry after a full disk does not go through `Servers.rest`, which spaces calls under a cap.
 
-**Open.** No fix was tried.
+**Fix.** The cap is asked before each further try of a piece, and of a leg's calls, which had the same fault. The link repeats a call by itself only if the failed try cost next to nothing, as on an idle connection. A device whose disk fails its night rests for as long as the cap's reserve requires.
 
-**Test.** An expected failure in `tests/device/test_open_bugs.py`, for the link. The full disk has no test.
+**Test.** In `tests/device/test_byte_cap.py`, the three on links that drop or repeat, and `test_a_device_with_no_room_for_the_model_keeps_to_the_cap_all_day`.
+
+**Cost.** Under a cap, a hello before each repeated piece. A device that has spent its cap on a full disk notices later that there is room.

@@ -6,6 +6,8 @@
 
 **Cause.** The download goes on with no hello, and spends the rest of the old round's cap. The next hello starts the count at 0.
 
-**Open.** No fix was tried. A device would have to ask for the round after each pause.
+**Fix.** Each piece of a download, and each ticket to measure with, names the latest round, and the count begins again with the first reply that names a new one. A download that merely outlasts a round had the same fault, so asking after a pause would not have done. A hello before each piece was dropped too: it can be held for seconds while a verdict is awaited. What `fetch` and `ask` spend now counts against the round that they hear of, and not the last that the device heard of.
 
-**Test.** An expected failure in `tests/ops/operator/test_open_bugs.py`.
+**Test.** `test_a_download_that_outlasts_a_round_keeps_to_the_next_rounds_cap` and the test after it, in `tests/device/test_byte_cap.py`.
+
+**Cost.** A field in four replies. An update that waited in the outbox is still handed in before the device has heard of the round, and counts against the former one.

@@ -2,22 +2,25 @@
 
 import asyncio
 import datetime
+import shutil
 from unittest.mock import Mock
 
 import pytest
 
 from fleettune.device import adapter
 from fleettune.device import servers as servers_module
+from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.disk import Disk
 from fleettune.device.limits import DAY_S, Limits, Stopped
 from fleettune.device.program import Device
+from fleettune.device.servers import Servers
 from fleettune.device.trainer import Trainer
 from fleettune.ledger import records
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.identity import Credentials
+from fleettune.wire.identity import Authority, Credentials
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import TryAgain
+from fleettune.wire.refusals import Refused, TryAgain
 from tests.support.downloads import Coordinator
 from tests.support.limited import CAP, limited
 from tests.support.nights import history, night
@@ -176,3 +179,121 @@ def test_a_coordinator_with_a_schedule_says_when_a_device_at_its_cap_must_wake(t
         hello = link.call(site.deployment.of_role("coordinator")[0].address, calls.HELLO, pb.HelloRequest(), 60)
         link.hang_up()
     assert hello.call_again_s < 3700 and 8.5 < hello.next_round_s / 3600 < 11.5  # the clocks may change meanwhile
+
+
+def until_tomorrow(limits: Limits) -> None:
+    """Its waits take no time, and it is stopped once they add up to a day."""
+    waited_s = []
+    limits.stopping = Mock(is_set=lambda: sum(waited_s) >= DAY_S)
+    limits.stopping.wait = lambda seconds: waited_s.append(seconds) or limits.stopping.is_set()
+
+
+@pytest.mark.parametrize("piece", [pb.FetchRequest(), pb.AdapterRequest(sha256=b"x")], ids=["model", "adapter"])
+def test_a_download_on_a_link_that_drops_keeps_to_the_cap(piece):
+    def drop(_address, call, *_):
+        if call is calls.HELLO:
+            return pb.HelloReply(protocol=calls.PROTOCOL)
+        limits.traffic.down += 230_000
+        within_the_cap(limits.traffic)
+        raise TryAgain("dropped")
+
+    until_tomorrow(limits := Limits(bytes_a_night=CAP))
+    servers = Servers(Mock(call=drop), ["one", "two", "three"], "a", limits)
+    with pytest.raises(Refused, match="its cap"):
+        servers.fetch(piece) if isinstance(piece, pb.FetchRequest) else servers.adapter(piece)
+
+
+@pytest.mark.parametrize(("lost_bytes", "is_repeated"), [(100, True), (230_000, False)])
+def test_a_link_repeats_no_costly_call_by_itself(tmp_path, monkeypatch, lost_bytes, is_repeated):
+    def drop(*_):
+        limits.traffic.down += lost_bytes
+        raise ConnectionError("dropped")
+
+    link = GrpcLink(Authority.create(tmp_path).issue("device", "a"), (limits := Limits()).traffic)
+    link._connections["coordinator"] = Mock(address="one", call=drop)
+    monkeypatch.setattr("fleettune.wire.link.Connection", dial := Mock(side_effect=OSError))
+    with pytest.raises(TryAgain):
+        link.call("one", calls.FETCH, pb.FetchRequest(), 60)
+    assert dial.called == is_repeated
+
+
+@pytest.mark.parametrize("dropped", [calls.OPEN, calls.FORWARD, calls.BACKWARD], ids=lambda call: call.name)
+async def test_a_legs_calls_on_a_link_that_drops_keep_to_the_cap(tmp_path, dropped):
+    def drop(call, reply):
+        within_the_cap(traffic)
+        if call is dropped:
+            traffic.down += max(CAP // 25, int(0.94 * CAP) - traffic.up - traffic.down)
+            raise TryAgain("dropped")
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        device, traffic = limited(servers, "a", 40, drop, bytes_a_night=CAP)
+        device._limits.sleep = Mock()
+        await night(device)
+        assert history(servers, "a", "finished")[0]["why"] == "byte_cap"
+
+
+def test_a_device_with_no_room_for_the_model_keeps_to_the_cap_all_day(tmp_path, monkeypatch):
+    def answer(_address, call, *_):
+        trainer._limits.traffic.down += 2500
+        within_the_cap(trainer._limits.traffic)
+        if call is calls.HELLO:
+            return pb.HelloReply(protocol=calls.PROTOCOL, call_again_s=10)
+        return pb.CatalogueReply(hashes=[bytes(32)], sizes=[1000])
+
+    Authority.create(tmp_path / "authority").issue("device", "a").save(tmp_path / "a/keys")
+    (tmp_path / "a/coordinators").write_text("one")
+    monkeypatch.setattr("fleettune.device.trainer.GrpcLink", lambda *_: Mock(call=answer))
+    monkeypatch.setattr("os.fsync", lambda _: None)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: (1 << 30, 0, 4 << 20))
+    with Trainer(tmp_path / "a", mb_a_night=CAP / 2**20) as trainer:
+        until_tomorrow(trainer._limits)
+        trainer.train_nightly()
+    assert trainer._limits.traffic.down > CAP / 2
+
+
+@pytest.mark.parametrize("pauses", [True, False])
+def test_a_download_that_outlasts_a_round_keeps_to_the_next_rounds_cap(tmp_path, pauses):
+    cap, by_round = 30 << 20, [0]
+
+    def pause_over_the_opening() -> bool:
+        if is_paused := len(by_round) == 1 and by_round[0] > cap / 10:
+            by_round.append(0)
+        return is_paused and pauses
+
+    def answer(_address, call, *_):
+        if call is calls.HELLO:
+            return pb.HelloReply(protocol=calls.PROTOCOL, round=len(by_round), open=True)
+        if call is calls.CATALOGUE:
+            return pb.CatalogueReply(hashes=[bytes(32)], sizes=[3 * cap])
+        if call is calls.FETCH:
+            limits.traffic.down += calls.PIECE_BYTES
+            by_round[-1] += calls.PIECE_BYTES
+            return pb.FetchReply(data=bytes(calls.PIECE_BYTES), round=len(by_round))
+        return pb.CheckInReply()
+
+    limits = Limits(bytes_a_night=cap, not_now=pause_over_the_opening)
+    (keys := Mock(bookmark_key=bytes(32), key_pem=b"key")).name = "a"
+    device = Device(keys, ["coordinator"], tmp_path, None, lambda _: [], 1 << 25, "scanner", Mock(call=answer), limits)
+    if device.night() == 1:
+        device.night(after=1)
+    assert cap / 2 < by_round[1] <= cap
+
+
+async def test_a_fetch_counts_against_the_latest_round_though_the_device_has_not_heard_of_it(tmp_path):
+    def spent_after(ask) -> int:
+        with adapter.calling(tmp_path / "a") as (own, *_):
+            ask(own)
+        return AdapterFolder(tmp_path / "a").spent_by_fetch(1)
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        addresses = servers.device("a", [])._servers._coordinators
+        (tmp_path / "a/coordinators").write_text("\n".join(addresses))
+        servers.trio.authority.issue("device", "a").save(tmp_path / "a/keys")
+        shutil.copytree(servers.base.folder, tmp_path / "a/model")
+        first = await asyncio.to_thread(spent_after, lambda own: own.fetch(pb.FetchRequest()))
+        assert 0 < first < await asyncio.to_thread(spent_after, lambda own: own.adapter(pb.AdapterRequest()))

@@ -32,7 +32,7 @@ from fleettune.store.reach import StoreReach
 from fleettune.store.settling import Settling
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.serving import Handlers, Limits, serving, serving_strangers
+from fleettune.wire.serving import Handler, Handlers, Limits, serving, serving_strangers
 
 LIMITS = Limits(request_bytes=4096, read_s=10, connections=1536, idle_s=30)
 """Few enough connections that all their handshakes end before the callers give up: see `journal/large-fleets.md`."""
@@ -107,17 +107,25 @@ async def run(context: Context, settings: Settings) -> None:
             is_lost = any(each.is_lost(request.address) for each in (coordinators, split_servers, aggregators))
             return pb.LocateReply(is_lost=is_lost and not coordinators.is_lost(context.address))
 
+        def with_the_round(answer: Handler) -> Handler:
+            async def stamped(name: str, request: object) -> object:
+                reply = await answer(name, request)
+                reply.round = ledger.state.round.number
+                return reply
+
+            return stamped
+
         handlers: Handlers = {
             calls.LOCATE: locate,
             calls.HELLO: hello,
             calls.CHECK_IN: catch_up.in_this_era(check_in),
-            calls.CANDIDATES: CandidateService(context, view, catch_up.enrolled).tickets,
+            calls.CANDIDATES: with_the_round(CandidateService(context, view, catch_up.enrolled).tickets),
             calls.FORERUNNERS: ForerunnerService(ledger, catch_up).find,
             calls.CATALOGUE: downloads.catalogue,
-            calls.FETCH: downloads.fetch,
+            calls.FETCH: with_the_round(downloads.fetch),
             calls.MEASURE: catch_up.in_this_era(measure),
-            calls.ADAPTER: adapters.fetch,
-            calls.COMPARE: holdings.compare,
+            calls.ADAPTER: with_the_round(adapters.fetch),
+            calls.COMPARE: with_the_round(holdings.compare),
             calls.HOLDINGS: holdings.report,
         }
         enrollment: Handlers = {calls.JOIN: EnrollmentService(ledger, joining.signer).join} if joining else {}

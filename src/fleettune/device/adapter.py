@@ -84,13 +84,14 @@ def calling(state: Path) -> Iterator[tuple[Servers, GrpcLink, Disk, Limits]]:
     try:
         disk = Disk(state)
         servers = Servers(link, (state / "coordinators").read_text().split(), credentials.name)
-        servers.on_rules = disk.hear_of_rules
+        servers.on_rules, rounds = disk.hear_of_rules, [disk.notes.spending[0]]
+        servers.on_round = lambda round, _: rounds.append(round)
         try:
             with disk.erasing_if_revoked():
                 yield servers, link, disk, limits
         finally:
             with suppress(OSError):  # an application that may only read the folder is still told what is there
-                AdapterFolder(state).count_fetch(disk.notes.spending[0], limits.spending[1])
+                AdapterFolder(state).count_fetch(rounds[-1], limits.spending[1])
     except OSError as error:
         raise UserError(
             f"Cannot use {error.filename or state} ({error.strerror}): make room or allow access."

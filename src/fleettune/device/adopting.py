@@ -82,7 +82,6 @@ class Adopting:
     def obey_without_room(self, base: BaseModel) -> None:
         """For a device whose disk lets it do nothing else: withdrawn weights must still leave use."""
         if self._fetches and self._folder.clusters():
-            self._servers.rest(0)
             self._folder.drop_undone(self._servers, (hello := self._servers.hello()).era)
             hello.ClearField("released")
             hello.fetch_in_s = inf

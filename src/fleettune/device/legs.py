@@ -54,7 +54,7 @@ class Legs:
     def run(
         self, night: int, base: BaseModel, reply: pb.CheckInReply, backlog: Backlog, stop_in: StopIn, waited_s: float
     ) -> None:
-        leg, position = Leg(backlog.permit.over(self._link), base, reply.ticket), self._disk.position
+        leg, position = self._leg(backlog.permit, base, reply.ticket), self._disk.position
         ticket = leg.ticket
         self._link.hang_up()
         first = position - backlog.first
@@ -116,7 +116,7 @@ class Legs:
                 break
 
     def _rehearse(self, night: int, base: BaseModel, reply: pb.CheckInReply, waited_s: float) -> None:
-        leg, limits = Leg(self._permit.over(self._link), base, reply.ticket), self._limits
+        leg, limits = self._leg(self._permit, base, reply.ticket), self._limits
         self._link.hang_up()
         if self._accept(night, leg.ticket, reply.why, waited_s):
             batches = self._repertoire.batches(leg.ticket)
@@ -127,6 +127,10 @@ class Legs:
         if not leg.steps:
             self._servers.back_off(self._failed_legs)
         self._failed_legs = 0 if leg.steps else self._failed_legs + 1
+
+    def _leg(self, permit: Permit, base: BaseModel, sealed: pb.Sealed) -> Leg:
+        closing = closing_bytes(base.config, pb.Ticket.FromString(sealed.body))
+        return Leg(permit.over(self._link), base, sealed, lambda size: self._limits.require(size + closing))
 
     def _while_allowed(
         self, config: ModelConfig, first: Batch, rest: Iterator[Batch], ticket: pb.Ticket

@@ -84,6 +84,7 @@ class Device:
         self._most_memory = self._memory_bytes = memory_bytes
         self._limits.resume(*self._notes.spending)
         self._limits.save_count, self._limits.spent_by_fetch = self._save_notes, AdapterFolder(folder).spent_by_fetch
+        self._servers.on_round = self._hear_of_round
         self._kind, self._waits_at_cap = kind, waits_at_cap
         self._link, self._is_of_a_depot = link, depot_of(credentials.name) != credentials.name
         self._on_progress = on_progress
@@ -129,6 +130,7 @@ class Device:
 
     def _obey_without_room(self) -> None:
         try:
+            self._servers.rest(0)  # the night is tried again and again, and each try's calls count against the cap
             with suppress(OSError, UserError), self._disk.erasing_if_revoked():
                 self._adopting.obey_without_room(self._given_base or BaseModel(self._disk.model))
         finally:
@@ -157,7 +159,7 @@ class Device:
             if refusal.reason in (Reason.NOT_ENROLLED, Reason.WRONG_MODEL, Reason.NEW_ERA):
                 raise
             if refusal.reason == Reason.BYTE_CAP:
-                self._notes.capped = self._limits.spending[0], self._limits.bytes_a_night
+                self._notes.capped = min(self._night, self._limits.spending[0]), self._limits.bytes_a_night
                 self._servers.say_stopped(pb.CheckInRequest(round=self._night, kind=self._kind, at_byte_cap=True))
             log.warning("Round %d: stopped with %d examples saved: %s.", self._night, self._saved, refusal.why)
             why = refusal.reason
@@ -234,12 +236,13 @@ class Device:
     def _hello(self) -> pb.HelloReply:
         if self._inbox:
             self._inbox.take()
-        hello = self._servers.hello()
-        if hello.round != self._limits.spending[0]:
-            self._limits.count_from(hello.round)
-            self._notes.capped = 0, None  # after a restore that round's number comes again
-        self._adopting.hear(hello)
+        self._adopting.hear(hello := self._servers.hello())
         return hello
+
+    def _hear_of_round(self, round: int, spent: int) -> None:
+        if round != self._limits.spending[0]:
+            self._limits.count_from(round, spent)
+            self._notes.capped = 0, None  # after a restore that round's number comes again
 
     def _prepare(self, hello: pb.HelloReply) -> None:
         """Downloads the model while there is time, as far as the cap allows."""

@@ -5,6 +5,7 @@ import random
 import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from itertools import count
 
 from fleettune.device.limits import DAY_S, Limits
 from fleettune.errors import UserError
@@ -47,6 +48,8 @@ class Servers:
         """Is called before each try, and raises if the request no longer holds, as it may not after a pause."""
         self.on_rules: Callable[[Sequence[str]], None] = lambda _: None
         """Is given `privacy.replace` whenever a coordinator says what it is."""
+        self.on_round: Callable[[int, int], None] = lambda *_: None
+        """Is given the latest round whenever a reply names it, and the bytes of that call."""
 
     def hello(self) -> pb.HelloReply:
         if (hello := self._ask_coordinator(calls.HELLO, self._hello, 0.0)).protocol != calls.PROTOCOL:
@@ -85,7 +88,7 @@ class Servers:
 
     def fetch(self, request: pb.FetchRequest) -> pb.FetchReply:
         self._limits.require(calls.PIECE_BYTES)
-        return self._ask_coordinator(calls.FETCH, request, TIMEOUT_S)
+        return self._download(calls.FETCH, request)
 
     def measure(self, request: pb.MeasureRequest) -> pb.MeasureReply:
         request.MergeFrom(pb.MeasureRequest(era=self.era))
@@ -94,6 +97,8 @@ class Servers:
         return reply
 
     def adapter(self, request: pb.AdapterRequest) -> pb.AdapterReply:
+        if request.sha256:
+            return self._download(calls.ADAPTER, request)
         return self._ask_coordinator(calls.ADAPTER, request, TIMEOUT_S)
 
     def compare(self, request: pb.CompareRequest) -> pb.CompareReply:
@@ -181,6 +186,24 @@ class Servers:
             return False
         return True
 
+    def _download(self, call: Call[Request, Reply], request: Request) -> Reply:
+        """A piece, for whose first try the cap has been asked."""
+        tries = count()
+
+        def ask_the_cap_again() -> None:
+            if next(tries) and self._limits.bytes_a_night is not None:
+                self.hello()  # a lost reply may have named a new round
+                self._limits.require(calls.PIECE_BYTES)
+
+        return self._ask_coordinator(call, request, TIMEOUT_S, ask_the_cap_again)
+
+    def _try(self, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
+        _, before = self._limits.spending
+        reply = self._link.call(self._coordinator, call, request, timeout_s)
+        if (round := getattr(reply, "round", 0)) or call is calls.HELLO:
+            self.on_round(round, self._limits.spending[1] - before)
+        return reply
+
     def _ask_coordinator(
         self, call: Call[Request, Reply], request: Request, hold_s: float, before_try: Callable[[], None] = lambda: None
     ) -> Reply:
@@ -192,9 +215,7 @@ class Servers:
                     self._say_pause("")
                 before_try()
                 try:
-                    return self._link.call(
-                        self._coordinator, call, request, hold_s + min(_timeout_s(failures), 4 * TIMEOUT_S)
-                    )
+                    return self._try(call, request, hold_s + min(_timeout_s(failures), 4 * TIMEOUT_S))
                 except TryAgain as error:
                     log.debug("no answer to %s: %s", call.name, trouble := str(error))
                     self._turn += 1

@@ -1,47 +1,14 @@
 """Open bugs of backups, restores and a device's own guards. Each test asserts what is right, and fails today."""
 
 import os
-from unittest.mock import Mock
 
 import pytest
 
-from fleettune.device.limits import Limits
-from fleettune.device.program import Device
 from fleettune.errors import UserError
 from fleettune.ops.operator import recovery
-from fleettune.wire import calls
-from fleettune.wire import fleet_pb2 as pb
 from tests.support.backups import Night
 from tests.support.site import restore, running_site
 from tests.support.store import running_trio
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 915")
-def test_a_device_that_is_paused_in_mid_download_keeps_to_the_next_rounds_cap(tmp_path):
-    cap, by_round = 30 << 20, [0]
-
-    def pause_over_the_opening() -> bool:
-        if is_paused := len(by_round) == 1 and by_round[0] > cap / 10:
-            by_round.append(0)
-        return is_paused
-
-    def answer(_address, call, *_):
-        if call is calls.HELLO:
-            return pb.HelloReply(protocol=calls.PROTOCOL, round=len(by_round), open=True)
-        if call is calls.CATALOGUE:
-            return pb.CatalogueReply(hashes=[bytes(32)], sizes=[3 * cap])
-        if call is calls.FETCH:
-            limits.traffic.down += calls.PIECE_BYTES
-            by_round[-1] += calls.PIECE_BYTES
-            return pb.FetchReply(data=bytes(calls.PIECE_BYTES))
-        return pb.CheckInReply()
-
-    limits = Limits(bytes_a_night=cap, not_now=pause_over_the_opening)
-    (keys := Mock(bookmark_key=bytes(32), key_pem=b"key")).name = "a"
-    device = Device(keys, ["coordinator"], tmp_path, None, lambda _: [], 1 << 25, "scanner", Mock(call=answer), limits)
-    if device.night() == 1:
-        device.night(after=1)
-    assert by_round[1] <= cap
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 921")

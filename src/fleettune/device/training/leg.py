@@ -9,6 +9,7 @@ from statistics import fmean
 import numpy as np
 
 from fleettune.device.examples.erasing import Erased
+from fleettune.device.limits import opening_bytes, step_bytes
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack, widened
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
@@ -39,8 +40,15 @@ Recount = Callable[[pb.RecountRequest, float], pb.Sealed | None]
 
 
 class Leg:
-    def __init__(self, link: Link, base: BaseModel, sealed_ticket: pb.Sealed) -> None:
-        self._link = link
+    def __init__(
+        self,
+        link: Link,
+        base: BaseModel,
+        sealed_ticket: pb.Sealed,
+        before_retry: Callable[[int], None] = lambda _: None,
+    ) -> None:
+        """`before_retry` is given the most bytes that another try may take. It raises `Refused` to end the leg."""
+        self._link, self._before_retry = link, before_retry
         self._base = base
         self._sealed_ticket = sealed_ticket
         self.ticket = pb.Ticket.FromString(sealed_ticket.body)
@@ -105,7 +113,8 @@ class Leg:
 
     def open(self) -> DeviceHalf:
         self._ends_at = time.monotonic() + self.ticket.seconds
-        reply = self._call(calls.OPEN, pb.OpenRequest(ticket=self._sealed_ticket))
+        request = pb.OpenRequest(ticket=self._sealed_ticket)
+        reply = self._call(calls.OPEN, request, opening_bytes(self._base.config, self.ticket))
         check_stamp(reply.stamp, self._stamp)
         ticket = self.ticket
         with refusing_bad_tensors():
@@ -168,7 +177,8 @@ class Leg:
 
     def _exchange(self, half: DeviceHalf, request: pb.ForwardRequest, batch: Batch, trains: bool) -> None:
         """A step's two trips."""
-        forward, stamp, width = self._call(calls.FORWARD, request), self._stamp, self._base.config.width
+        size = step_bytes(self._base.config, self.ticket, batch.layout, tries=1)
+        forward, stamp, width = self._call(calls.FORWARD, request, size), self._stamp, self._base.config.width
         if not forward.mean_row and forward.stamp.leg == stamp.leg and forward.stamp.step < stamp.step:
             self.steps = forward.stamp.step
             return
@@ -183,7 +193,7 @@ class Leg:
             else:
                 loss, gradient_AD = math.nan, half.gradient(decode_mean_row(prediction.mean_row, shape, self._codec))
         backward = self._call(
-            calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec))
+            calls.BACKWARD, pb.BackwardRequest(stamp=stamp, gradient=encode(gradient_AD, self._codec)), size
         )
         check_stamp(backward.stamp, stamp)
         if trains and self.steps not in self._losses:  # a step that is taken again is in the device's sum already
@@ -215,7 +225,7 @@ class Leg:
         with refusing_bad_tensors():
             return decode(data, shape, self._codec)
 
-    def _call(self, call: Call[Request, Reply], request: Request) -> Reply:
+    def _call(self, call: Call[Request, Reply], request: Request, size: int = 0) -> Reply:
         """Repeating is safe: the server answers a repeat with the same reply."""
         started, failed_at, pause_s = time.monotonic(), None, 0.05
         while True:
@@ -225,4 +235,5 @@ class Leg:
                 failed_at = failed_at or (started if isinstance(failure, Unresponsive) else time.monotonic())
                 if time.monotonic() + (pause_s := 2 * pause_s) > failed_at + RETRY_S:
                     raise
+                self._before_retry(size)
                 time.sleep(pause_s)
