@@ -59,6 +59,38 @@ def test_a_label_that_collapses_holds_the_night_and_is_named_though_the_mean_ris
     assert "accuracy" in found.why and "weakest label is 'l0' 0 of 40 (before: 15)" in found.scores.in_words("nats")
 
 
+def test_a_night_that_is_better_in_every_figure_shown_is_released():
+    def results(common_loss: float, rare_loss: float, rare_answer: str) -> Results:
+        answers = [("common", "common")] * 194 + [(rare_answer, "rare")] * 6
+        return Results(np.repeat([common_loss, rare_loss], [194, 6]), np.ones(200), answers, True)
+
+    found = by_results("set", new=results(0.2, 0.2, "rare"), released=results(0.01, 10, ""), base=results(9, 10, ""))
+    assert found.outcome == "released", found.why
+
+
+def test_the_loss_that_is_shown_decides_however_it_is_spread_over_examples_and_their_lengths():
+    random, outcomes = np.random.default_rng(0), set()
+    for _ in range(300):
+        tokens_E = random.integers(1, 20, 200)
+        spreads = 10 ** random.uniform(-1.5, 1, 2)
+        both = (tokens_E * random.gamma(each, random.uniform(0.3, 0.6) / each, 200) for each in spreads)
+        found = verdict(*(Results(losses_E, tokens_E, [], False) for losses_E in both))
+        new, before = (tokens_E.mean() * each.loss for each in (found.scores.new, found.scores.released))
+        assert np.log1p(new) - np.log1p(before) <= 0.03 if found.outcome == "released" else new > before
+        outcomes.add(found.outcome)
+    assert outcomes == {"released", "unmeasured", "held"}
+
+
+def test_a_night_that_is_not_released_is_told_by_which_figure():
+    assert verdict(labelled([40], 0.9), labelled([40])).why.startswith("its loss is clearly worse")
+    assert by_results("set", labelled([20], 0.4), labelled([40]), labelled([0], 9)).why.startswith(
+        "its accuracy is clearly worse"
+    )
+    best = [Review("c1", 1, 1, "w", "released", "", scores=verdict(labelled([40], 0.45), labelled([40])).scores)]
+    assert verdict(labelled([40], 0.51), labelled([40]), trusted=best).why.endswith("the best loss was 0.450")
+    assert verdict(labelled([38], 0.4), labelled([39]), trusted=best).why.endswith("the best accuracy was 100.0%")
+
+
 def test_a_label_that_wears_away_is_held_against_its_best_night():
     first = verdict(labelled([20, 30]), labelled([20, 20]))
     trusted = [Review("c1", 1, 1, "w", "released", "", scores=first.scores)]

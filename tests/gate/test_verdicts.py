@@ -1,6 +1,8 @@
 """A cluster's verdict: its night's last version against its own release."""
 
+import asyncio
 import math
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -8,14 +10,17 @@ import pytest
 from fleettune.coordinator.clusters.clustering import centres_message
 from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.measurements import HIGHEST_LOSS
+from fleettune.coordinator.releases.reviews import review_nights
 from fleettune.coordinator.releases.verdict import Verdict
+from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records as r
 from fleettune.ledger.panel import PANEL_SIZE, is_drawn, may_be_asked
 from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.scores import Score, Scores
-from fleettune.model.votes import Rise, rise, rise_beyond_noise
+from fleettune.model.votes import Rise, rise, tally
 from fleettune.ops.operator.versions import in_words
 from fleettune.ops.transcript import lines
+from fleettune.store.context import running
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
 from tests.support.gate import BAD, GOOD, OTHER, RIGHT, UNTRAINED, WRONG
@@ -152,11 +157,11 @@ def test_the_operator_is_shown_a_gain_on_newer_examples_and_asked_if_the_earlier
 def test_a_large_panel_allows_one_percent_in_all_and_a_small_one_three():
     rng = np.random.default_rng(0)
     noise = rng.normal(0, 0.1, (256, 24))
-    assert [rise_beyond_noise([*noise + each]) for each in (0.008, 0.02, 0.04)] == [*Rise]
-    assert rise_beyond_noise([*noise + 0.008], drift=0.008) == Rise.UNCLEAR
+    assert [tally([*noise + each]).rise for each in (0.008, 0.02, 0.04)] == [*Rise]
+    assert tally([*noise + 0.008], drift=0.008).rise == Rise.UNCLEAR
     few = np.tile([-0.3, 0.3], (10, 4))
-    assert [rise_beyond_noise([*few + each]) for each in (0.029, 0.031)] == [Rise.NONE, Rise.UNCLEAR]
-    assert sum(rise_beyond_noise([*rng.normal(0, 0.3, (10, 8))]) == Rise.CLEAR for _ in range(500)) <= 10
+    assert [tally([*few + each]).rise for each in (0.029, 0.031)] == [Rise.NONE, Rise.UNCLEAR]
+    assert sum(tally([*rng.normal(0, 0.3, (10, 8))]).rise == Rise.CLEAR for _ in range(500)) <= 10
 
 
 def test_with_nothing_held_back_every_version_is_released_and_taken(new_fleet):
@@ -298,3 +303,57 @@ def test_the_wait_for_measurements_allows_for_slow_devices_and_for_an_outage():
     assert enough([1, 1], 0, 1) and enough([9, 10, 11], 1, 19.5, ends_at=20)
     assert not enough([9, 10, 11], 1, 39) and enough([9, 10, 11], 1, 40)
     assert not enough([1], 3, 899) and enough([1], 3, 900)
+
+
+@pytest.mark.parametrize(("of_set", "outcome"), [(by_set("released"), "released"), (None, "unmeasured")])
+def test_the_verdict_comes_within_the_window_though_no_device_votes(new_fleet, of_set, outcome):
+    fleet = new_fleet()
+    fleet.work(RIGHT)
+    fleet.now = fleet.state.round.ends_at - 30
+    ledger = Mock(state=fleet.state, now=lambda: fleet.now, changed=lambda *_: asyncio.sleep(0))
+    ledger.propose = AsyncMock(side_effect=fleet.propose)
+    context, sets = Mock(needs_approval=False, token_limit=64), Mock(judge=AsyncMock(return_value=of_set))
+
+    async def let_the_window_end() -> None:
+        async with running(review_nights(context, ledger, Settings(), sets, lambda: True)):
+            while fleet.now < fleet.state.round.ends_at:
+                fleet.now += 0.125
+                await asyncio.sleep(0)
+
+    fleet.run(let_the_window_end())
+    assert [(each.outcome, each.token_limit) for each in fleet.c1.reviews] == [(outcome, 64)]
+
+
+def test_devices_have_time_to_vote_after_an_outage_that_outlasts_the_window():
+    def enough(now: float, needs_votes: bool = True) -> bool:
+        return judging.has_heard_enough(Measuring([], [], ["x"]), 1100, now, 900, 1000, needs_votes)
+
+    assert not enough(1209) and enough(1210) and enough(1100, needs_votes=False)
+
+
+def test_the_loss_shown_is_the_mean_of_all_the_examples_and_devices_are_told_the_usual_one(new_fleet):
+    fleet = new_fleet(devices=3)
+    fleet.open()
+    for name, work, held in ("d0", RIGHT, 2), ("d1", RIGHT, 4), ("d2", WRONG, 6):
+        fleet.train_on(name, work, held=held)
+    fleet.close(), fleet.judge()
+    review = fleet.c1.reviews[-1]
+    assert review.losses["all"].loss == pytest.approx((GOOD + BAD) / 2)
+    assert "its loss on 12 held-back examples is 1.050" in review.why
+    assert fleet["d0"].adapter(pb.AdapterRequest(cluster="c1")).usual_loss == pytest.approx(GOOD)
+
+
+@pytest.mark.parametrize(
+    ("extra", "outcome", "vote"),
+    [
+        (-0.055, "released", "5.00% better"),
+        (0.022, "released", "2.00% worse, where 3.05% is allowed"),
+        (0.055, "unmeasured", "5.00% worse, where 3.05% is allowed"),
+        (0.55, "held", "50.00% worse, where 3.05% is allowed"),
+        (6.6, "held", "10.00% worse than the base model"),
+    ],
+)
+def test_the_verdict_shows_the_vote_that_decided_it(fleet, extra, outcome, vote):
+    fleet.work(RIGHT)
+    fleet.extra_loss[fleet.c1.head.sha256] = extra
+    assert fleet.judge() == outcome and f"the devices vote it {vote}" in fleet.c1.reviews[-1].why

@@ -41,6 +41,10 @@ class Review(msgspec.Struct, frozen=True):
     """Whether the operator's word, a release or a new evaluation set, has put earlier nights' examples out of date."""
     unit: str = UNIT
     """Of its losses. Release 0.1.0 recorded them for a whole answer."""
+    usual_loss: float | None = None
+    """Of `all`, with the outlying devices' clipped. Releases before 0.3.0 recorded that in `losses`, for the mean."""
+    token_limit: int = 0
+    """The setting at that time. Releases before 0.3.0 did not record it."""
 
     @property
     def has_passed(self) -> bool:

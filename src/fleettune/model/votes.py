@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,10 +26,31 @@ class Rise(IntEnum):
     CLEAR = 2
 
 
+class Tally(NamedTuple):
+    """What the votes come to, on the scale of `badness`."""
+
+    mean: float
+    noise: float
+    allowed: float
+
+    @property
+    def rise(self) -> Rise:
+        if self.mean - self.noise > TOLERANCE:
+            return Rise.CLEAR
+        return Rise.UNCLEAR if self.mean > self.allowed else Rise.NONE
+
+
 def badness(losses: Sequence[float] | np.ndarray | float) -> np.ndarray:
     """Of whole answers. It follows a small loss and the ratio of large ones, so that one tolerance suits labels and
     prose, and an answer that both versions get wrong counts for little."""
     return np.log1p(losses)
+
+
+def rises_of_the_mean(new_E: np.ndarray, before_E: np.ndarray) -> np.ndarray:
+    """Each example's rise in loss, scaled so that their mean is the rise in the `badness` of the mean loss."""
+    new, before = float(new_E.mean()), float(before_E.mean())
+    slope = 1 / (1 + new) if np.isclose(new, before) else float(badness(new) - badness(before)) / (new - before)
+    return np.asarray(slope * (new_E - before_E))
 
 
 def consensus(values: Sequence[np.ndarray]) -> float:
@@ -44,7 +66,7 @@ def rise(rises: Sequence[np.ndarray], tolerance: float = TOLERANCE, used: float 
     return Rise.UNCLEAR if mean > max(0.0, min(tolerance, max(LEAST_TOLERANCE, noise)) - used) else Rise.NONE
 
 
-def rise_beyond_noise(rises: Sequence[np.ndarray], drift: float = 0.0, among: Sequence[np.ndarray] = ()) -> Rise:
+def tally(rises: Sequence[np.ndarray], drift: float = 0.0, among: Sequence[np.ndarray] = ()) -> Tally:
     """As `rise`, but the benefit of the doubt goes to the new version, up to the tolerance.
 
     `drift` is the sum of earlier nights' rises, which counts against it. If the examples are few
@@ -52,10 +74,7 @@ def rise_beyond_noise(rises: Sequence[np.ndarray], drift: float = 0.0, among: Se
     """
     spread = float(np.median([each_E.std() for each_E in among])) if among else 0.0
     mean, noise = _estimate(rises, max(spread, LEAST_SPREAD))
-    if mean - noise > TOLERANCE:
-        return Rise.CLEAR
-    allowed = max(0.0, min(LEAST_TOLERANCE + noise, TOLERANCE) - drift)
-    return Rise.UNCLEAR if mean > allowed else Rise.NONE
+    return Tally(mean, noise, allowed=max(0.0, min(LEAST_TOLERANCE + noise, TOLERANCE) - drift))
 
 
 def ruined_night(rises_E: np.ndarray, nights_E: np.ndarray) -> int:

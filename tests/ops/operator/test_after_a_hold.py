@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from fleettune.cli import main
 from fleettune.coordinator.releases.metrics import Results
@@ -38,6 +39,15 @@ def test_a_model_card_names_the_round_that_made_its_weights(outcomes):
     assert "| Last trained in round | none" in versions._model_card(DEPLOYMENT, state, base, imported)
 
 
+@pytest.mark.parametrize(("limit", "words"), [(64, "64 tokens"), (0, "not recorded")])
+def test_a_model_card_gives_the_token_limit_of_its_night_and_not_todays(limit, words):
+    nights = after("released")
+    nights.task.reviews = [replace(each, token_limit=limit) for each in nights.task.reviews]
+    released = versions.find(nights.state, TASK, None)
+    card = versions._model_card(DEPLOYMENT, nights.state, BaseModel(SMALL_MODEL), released)
+    assert f"| {words} |" in card and "192 tokens" not in card
+
+
 async def warning_of(nights, losses, tmp_path, monkeypatch):
     async def read(deployment, store, base, version):
         return version.weights
@@ -48,6 +58,14 @@ async def warning_of(nights, losses, tmp_path, monkeypatch):
     monkeypatch.setattr(heldout, "_results", lambda losses_E, *_: Results(losses_E, np.ones(1), [], False))
     (path := tmp_path / "own.jsonl").write_text('{"text": "Wet?", "label": "no"}\n')
     return (await heldout.evaluate(DEPLOYMENT, None, nights.state, path, TASK)).warning
+
+
+async def test_evaluate_measures_the_only_cluster_after_it_is_retired(tmp_path, monkeypatch):
+    nights = after("released")
+    for name in nights.state.clusters:
+        nights.write(r.Retire(name, ""))
+    assert not nights.state.centres
+    assert await warning_of(nights, {nights.task.released.weights: 1.0}, tmp_path, monkeypatch) is None
 
 
 @pytest.mark.parametrize("first_loss", [2.0, 3.0])

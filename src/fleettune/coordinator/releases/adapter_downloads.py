@@ -121,7 +121,7 @@ class AdapterDownloads:
         if request.worse_sha256 and is_undone(cluster, request.worse_sha256.hex(), request.kept_sha256.hex()):
             reply.undone_sha256 = request.worse_sha256
         if review and review.unit == UNIT and "all" in review.losses:
-            reply.usual_loss = review.losses["all"].loss
+            reply.usual_loss = review.losses["all"].loss if review.usual_loss is None else review.usual_loss
         return reply
 
     async def _reissue_above(self, floor: int, name: str, device: str) -> None:

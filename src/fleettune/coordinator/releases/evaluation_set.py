@@ -11,7 +11,7 @@ import numpy as np
 from fleettune.coordinator.releases.markers import Markers
 from fleettune.coordinator.releases.metrics import Examination, Results, collapsed, recalls
 from fleettune.coordinator.releases.own_metrics import Metric, computed_apart, named_for
-from fleettune.coordinator.releases.verdict import OUTCOMES, UNCLEAR, Verdict
+from fleettune.coordinator.releases.verdict import UNCLEAR, Verdict
 from fleettune.errors import UserError
 from fleettune.ledger.review import UNIT, Review
 from fleettune.ledger.scores import Scores
@@ -19,7 +19,7 @@ from fleettune.ledger.state import State
 from fleettune.ledger.version import Version
 from fleettune.model.marking import Mark, grouped
 from fleettune.model.tokens import Encoder
-from fleettune.model.votes import Rise, badness, rise
+from fleettune.model.votes import Rise, badness, rise, rises_of_the_mean
 from fleettune.store.context import Context
 
 KEPT_RESULTS = 128
@@ -147,10 +147,17 @@ def by_results(
     if fallen := [name for name in now if fall(then[name], now[name]) == Rise.CLEAR]:
         return Verdict("held", f"its {fallen[0]} has clearly fallen, and {why(released is base)}", scores)
     best, tokens = [scores.released, *(each.new for each in earlier)], float(new.tokens_E.mean())
-    slipped = float(badness(tokens * scores.released.loss) - badness(tokens * min(each.loss for each in best)))
-    exact = [each.exact_match or 0.0 for each in best]
-    worst = max(
-        rise([badness(new.losses_E) - badness(released.losses_E)], used=slipped),
-        fall(released.matches, new.matches, max(exact) - exact[0]),
-    )
-    return Verdict(OUTCOMES[worst], why(released is base) + UNCLEAR * (worst == Rise.UNCLEAR), scores)
+    least, exact = min(each.loss for each in best), [each.exact_match or 0.0 for each in best]
+    slipped = float(badness(tokens * scores.released.loss) - badness(tokens * least))
+    # The loss that is shown decides. Its tolerance is that of an answer of the set's mean length.
+    new_E, before_E = (tokens * each.losses_E / each.tokens_E for each in (new, released))
+    in_loss = rise([rises_of_the_mean(new_E, before_E)], used=slipped)
+    in_matches = fall(released.matches, new.matches, max(exact) - exact[0])
+    worst, figure, at_best = in_loss, "loss", f"{least:.3f}"
+    if in_matches > in_loss:
+        worst, figure, at_best = in_matches, "accuracy" if new.is_labelling else "exact match", f"{max(exact):.1%}"
+    if worst == Rise.CLEAR:
+        return Verdict("held", f"its {figure} is clearly worse, and {why(released is base)}", scores)
+    if worst == Rise.UNCLEAR:
+        return Verdict("unmeasured", f"{why(released is base)}{UNCLEAR}: the best {figure} was {at_best}", scores)
+    return Verdict("released", why(released is base), scores)

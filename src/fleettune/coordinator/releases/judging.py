@@ -3,6 +3,7 @@
 One that is clearly worse is held. One that is not shown to be no worse is built on, and devices keep what they have.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
@@ -14,7 +15,7 @@ from fleettune.ledger.release_records import Measurement
 from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.review import UNIT, Loss, Review
 from fleettune.ledger.state import Cluster, State
-from fleettune.model.votes import CLIPPED, Rise, badness, consensus, rise_beyond_noise, ruined_night
+from fleettune.model.votes import CLIPPED, Rise, Tally, badness, consensus, ruined_night, tally
 
 LEAST_HEARD, ALWAYS_ENOUGH = 0.25, 8
 """The share of the drawn devices that must vote, of those that are switched off or shut out too; or else so many."""
@@ -49,24 +50,39 @@ class Poll(NamedTuple):
         own = zip(self.reports, self.rises(), self.of_each(lambda each: np.array(each.nights)), strict=True)
         return sorted(report.device for report, rises_E, nights_E in own if ruined_night(rises_E, nights_E))
 
+    def losses(self) -> list[np.ndarray]:
+        return self.of_each(lambda each: np.divide(each.losses, each.tokens))
+
     def loss(self) -> Loss:
-        new = self.of_each(lambda each: np.divide(each.losses, each.tokens))
-        before = self.of_each(lambda each: np.divide(each.released_losses, each.tokens))
-        return Loss(sum(map(len, new)), consensus(new), consensus(before))
+        new_E = np.concatenate(self.losses())
+        before_E = np.concatenate(self.of_each(lambda each: np.divide(each.released_losses, each.tokens)))
+        return Loss(len(new_E), float(new_E.mean()), float(before_E.mean()))
 
 
-def has_heard_enough(measuring: Measuring, began_at: float, now: float, longest_s: float, ends_at: float) -> bool:
-    """Waits for half of the panel, since fewer may mean an outage, and then twice as long again, within the window."""
+def has_heard_enough(
+    measuring: Measuring, began_at: float, now: float, longest_s: float, ends_at: float, needs_votes: bool = True
+) -> bool:
+    """Waits for half of the panel, since fewer may mean an outage, and then twice as long again, within the window.
+
+    If the servers have left devices no time in it for votes that are needed, they get as long as the servers were late.
+    """
     if not measuring.awaited or now >= began_at + longest_s:
         return True
     if not measuring.has_quorum:
-        return False
+        least_s = STRAGGLERS_S + max(0.0, began_at - ends_at) if needs_votes else 0.0
+        return now >= max(ends_at - 1, began_at + least_s)
     half_at, _ = measuring.reports[(len(measuring.awaited) + len(measuring.reports) - 1) // 2]
     return now >= min(half_at + 2 * (half_at - began_at) + STRAGGLERS_S, ends_at - 1)
 
 
 def review(
-    state: State, name: str, by_set: Verdict | None = None, *, is_gated: bool = True, needs_approval: bool = False
+    state: State,
+    name: str,
+    by_set: Verdict | None = None,
+    *,
+    is_gated: bool = True,
+    needs_approval: bool = False,
+    token_limit: int = 0,
 ) -> Review:
     """`by_set` is the evaluation set's verdict. Without that or `is_gated`, all pass but private versions."""
     cluster, night = state.clusters[name], state.round.number
@@ -99,6 +115,8 @@ def review(
         dissent=dissent,
         drift=verdict.drift,
         is_change=bool(verdict.scores and verdict.scores.evaluation_set not in former_sets),
+        usual_loss=consensus(polls["all"].losses()) if polls["all"].reports else None,
+        token_limit=token_limit,
     )
 
 
@@ -114,6 +132,10 @@ def _polls(cluster: Cluster, night: int) -> dict[str, Poll]:
     return polls | {"tonight": tonight, "earlier": earlier}
 
 
+def _vote_in_words(mean: float) -> str:
+    return f"the devices vote it {abs(math.expm1(mean)):.2%} {'worse' if mean > 0 else 'better'}"
+
+
 def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> Verdict:
     is_first, drift = not cluster.baseline.number, next((each.drift for each in cluster.trusted_reviews), 0.0)
 
@@ -122,16 +144,20 @@ def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> V
         figures = f"{loss.loss:.3f} {UNIT}, and that of {before} {loss.released_loss:.3f}"
         return f"its loss on {loss.examples} {examples} is {figures}"
 
+    def voted(poll: Poll, examples: str, votes: Tally) -> dict[Rise, str]:
+        allowed = f", where {math.expm1(votes.allowed):.2%} is allowed" * (votes.mean > 0)
+        return {votes.rise: f"{on(poll, examples)}; {_vote_in_words(votes.mean)}{allowed}"}
+
     over_base = [badness(each.losses[: len(each.base_losses)]) - badness(each.base_losses) for each in tonight.reports]
     if over_base and consensus(over_base) > 0:
-        return Verdict("held", "its loss on tonight's examples is higher than that of the base model")
-    found = {}
+        return Verdict("held", f"on tonight's examples {_vote_in_words(consensus(over_base))} than the base model")
+    found = dict[Rise, str]()
     if both.reports:
-        found[rise_beyond_noise(both.rises())] = on(both, "held-back examples")
-    if earlier.reports:
-        found[rise_beyond_noise(earlier.rises(), drift)] = on(earlier, "examples held back on released nights")
-    if tonight.reports and rise_beyond_noise(tonight.rises(), among=both.rises()) == Rise.CLEAR:
-        found[Rise.CLEAR] = on(tonight, "examples held back tonight")
+        found |= voted(both, "held-back examples", tally(both.rises()))
+    if earlier.reports and (votes := tally(earlier.rises(), drift)).rise != Rise.NONE:
+        found |= voted(earlier, "examples held back on released nights", votes)
+    if tonight.reports and (votes := tally(tonight.rises(), among=both.rises())).rise == Rise.CLEAR:
+        found |= voted(tonight, "examples held back tonight", votes)
     if Rise.CLEAR in found:
         return Verdict("held", found[Rise.CLEAR])
     ruined = both.ruined()
@@ -148,4 +174,4 @@ def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> V
         return Verdict("unmeasured", why)
     drift = max(0.0, drift + consensus(earlier.rises())) if earlier.reports else 0.0
     though = f", though it is far worse on the examples of {whose}" * bool(ruined)
-    return Verdict("released", on(both, "held-back examples") + though, drift=drift)
+    return Verdict("released", found[Rise.NONE] + though, drift=drift)

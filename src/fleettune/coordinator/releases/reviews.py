@@ -34,9 +34,16 @@ async def review_nights(
         try:
             by_set = await evaluation_sets.judge(name)
             while state.clusters.get(name) is cluster and cluster.measuring and subject() == judged and leads():
-                if judging.has_heard_enough(cluster.measuring, began_at, ledger.now(), longest_s, state.round.ends_at):
+                if judging.has_heard_enough(
+                    cluster.measuring, began_at, ledger.now(), longest_s, state.round.ends_at, needs_votes=not by_set
+                ):
                     verdict = judging.review(
-                        state, name, by_set, is_gated=bool(settings.held_back), needs_approval=context.needs_approval
+                        state,
+                        name,
+                        by_set,
+                        is_gated=bool(settings.held_back),
+                        needs_approval=context.needs_approval,
+                        token_limit=context.token_limit,
                     )
                     log.info("version %d of %s is %s: %s", verdict.version, name, verdict.outcome, verdict.why)
                     await ledger.propose(Reviewed(verdict))

@@ -4,9 +4,7 @@ from typing import NamedTuple
 
 from fleettune.ledger.review import Outcome
 from fleettune.ledger.scores import Scores
-from fleettune.model.votes import Rise
 
-OUTCOMES: dict[Rise, Outcome] = {Rise.NONE: "released", Rise.UNCLEAR: "unmeasured", Rise.CLEAR: "held"}
 UNCLEAR = ", and it measures worse than the best release, though not clearly enough to hold it"
 
 

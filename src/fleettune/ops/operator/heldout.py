@@ -83,8 +83,10 @@ async def evaluate(
     base = versions.base_of(deployment, state)
     encoder = Encoder(base.folder, deployment.token_limit, state.bare_pairs)
     examination = Examination(usable_examples(path, fields, encoder), encoder)
-    if not state.centres:
+    if not state.clusters:
         raise UserError("Nothing has been trained yet: run a round first.")
+    if not name and not state.centres:
+        raise UserError("Every cluster has ended: name the one to evaluate.")
     if not name and not any(state.centres.values()):
         raise UserError("The clusters have had no round yet: name the one to evaluate.")
     some = [(np.array(ids), answer, ignored) for ids, answer, ignored, _ in examination.questions[:MOST_EXAMPLES]]

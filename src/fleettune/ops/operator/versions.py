@@ -183,6 +183,7 @@ def _model_card(deployment: Deployment, state: State, base: BaseModel, kept: Kep
     config, version, review = base.config, kept.version, kept.review
     members = sum(device.cluster == kept.cluster and not device.revoked for device in state.devices.values())
     name = hub.name_of(base.folder) or base.folder.name
+    limit = f"{review.token_limit} tokens" if review and review.token_limit else "not recorded"
     return f"""\
 ---
 library_name: peft
@@ -200,8 +201,8 @@ A LoRA adapter that a fleet of devices trained with Fleettune, on examples that 
 | Rank | {version.rank or deployment.recipe.version_rank}, on all seven projections |
 | Last trained in round | {_trained_in(state, kept)} |
 | Check | {f"{review.outcome}: {review.why}" if review else "none"} |
+| Longest example allowed, at that check | {limit} |
 | Devices in the cluster at export | {members} |
-| Longest example | {deployment.token_limit} tokens |
 | Exported | {datetime.date.today()} |
 
 ## Use
