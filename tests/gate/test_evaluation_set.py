@@ -134,6 +134,19 @@ def test_words_that_differ_only_in_their_vowel_signs_do_not_overlap(answer, righ
     assert overlaps["ROUGE-L"].tolist() == overlaps["F1"].tolist() == [0, 1]
 
 
+@pytest.mark.parametrize(
+    ("answer", "right", "overlap"),
+    [
+        ("می\u200cروم", "می\u200cخورم", 0),
+        ("ක්\u200dරම", "ක්\u200dරීඩා", 0),
+        ("par\u00adcel", "parcel", 1),
+        ("wet\u200bbox", "wet box", 1),
+    ],
+)
+def test_joiners_and_soft_hyphens_split_no_word(answer, right, overlap):
+    assert Results(np.ones(1), np.ones(1), [(answer, right)], False).overlaps["F1"].tolist() == [overlap]
+
+
 def is_short(answer: str, _right: str) -> bool:
     return len(answer) < 10
 

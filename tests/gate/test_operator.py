@@ -182,3 +182,12 @@ def test_releasing_a_held_night_does_not_discard_the_one_in_which_its_cluster_wa
         fleet.train_on("d0", RIGHT), fleet.publish("c1")
     fleet.propose(r.Retire("c1", "by hand")), fleet.close()
     assert ("throw away" in fleet.release()) == has_trained
+
+
+def test_a_trial_among_a_few_devices_reaches_only_its_share_of_those_that_come_later(new_fleet):
+    fleet = new_fleet(devices=1, approval=True)
+    fleet.night()
+    for _ in range(5):  # each with another draw
+        fleet.c1.trial = None
+        assert not fleet.release(share=0.05) and fleet.c1.trial.includes("d0")
+        assert sum(fleet.c1.trial.includes(f"new{each}") for each in range(2000)) < 0.08 * 2000

@@ -9,6 +9,7 @@ import pytest
 
 from fleettune.coordinator.clusters.clustering import centres_message
 from fleettune.coordinator.releases import judging
+from fleettune.coordinator.releases.evaluation_set import EvaluationSets
 from fleettune.coordinator.releases.measurements import HIGHEST_LOSS
 from fleettune.coordinator.releases.reviews import review_nights
 from fleettune.coordinator.releases.verdict import Verdict
@@ -17,6 +18,7 @@ from fleettune.ledger import records as r
 from fleettune.ledger.panel import PANEL_SIZE, is_drawn, may_be_asked
 from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.scores import Score, Scores
+from fleettune.model.base import SMALL_MODEL
 from fleettune.model.votes import Rise, rise, tally
 from fleettune.ops.operator.versions import in_words
 from fleettune.ops.transcript import lines
@@ -357,3 +359,17 @@ def test_the_verdict_shows_the_vote_that_decided_it(fleet, extra, outcome, vote)
     fleet.work(RIGHT)
     fleet.extra_loss[fleet.c1.head.sha256] = extra
     assert fleet.judge() == outcome and f"the devices vote it {vote}" in fleet.c1.reviews[-1].why
+
+
+@pytest.mark.parametrize(
+    ("work", "held", "outcome"), [(WRONG, 0, "unmeasured"), (RIGHT, 4, "unmeasured"), (WRONG, 4, "held")]
+)
+def test_an_evaluation_set_with_no_usable_example_releases_nothing(fleet, work, held, outcome):
+    fleet.work(work, held=held)
+    fleet.c1.evaluation_set = "set"
+    blobs = Mock(get=AsyncMock(return_value=b'[{"prompt": "Wet?", "completion": "%s"}]' % (b"very " * 99)))
+    context = Mock(store=Mock(blobs=blobs), base=Mock(folder=SMALL_MODEL), token_limit=8)
+    of_set = fleet.run(EvaluationSets(context, fleet.state, None, ()).judge("c1"))
+    [device.vote() for device in fleet.devices.values() if held]
+    review = fleet.review(by_set=of_set, is_gated=bool(held))
+    assert review.outcome == outcome and ("no example of its evaluation set" in review.why) == (outcome != "held")

@@ -60,9 +60,11 @@ class Trial(Struct):
     share: float
     secret: int
     highest_lot: float
+    chosen: tuple[str, ...] = ()
+    """The devices with higher lots that made up its share."""
 
     def includes(self, device: str) -> bool:
-        return lot(self.secret, device) <= self.highest_lot
+        return lot(self.secret, device) <= self.highest_lot or device in self.chosen
 
 
 class Versions(Struct):

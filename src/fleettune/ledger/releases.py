@@ -230,9 +230,12 @@ def _begin_trial(state: State, record: r.Release, version: Version) -> str | Non
     if cluster.trial and record.share < cluster.trial.share:
         return f"{cluster.trial.share:.1%} of the devices are offered a version already, and only a rollback ends that"
     secret, highest = (cluster.trial.secret, cluster.trial.highest_lot) if cluster.trial else (state.number, 0.0)
-    lots = sorted(lot(secret, name) for name in followers(state, record.cluster))
-    highest = max([highest, *lots[: math.ceil(round(record.share * len(lots), 6))]])
-    trial = Trial(_above_the_offers(state, cluster, version), record.share, secret, highest)
+    lots = sorted((lot(secret, name), name) for name in followers(state, record.cluster))
+    drawn = lots[: math.ceil(round(record.share * len(lots), 6))]
+    highest = min(record.share, max([highest, *(each for each, _ in drawn)]))  # the chance of one that comes later
+    chosen = {name for each, name in drawn if each > highest}.union(cluster.trial.chosen if cluster.trial else ())
+    chosen |= {name for each, name in lots if each > highest and cluster.trial and cluster.trial.includes(name)}
+    trial = Trial(_above_the_offers(state, cluster, version), record.share, secret, highest, tuple(sorted(chosen)))
     cluster.end_trial()
     cluster.trial, state.released_at = trial, state.time
     cluster.withdrawn = [each for each in cluster.withdrawn if each != version.weights]

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from fleettune.ledger.records import Retrain
+from fleettune.ledger.release_state import Stint
 from fleettune.ledger.state import Cluster, State
 
 
@@ -46,6 +47,13 @@ def standing(state: State, device: str) -> Iterator[tuple[Retrain, range]]:
         for stint, following in pairwise(state.clusters[each.cluster].stints):
             if stint.round == each.round and stint.examples and stint.why_set_aside and not stint.awaits_order:
                 yield each, range(stint.began_in, following.began_in)
+
+
+def unordered(state: State, name: str) -> list[Stint]:
+    """The cluster's stints whose examples are set aside, and for which no order stands."""
+    ordered = {each.round for each in state.retrains.values() if each.cluster == name}
+    aside = (each for each in state.clusters[name].stints if each.examples and each.why_set_aside)
+    return [each for each in aside if each.awaits_order or each.round not in ordered]
 
 
 def also_set_aside(cluster: Cluster, ordered: int) -> list[int]:

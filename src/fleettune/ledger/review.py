@@ -45,6 +45,8 @@ class Review(msgspec.Struct, frozen=True):
     """Of `all`, with the outlying devices' clipped. Releases before 0.3.0 recorded that in `losses`, for the mean."""
     token_limit: int = 0
     """The setting at that time. Releases before 0.3.0 did not record it."""
+    caveat: str = ""
+    """What the votes that passed it could not rule out."""
 
     @property
     def has_passed(self) -> bool:

@@ -230,7 +230,8 @@ def test_tokens_end_and_a_revoked_device_never_comes_back(site, tmp_path):
         ("stolen", site.run("enroll", "west", "--depot", 9)),
         ("wiped", token),
     ]:
-        with pytest.raises(UserError, match=r"revoked|withdrawn"), Trainer(tmp_path / folder, again) as thief:
+        why = "revoked" if folder == "stolen" else "withdrawn"
+        with pytest.raises(UserError, match=why), Trainer(tmp_path / folder, again) as thief:
             thief.train("day", sums(8))
     assert site.metric("coordinator-1", "fleettune_refusals_total", reason="not_enrolled") > 0
 

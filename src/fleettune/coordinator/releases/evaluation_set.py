@@ -11,7 +11,7 @@ import numpy as np
 from fleettune.coordinator.releases.markers import Markers
 from fleettune.coordinator.releases.metrics import Examination, Results, collapsed, recalls
 from fleettune.coordinator.releases.own_metrics import Metric, computed_apart, named_for
-from fleettune.coordinator.releases.verdict import UNCLEAR, Verdict
+from fleettune.coordinator.releases.verdict import UNCLEAR, UNUSABLE_SET, Verdict
 from fleettune.errors import UserError
 from fleettune.ledger.review import UNIT, Review
 from fleettune.ledger.scores import Scores
@@ -43,7 +43,7 @@ class EvaluationSets:
         """For each cluster that is being judged, the answers that are marked and those in all."""
 
     async def judge(self, name: str) -> Verdict | None:
-        """The verdict on the cluster's head, or None if it has no evaluation set with a usable example."""
+        """The verdict on the cluster's head, or None if it has no evaluation set."""
         if not (cluster := self._state.clusters.get(name)) or not (blob := cluster.evaluation_set):
             return None
         versions, trusted = [cluster.head, cluster.baseline, Version(0, 0)], cluster.trusted_reviews
@@ -51,7 +51,7 @@ class EvaluationSets:
             self.progress[name] = 0, 0
             new, released, base = await self._results_of(name, blob, versions)
             if not len(new.losses_E):
-                return None
+                return UNUSABLE_SET
             decide = partial(by_results, blob, new, released, base, trusted)
             return await self._with_own_metrics(decide, (new, released), name, cluster.label)
         finally:

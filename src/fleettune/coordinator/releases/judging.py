@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.coordinator.releases.verdict import UNCLEAR, Verdict
+from fleettune.coordinator.releases.verdict import UNCLEAR, UNUSABLE_SET, Verdict
 from fleettune.ledger.release_records import Measurement
 from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.review import UNIT, Loss, Review
@@ -92,6 +92,8 @@ def review(
     if state.is_private:
         ungated = Verdict("unmeasured", "it has no evaluation set, and under privacy.epsilon devices do not vote")
     verdict = by_set or (by_devices if is_gated else ungated)
+    if verdict is UNUSABLE_SET and by_devices.outcome == "held":
+        verdict = by_devices
     if verdict.outcome == "released" and verdict is not ungated and cluster.baseline.weights == cluster.stand_in:
         verdict = verdict._replace(outcome="unmeasured", why="the release to compare it with is lost")
     if verdict.outcome == "released" and cluster.has_lost_evaluation_set:
@@ -117,6 +119,7 @@ def review(
         is_change=bool(verdict.scores and verdict.scores.evaluation_set not in former_sets),
         usual_loss=consensus(polls["all"].losses()) if polls["all"].reports else None,
         token_limit=token_limit,
+        caveat=verdict.caveat,
     )
 
 
@@ -174,4 +177,8 @@ def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> V
         return Verdict("unmeasured", why)
     drift = max(0.0, drift + consensus(earlier.rises())) if earlier.reports else 0.0
     though = f", though it is far worse on the examples of {whose}" * bool(ruined)
-    return Verdict("released", found[Rise.NONE] + though, drift=drift)
+    though += ", and votes cannot see wrong labels on a first night" * is_first
+    caveat = "only the base model was there to compare it with, so wrong labels would have passed too" * is_first
+    if ruined:
+        caveat = f"it is far worse on the examples of {whose}, who are too few to hold it"
+    return Verdict("released", found[Rise.NONE] + though, drift=drift, caveat=caveat)

@@ -139,10 +139,16 @@ def collapsed(new: Results, before: Results, best: Mapping[str, int] | None = No
     ]
 
 
+def _is_unseen(character: str) -> bool:
+    """Joiners, soft hyphens and the like only shape a word. A zero-width space ends one."""
+    is_format = unicodedata.category(character) == "Cf" and character != "\N{ZERO WIDTH SPACE}"
+    return is_format or character == "\N{VARIATION SELECTOR-16}"
+
+
 class _Words:
     """The library's own tokenizer keeps only ASCII."""
 
     def tokenize(self, text: str) -> list[str]:
         """Of letters, digits and marks. The last are the vowels of many scripts, and `\\w` leaves them out."""
-        spelt = unicodedata.normalize("NFC", text.casefold()).replace("\N{VARIATION SELECTOR-16}", "")
+        spelt = unicodedata.normalize("NFC", "".join(each for each in text.casefold() if not _is_unseen(each)))
         return _WORD.findall("".join(each if unicodedata.category(each)[0] in "LNM" else " " for each in spelt))

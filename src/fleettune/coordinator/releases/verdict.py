@@ -13,3 +13,11 @@ class Verdict(NamedTuple):
     why: str
     scores: Scores | None = None
     drift: float = 0.0
+    caveat: str = ""
+
+
+UNUSABLE_SET = Verdict(
+    "unmeasured",
+    "no example of its evaluation set is usable with this model and token_limit: run `fleettune evaluation-set`, "
+    "with a file or --remove",
+)

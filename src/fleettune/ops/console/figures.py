@@ -118,10 +118,8 @@ def _device(night: DeviceNight, opened_at: float) -> Figures:
 
 
 def _review(line: lines.Review) -> Figures:
-    return {
-        name: getattr(line, name)
-        for name in ("cluster", "version", "outcome", "why", "devices", "losses", "scores", "dissent", "set_aside")
-    }
+    names = "cluster", "version", "outcome", "why", "devices", "losses", "scores", "dissent", "set_aside", "caveat"
+    return {name: getattr(line, name) for name in names}
 
 
 def _work(updates: Iterable[lines.Update]) -> dict[str, int]:

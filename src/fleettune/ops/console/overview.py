@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from fleettune.ledger.review import UNIT
 from fleettune.ops.console.watch import Watch
-from fleettune.ops.operator.versions import in_words
+from fleettune.ops.operator.versions import caveat_in_words, in_words
 from fleettune.ops.status import adoption
 from fleettune.ops.status.data_health import NAMED, fleet_in_words
 from fleettune.ops.status.evaluating import awaited_sets
@@ -85,12 +85,15 @@ def explain_round(view: Overview) -> Explanation:
             sentences.append(f"  {adoption.in_words(taken, is_trial=taken is cluster.trial)}")
         for why, examples in cluster.set_aside.items():
             sentences.append(f"  Set aside, since {why}: {plural(examples, 'saved example')}.")
+        sentences += [f"  {_lapse_in_words(*each, view.round)}" for each in cluster.retrain_lapses.items()]
         if (review := cluster.released_review) and review.losses:
             losses = ", ".join(
                 f"{group.removeprefix('kind:')} {brief(each.loss)} (before: {brief(each.released_loss)})"
                 for group, each in review.losses.items()
             )
             sentences.append(f"  The release's held-out loss after round {review.round}, in {review.unit}: {losses}.")
+        if review and review.caveat:
+            sentences.append(f"  {caveat_in_words(review)}")
         if review and review.scores and review.scores.evaluation_set == cluster.evaluation_set:
             sentences.append(f"  On the evaluation set: {review.scores.in_words(review.unit)}.")
     if view.refusals:
@@ -104,6 +107,12 @@ def explain_round(view: Overview) -> Explanation:
     if cores := sum(server.cores for server in view.servers):
         sentences.append(f"  Cores or GPUs that compute: {cores:,}.")
     return Explanation(sentences, msgspec.to_builtins(view))
+
+
+def _lapse_in_words(night: int, lapses_in: int, tonight: int) -> str:
+    if tonight >= lapses_in:
+        return f"Round {night} is too old for `fleettune retrain`."
+    return f"`fleettune retrain` can have round {night} trained again until round {lapses_in} opens."
 
 
 def _doubt_in_words(claim: tuple[str, int]) -> str:

@@ -91,6 +91,10 @@ def in_words(review: Review, task: str) -> str:
     return f"Version {review.version} of {task} is {verdict}: {review.why}.{dissent}{aside}{advice}"
 
 
+def caveat_in_words(review: Review) -> str:
+    return f"Check version {review.version} with `fleettune evaluate`: {review.caveat}."
+
+
 def to_release(state: State, task: str, number: int | None, needs_approval: bool = False) -> KeptVersion:
     """Without a number, the only version that waits. The release does, if a device lacks it.
 
@@ -184,6 +188,7 @@ def _model_card(deployment: Deployment, state: State, base: BaseModel, kept: Kep
     members = sum(device.cluster == kept.cluster and not device.revoked for device in state.devices.values())
     name = hub.name_of(base.folder) or base.folder.name
     limit = f"{review.token_limit} tokens" if review and review.token_limit else "not recorded"
+    caveat = f"{caveat_in_words(review)}\n\n" if review and review.caveat else ""
     return f"""\
 ---
 library_name: peft
@@ -211,7 +216,7 @@ A LoRA adapter that a fleet of devices trained with Fleettune, on examples that 
 
 ## Limits
 
-{on_the_card(state.terms)}
+{caveat}{on_the_card(state.terms)}
 
 `fleettune evaluate` measures it on examples of your own. The base model's licence applies.
 """

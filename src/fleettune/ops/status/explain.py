@@ -38,7 +38,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
         standing += f" ({device.pause})"
     sentences = [f"{name}{f' ({kind})' if kind else ''} is {standing}."]
     if home := device.cluster and state.title(device.cluster):
-        sentences.append(f"It is in cluster {home}, and has had versions up to {device.highest_version}.")
+        sentences.append(f"It is in cluster {home}, and trains on no version below {device.highest_version}.")
     sentences.append(f"{plural(saved, 'example')} of its own have been saved in all, and {left:,} are left.")
     if device.backlog_report:
         sentences += device_in_words(device.backlog_report.lines)

@@ -6,8 +6,10 @@ from statistics import median_low
 from msgspec import Struct
 
 from fleettune.ledger import twins
+from fleettune.ledger.retraining import unordered
 from fleettune.ledger.review import Review
 from fleettune.ledger.roll_call import FEWEST_USUAL
+from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.ledger.state import State
 from fleettune.ops.status.adoption import Adoption, adoptions
 from fleettune.ops.status.data_health import Problem, problems
@@ -47,6 +49,8 @@ class ClusterView(Struct):
     adoption: Adoption | None = None
     trial: Adoption | None = None
     """What devices have made of the release, and of a version that only a share of them is offered."""
+    retrain_lapses: dict[int, int] = {}
+    """For each round that is set aside and has no order, the round at whose opening it is too old for `retrain`."""
 
 
 class Progress(Struct):
@@ -189,10 +193,10 @@ def _by_kind(tally: Counter[tuple[str | None, Stage]]) -> dict[str, dict[Stage, 
 
 
 def _set_aside(state: State, name: str) -> dict[str, int]:
-    examples, ordered = Counter[str](), {each.round for each in state.retrains.values() if each.cluster == name}
+    examples, waiting = Counter[str](), unordered(state, name)
     for stint in state.clusters[name].stints:
         if stint.why_set_aside and stint.examples:
-            again = ", ordered to be trained again" * (stint.round in ordered)
+            again = ", ordered to be trained again" * (stint not in waiting)
             examples[f"{stint.why_set_aside} (round {stint.round}{again})"] += stint.examples
     return dict(examples)
 
@@ -219,6 +223,7 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
                 released_review=cluster.review_of(cluster.released),
                 evaluation_set=cluster.evaluation_set,
                 set_aside=_set_aside(state, name),
+                retrain_lapses={each.round: each.round + KEPT_ROUNDS for each in unordered(state, name)},
                 passed=passed if passed not in cluster.reviews[-1:] else None,
                 adoption=taken[0] if cluster.released.number else None,
                 trial=taken[-1] if cluster.trial else None,

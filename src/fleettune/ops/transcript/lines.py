@@ -241,6 +241,7 @@ class Review(Line):
     """The `loss` and `exact_match` of the `new`, `released` and `base` versions on the operator's evaluation set."""
     dissent: str = ""
     set_aside: int = 0
+    caveat: str = ""
 
 
 class Released(Line):

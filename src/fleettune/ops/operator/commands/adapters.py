@@ -171,6 +171,8 @@ def export(
         await versions.export(deployment, store, ledger.state, kept, folder, base, with_gguf)
         if (found := ledger.state.clusters[kept.cluster]).is_unreleased:
             click.echo(f"Warning: {versions.in_words(found.reviews[-1], task)}", err=True)
+        if kept.review and kept.review.caveat:
+            click.echo(versions.caveat_in_words(kept.review), err=True)
         return kept.version.number
 
     result = {"cluster": task, "version": session.on_ledger(deployment_file, work), "folder": str(folder)}

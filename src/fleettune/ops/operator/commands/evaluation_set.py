@@ -47,6 +47,10 @@ def evaluation_set(task: str, file: Path | None, remove: bool, fields: Fields, d
         cluster = ledger.state.clusters[name := versions.resolve(ledger.state, task)]
         if remove:
             await session.enact(ledger, EvaluationSet(name, ""), "see `fleettune status`")
+            if ledger.state.is_private:
+                return "Under privacy.epsilon devices do not vote, so each night now waits for `fleettune release`."
+            if not deployment.coordinator.held_back:
+                return f"Every night of {task} is now released unmeasured, since coordinator.held_back is 0."
             return f"The devices' measurements decide the releases of {task}."
         if file is None:
             return _latest_figures(cluster, task)
