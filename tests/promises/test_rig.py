@@ -57,11 +57,23 @@ def test_a_machine_whose_clock_is_set_back_can_still_make_a_call():
     assert code == "UNIMPLEMENTED" and float(clock) < time.time() - 18000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 987")
-def test_another_tasks_older_release_is_no_breach():
-    fetched = {"event": "handed", "to_use": True}
-    history = [fetched | {"cluster": "c2", "version": 390}, fetched | {"cluster": "c3", "version": 378}]
-    assert [*safety.versions_forward(MagicMock(histories={"van": history}))] == []
+@pytest.mark.parametrize(
+    ("handed", "breaches"),
+    [
+        ("release c2 390, release c3 378", 0),
+        ("release c2 390, release c2 378", 1),
+        ("release c2 390, release c3 378, release c2 380", 1),
+        ("release c2 390, release c3 378, ticket c3 380", 1),
+        ("ticket c2 390, release c3 378", 1),
+        ("ticket c2 390, ticket c3 378", 1),
+    ],
+)
+def test_the_only_older_version_that_is_no_breach_is_a_release_after_another_tasks_release(handed, breaches):
+    history = [
+        {"event": "handed", "to_use": kind == "release", "cluster": cluster, "version": int(version)}
+        for kind, cluster, version in map(str.split, handed.split(","))
+    ]
+    assert len([*safety.versions_forward(MagicMock(histories={"van": history}))]) == breaches
 
 
 def test_the_list_of_promises_names_the_runs_that_check_each_row():

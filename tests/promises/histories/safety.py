@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import combinations
 from pathlib import Path
 
 import numpy as np
@@ -79,9 +79,12 @@ def nothing_spoilt_is_saved(record: Record) -> Breaches:
 def versions_forward(record: Record) -> Breaches:
     """V1, V2, V4, V8, V11."""
     for device, history in record.histories.items():
-        for before, after in pairwise(line["version"] for line in history if line["event"] == "handed"):
-            if after < before:
-                yield f"{device} was handed version {after} after {before}"
+        for before, after in combinations([line for line in history if line["event"] == "handed"], 2):
+            are_two_tasks_releases = (
+                before.get("to_use") and after.get("to_use") and before["cluster"] != after["cluster"]
+            )
+            if after["version"] < before["version"] and not are_two_tasks_releases:
+                yield f"{device} was handed version {after['version']} after {before['version']}"
     heads: dict[str, int] = {}
     founded: set[str] = set()
     for line in record.ledger:
