@@ -6,6 +6,6 @@
 
 **Cause.** The log's head version has been swept. A backup does without it only if a snapshot is ahead of the log, and none is.
 
-**Open.** No fix was tried. The advice in the refusal works: roll back, and back up again.
+**Fix.** A version is written only once its parent is published. So one that is two generations past the log's head proves that the log has gone back, and the backup goes on without that head. One generation proves nothing, and then the refusal stands, with advice that works: roll back, and back up again.
 
-**Test.** An expected failure in `tests/ops/operator/test_open_bugs.py`. It sets up the log and the blobs as the fault leaves them.
+**Test.** `test_a_backup_does_without_the_head_only_if_later_versions_prove_that_the_log_has_gone_back`. It sets up the log and the blobs as the fault leaves them.

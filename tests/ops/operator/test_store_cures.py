@@ -105,3 +105,16 @@ async def test_a_command_reaches_the_store_though_one_nodes_folder_cannot_be_rea
     monkeypatch.setattr(session.Store, "connect", connect := AsyncMock())
     async with session.store_of(Mock(operator_keys=tmp_path, of_role=lambda _: [Mock()])) as store:
         assert store is connect.return_value
+
+
+@pytest.mark.parametrize(("ahead", "has_gone_back"), [(1, False), (2, True), (50, True)])
+async def test_a_backup_does_without_the_head_only_if_later_versions_prove_that_the_log_has_gone_back(
+    tmp_path, ahead, has_gone_back
+):
+    async with running_trio(tmp_path) as trio:
+        await (night := Night(store := await trio.connect())).new_version()
+        head = await night.new_version()
+        await store.blobs.put(f"version-c1.{night.state.clusters['c1'].head.generation + ahead}", os.urandom(30_000))
+        await store.blobs.delete(head)
+        with nullcontext() if has_gone_back else pytest.raises(UserError, match="no store node supplies"):
+            assert (await recovery.back_up(store, tmp_path / "backup")).lost_versions

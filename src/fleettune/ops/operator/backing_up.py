@@ -1,5 +1,6 @@
 """What a backup copies: the ledger up to one record, and the blobs that the ledger needs at that record."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 
 from fleettune.errors import UserError
@@ -10,6 +11,7 @@ from fleettune.ledger.versioning import check_rules
 from fleettune.store import snapshots
 from fleettune.store.backup import Draft, blob_in
 from fleettune.store.errors import Trimmed
+from fleettune.store.labels import VERSION, Label
 from fleettune.store.pins import pinned
 from fleettune.store.versions import lower_key
 
@@ -24,8 +26,9 @@ async def copy_ledger(draft: Draft) -> None:
     for _ in range(_TRIES):
         with suppress(Trimmed):
             state = await _copy_start(draft)
+            keys = await draft.store.blobs.keys()
             await _copy_needed(draft, state)
-            if state.sequence <= await draft.store.log.last_sequence():
+            if state.sequence <= await draft.store.log.last_sequence() and not _are_ahead(keys, state):
                 _check_adapters(state, draft.wanted - draft.copied)
             return
     raise UserError("No backup was made, since the log is trimmed faster than it is copied: try between rounds.")
@@ -72,6 +75,15 @@ async def _follow(draft: Draft, state: State, through: int) -> None:
     async for entry in draft.copy_log(through):
         if entry.sequence > state.sequence:
             rules.apply(state, entry.sequence, entry.time, records.decode(entry.data))
+
+
+def _are_ahead(keys: Iterable[str], state: State) -> bool:
+    """Whether blobs that were listed before the log's end was read are of records that the log has lost.
+
+    A version is written only once its parent has been published.
+    """
+    heads = {VERSION + name: each.head.generation for name, each in state.clusters.items()}
+    return any(label.number - 1 > heads[label.kind] for label in map(Label.of, keys) if label.kind in heads)
 
 
 def _check_adapters(state: State, missing: set[str]) -> None:
