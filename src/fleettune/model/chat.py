@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import partial
+from itertools import product
 from typing import Any, NoReturn
 
 from jinja2 import TemplateError, nodes
@@ -15,7 +16,8 @@ from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from fleettune.errors import UserError
-from fleettune.model.shapes import Message
+from fleettune.model.shapes import REASONING_FIELDS, Message
+from fleettune.model.unused import strings
 
 _OPEN, _CLOSE, _STAND_IN = "\ufdd0", "\ufdd1", "\ufdd2"  # Unicode keeps these for a program's internal use
 
@@ -65,6 +67,21 @@ class ChatTemplate:
             raise LostTurn
         start = _shared(text, self.prompt(messages[: turns[0]], options)) if turns != answers else 0
         return text, [(max(start, begin), end) for begin, end in spans if end > start]
+
+    def left_out(self, messages: Sequence[Message], turns: list[int], options: Mapping[str, Any]) -> str | None:
+        """The name of a field on which the text does not depend: the tools, or the reasoning of one of these turns."""
+        if tools := options.get("tools"):
+            text = self._render(messages, options)
+            is_spelt_out = all(each in text or json.dumps(each) in text for each in strings(tools))
+            if not is_spelt_out and text == self._render(messages, {**options, "tools": None}):
+                return "tools"
+        for index, name in product(turns, REASONING_FIELDS):
+            if any(each.strip() for each in strings(messages[index].get(name))):
+                without = {key: value for key, value in messages[index].items() if key not in REASONING_FIELDS}
+                others = [*messages[:index], without, *messages[index + 1 :]]
+                if self._render(others, options) == self._render(messages, options):
+                    return name
+        return None
 
     def _check_all_is_written(
         self, messages: Sequence[Message], to_find: list[int], options: Mapping[str, Any]

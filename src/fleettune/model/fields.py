@@ -1,13 +1,18 @@
 """A user's own names for the fields of a line, as `--field` gives them."""
 
 import json
-import math
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set
+from datetime import date, time, timedelta
+from decimal import Decimal
+from pathlib import PurePath
 from typing import Any
+from uuid import UUID
+
+import numpy as np
 
 from fleettune.errors import UserError
-from fleettune.model.shapes import REPLY_FIELDS, Broken, Example, Withheld, example_of, parse_example
+from fleettune.model.shapes import REASONING_FIELDS, REPLY_FIELDS, Broken, Example, Withheld, example_of, parse_example
 
 _SHAPES = ({"prompt", "completion"}, {"messages"}, {"text", "label"}, {"instruction", "input", "output"})
 _NAMEABLE = sorted({"system", "tools", "id"}.union(*_SHAPES))
@@ -86,7 +91,7 @@ class Fields:
 
     def apply(self, record: object) -> object:
         """The record in our names, or a `Broken` if it lacks a field that was named."""
-        if self.in_0_2 and (first := next(iter(getattr(record, "_fields", ())), "")) in _ANSWERS:
+        if self.in_0_2 and (first := next(iter(getattr(record, "_fields", ())), "")).casefold() in _ANSWERS:
             return Broken(f'it begins with its "{first}", and a pair begins with its prompt')
         if not (self._dropped and isinstance(record, Mapping)):
             return record
@@ -98,27 +103,48 @@ class Fields:
         # With a space after its name, a rival makes no shape, and is judged as any field that is not trained.
         ours = {f"{name} " if name in self._rivals else name: value for name, value in others} | named
         ours |= self._beside_the_prompt(record) if self._opened else ()
+        if self.in_0_2 and (passed_over := self._ignored.intersection(REASONING_FIELDS)):
+            ours |= {name: _turns_without(passed_over, ours[name]) for name in _DECIDING & ours.keys()}
         before = record.before if isinstance(record, Reread) else record
         return Reread(ours, self.in_0_2.apply(before)) if self.in_0_2 else ours
 
-    def _beside_the_prompt(self, fields: Mapping[str, Any], above: str = "") -> Iterator[tuple[str, Any]]:
+    def _beside_the_prompt(self, fields: Mapping[str, Any] | list[Any], above: str = "") -> Iterator[tuple[str, Any]]:
         """What else the opened fields hold, under names with dots."""
-        for name, value in fields.items():
+        for name, value in enumerate(fields) if isinstance(fields, list) else fields.items():
             if (path := f"{above}{name}") in self.sources:
                 continue
-            if path in self._opened and isinstance(value, Mapping):
+            if path in self._opened and isinstance(value, Mapping | list):
                 yield from self._beside_the_prompt(value, f"{path}.")
             elif above and path not in self._opened:
                 yield path, value
+
+
+def _turns_without(names: Set[str], turns: Any) -> Any:
+    if isinstance(turns, list):
+        return [_turns_without(names, turn) if isinstance(turn, Mapping) else turn for turn in turns]
+    return {key: turns[key] for key in turns if key not in names} if isinstance(turns, Mapping) else turns
+
+
+def _as_plain(value: object) -> object:
+    """For JSON, of the values that have one spelling as text."""
+    if isinstance(value, np.generic | np.ndarray):
+        return value.tolist()
+    if isinstance(value, date | time | timedelta | Decimal | UUID | PurePath) and value == value:
+        return str(value)
+    raise TypeError
 
 
 def _filled(theirs: str, record: Mapping[str, Any], is_strict: bool) -> Any:
     def as_text(place: re.Match[str]) -> str:
         if (value := _found(place[1], record)) is None:
             raise Broken(f'its "{place[1]}" is null')
-        if is_strict and (isinstance(value, bytes) or (isinstance(value, float) and math.isnan(value))):
-            raise Broken(f'its "{place[1]}" is NaN or bytes, and not text')
-        return value if isinstance(value, str) else json.dumps(value, ensure_ascii=False, default=str)
+        if isinstance(value, str):
+            return value
+        try:
+            plain = _as_plain if is_strict else str
+            return json.dumps(value, ensure_ascii=False, allow_nan=not is_strict, default=plain)
+        except (TypeError, ValueError):
+            raise Broken(f'its "{place[1]}" is NaN or bytes or an object, and not text') from None
 
     if _PLACE.search(theirs):
         return _PLACE.sub(as_text, theirs)

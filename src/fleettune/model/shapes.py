@@ -39,11 +39,12 @@ _ROLES = {
     "human": "user",
 }
 REPLY_FIELDS = ("output", "response", "answer", "target")
+REASONING_FIELDS = ("reasoning_content", "reasoning", "thinking")
 _LINE_MARKS = ("label", "kto_tag")
 _TURN_MARKS = ("label", "weight", "train", "training", "loss", "loss_mask", "train_detail", "training_detail")
 """Fields by which trainers are told whether to learn an answer: true or 1 for yes, and false or 0 for no."""
 _SPELLINGS_OF_NO = ("0", "0.0", "false", "no", "n", "off")
-_TURN_FIELDS = ("role", "content", "name", "tool_calls", "tool_call_id", "reasoning_content", "reasoning", "thinking")
+_TURN_FIELDS = ("role", "content", "name", "tool_calls", "tool_call_id", *REASONING_FIELDS)
 _CALL_FIELDS = ("id", "type", "function", "name", "arguments")
 """The fields of a turn, and of its calls to tools, that templates usually print."""
 _PREFERENCE = "it is a preference (to learn its better answer, name the prompt, and give --field completion=chosen)"

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from fleettune.errors import UserError
 from fleettune.model.chat import ChatTemplate, LostTurn
 from fleettune.model.config import ModelConfig
-from fleettune.model.shapes import Broken, Example, texts_of, turns_of
+from fleettune.model.shapes import Broken, Example, Message, texts_of, turns_of
 from fleettune.model.tokenizer_settings import BARE_PAIRS, open_tokenizer
 
 DEFAULT_LIMIT = 1024
@@ -100,13 +100,17 @@ class Encoder:
     def _conversation(self, example: Example) -> Encoded:
         if self.chat is None:
             raise Unusable("the model has no chat template (put a chat_template.jinja in the servers' model folder)")
-        messages, scored = turns_of(example)
+        given, scored = turns_of(example)
+        messages, options = list(map(self._without_its_end, given)), example.get("options", {})
         try:
-            text, spans = self.chat.render(messages, scored, example.get("options", {}))
+            text, spans = self.chat.render(messages, scored, options)
+            lost = self.chat.left_out(messages, scored, options)
         except LostTurn:
             raise Unusable("the model's chat template leaves out a turn, or a call to a tool") from None
         except Exception as error:  # a template is a program, and may raise anything
             raise Unusable("the model's chat template refuses the conversation") from error
+        if lost:
+            raise Unusable(f'the model\'s chat template leaves out its "{lost}" (pass it over with --field {lost}=)')
         if not spans:
             raise Unusable("there is nothing to score")
         if (tail := spans[-1][1] - self._longest) > spans[-1][0]:
@@ -120,6 +124,17 @@ class Encoder:
                 for start, past in tokens.offsets
             )
         return self._fit(ids, turns, is_cut=tail > self._longest)
+
+    def _without_its_end(self, turn: Message) -> Message:
+        """An answer may spell an end token itself, though the template writes one."""
+        content = (turn.get("content") or "").rstrip() if turn["role"] == "assistant" else ""
+        spelt = next(filter(content.endswith, self._spare_ends), "")
+        return {**turn, "content": content.removesuffix(spelt)} if spelt else turn
+
+    @cached_property
+    def _spare_ends(self) -> list[str]:
+        ends = [token for each in self.end_ids() if (token := self._tokenizer.id_to_token(each))]
+        return ends if any(each in self._around_an_answer[1] for each in ends) else []
 
     def _fit(self, ids: list[int], turns: list[int], is_cut: bool) -> Encoded:
         """`turns` has the number of each token's scored turn, or 0.
