@@ -3,6 +3,7 @@
 import fcntl
 import json
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -10,6 +11,7 @@ from fleettune.device.disk import forget_examples
 from fleettune.device.examples import inbox
 from fleettune.device.examples.database import Database
 from fleettune.device.examples.inbox import Inbox
+from fleettune.device.queue import Queue
 from tests.device.test_queue import drop
 from tests.support.examples import Machine, numbered
 
@@ -103,3 +105,23 @@ def test_a_kept_file_that_is_written_anew_is_counted_and_never_deleted(tmp_path,
         write(file, [2, 1])
     monkeypatch.setattr(inbox, "boot_id", lambda: "later", raising=False)
     assert (Inbox(folder, machine.queue).take(), machine.night(), len([*folder.rglob("day.jsonl")])) == (1, [1], 1)
+
+
+@pytest.mark.parametrize("killed_in", [(Inbox, "_delete_if_finished"), (Queue, "add_dropped")], ids=["after", "before"])
+def test_an_open_file_gives_each_line_once_though_the_device_is_killed_as_it_adds_it(tmp_path, folder, killed_in):
+    machine = Machine(tmp_path)
+    with (folder / "day.jsonl").open("w") as file:
+        write(file, [1, 2])
+        with patch.object(*killed_in, side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+            Inbox(folder, machine.queue).take()
+        write(file, [3])
+    assert (Inbox(folder, machine.queue).take(), machine.night()) == (0, [1, 2, 3])
+
+
+def test_a_half_written_file_that_was_rejected_is_taken_once_it_is_whole_though_the_device_restarted(tmp_path, folder):
+    machine = Machine(tmp_path)
+    with (folder / "day.jsonl").open("w") as file:
+        print('{"prompt": "4", ', end="", file=file, flush=True)
+        assert Inbox(folder, machine.queue).take() == 1
+        print('"completion": "yes"}', file=file)
+    assert (Inbox(folder, machine.queue).take(), machine.night()) == (0, [4])

@@ -99,3 +99,13 @@ def test_forgotten_examples_that_an_order_wants_are_reported_as_erased_while_it_
         assert (machine.night(), machine.counts["erased"], count(machine, "erased")) == ([], 10, 10)
     machine.ledger.retrains.clear()
     assert (machine.night(), machine.counts["erased"], count(machine, "erased")) == ([], 0, 0)
+
+
+def test_forgotten_followed_lines_that_a_restore_undoes_are_reported_as_erased(tmp_path, monkeypatch):
+    monkeypatch.setattr(retention, "REMEMBERED_ROWS", 10)
+    backup = (machine := Machine(tmp_path, files="replace")).ledger.backup()
+    for day in range(6):
+        machine.write("today.jsonl", range(10 * day, 10 * day + 10))
+        machine.night()
+    machine.ledger.restore(backup)
+    assert len(machine.night()) + machine.counts["vanished"] + machine.counts["erased"] == 60

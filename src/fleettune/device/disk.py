@@ -23,7 +23,6 @@ from fleettune.device.examples import catching_up, forerunners, from_0_1, saving
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
-from fleettune.device.examples.erasing import erasing
 from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.realigning import pass_on
@@ -216,13 +215,12 @@ class Disk:
         was_known = self.held_back.may_have_secrets
         self.held_back.may_have_secrets = bool(Counter(Replacer(rules).names) - Counter(self.notes.replacing))
         if self.held_back.may_have_secrets and not was_known:
-            with suppress(OSError), erasing(self.database) as db:  # a full disk must not keep a rollback from it
-                db.execute("DELETE FROM held_back")
+            self.held_back.withdraw()
 
     def start_replacing(self, rules: Sequence[Rule]) -> None:
         """Call before a night's examples are read. What was held back under fewer rules is erased."""
         self.hear_of_rules(rules)
-        if self.held_back.may_have_secrets:
+        if self.held_back.may_have_secrets or self.held_back.is_withdrawn:
             self.held_back.erase()
         if (names := Replacer(rules).names) != self.notes.replacing:
             self.notes.replacing, self.held_back.may_have_secrets = names, False
@@ -269,7 +267,8 @@ class Disk:
             raise
 
     def save_notes(self) -> None:
-        replace_file(self._notes, json.dumps(asdict(self.notes) | {"format": FORMAT}).encode())
+        """They are private, since a rule for replacing may spell out its secret."""
+        replace_file(self._notes, json.dumps(asdict(self.notes) | {"format": FORMAT}).encode(), 0o600)
 
     def require_room(self, update_bytes: int) -> None:
         """An update that cannot be written cannot be handed in, and its leg would be trained again and again."""

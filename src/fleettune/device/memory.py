@@ -9,6 +9,8 @@ from fleettune.errors import UserError
 SHARE = 0.5
 """The share of free memory that training may take. The rest is for the device's real job, and for the examples."""
 _STEP_BYTES = 16 << 20  # alike devices then report the same figure, and share a plan
+_CONTROL_GROUPS = {"": ("memory.max", "anon"), "memory": ("memory.limit_in_bytes", "total_rss")}
+"""For version 2, and for version 1's controller: the file that has the limit, and the statistic of what is used."""
 
 
 def spare_bytes(root: Path = Path("/")) -> int:
@@ -29,8 +31,11 @@ def resident_bytes(field: str = "VmRSS") -> int:
 def _room_in_control_groups(root: Path) -> Iterator[int]:
     """A container or a systemd unit may have far less than the machine, by its own limit or any ancestor's."""
     with suppress(OSError):
-        own = Path((root / "proc/self/cgroup").read_text().splitlines()[-1].partition("::")[2].lstrip("/"))
-        for group in (root / "sys/fs/cgroup" / each for each in (own, *own.parents)):
-            with suppress(OSError, ValueError):  # no limit is written "max"
-                used = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())["anon"]
-                yield max(0, int((group / "memory.max").read_text()) - int(used))
+        for line in (root / "proc/self/cgroup").read_text().splitlines():
+            _, controllers, path = line.split(":", 2)
+            for controller in _CONTROL_GROUPS.keys() & controllers.split(","):
+                own, (limit, statistic) = Path(path.lstrip("/")), _CONTROL_GROUPS[controller]
+                for group in (root / "sys/fs/cgroup" / controller / each for each in (own, *own.parents)):
+                    with suppress(OSError, ValueError, KeyError):  # no limit is written "max"
+                        used = dict(map(str.split, (group / "memory.stat").read_text().splitlines()))[statistic]
+                        yield max(0, int((group / limit).read_text()) - int(used))

@@ -7,6 +7,7 @@ import os
 import secrets
 import sqlite3
 import tempfile
+import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -54,8 +55,8 @@ _STATES = {
     Row.COPY: "copies",
 }
 
-_writing = dict[tuple[int, Path, str], tuple[int, int]]()
-"""For each process, database and task: the queue that it adds to, and that queue's chain."""
+_writing = dict[tuple[int, Path, str], tuple[int, int, float]]()
+"""For each process, database and task: the queue that it adds to, that queue's chain, and `_booted_at` then."""
 
 
 class QueueFull(UserError):
@@ -72,6 +73,8 @@ class Added(NamedTuple):
     """The lines that were left out."""
     was_there: bool = False
     """Whether the batch had been added before."""
+    given: int = 0
+    """If so, how many examples it has."""
 
 
 class Queue:
@@ -211,7 +214,7 @@ class Queue:
                 spool.is_of_0_2 = bool(name and was_added_by_0_2(db, name, spool))
                 queue = _earlier(db, name, task, spool.content, is_name_unique) if name else 0
                 if queue and has_texts(db, queue, spool):
-                    return Added(0, broken, was_there=True)
+                    return Added(0, broken, was_there=True, given=spool.count)
                 self._make_room(db, spool.size)
                 if name:  # making room may have shrunk this very batch
                     old_batches.revive(db, name, task, spool)
@@ -219,14 +222,14 @@ class Queue:
                 if name is None:
                     queue, length, chain = self._own_queue(db, task)
                 elif queue:
-                    return Added(give_texts_back(db, queue, name, spool), broken, was_there=True)
+                    return Added(give_texts_back(db, queue, name, spool), broken, was_there=True, given=spool.count)
                 else:  # a batch's rows are the same on every disk that it is added to
                     new = f"INSERT INTO queues (kind, name, task, salt, salt_in_0_2) VALUES ({Kind.ADDED}, ?, ?, ?, ?)"
                     queue = inserted(db, new, name, task, spool.content, spool.content_in_0_2)
                     length, chain = 0, hashed(name, spool.content)
                 chain = _insert(db, queue, length, chain, spool)
             if name is None:
-                _writing[os.getpid(), self._database.path, task] = queue, chain
+                _writing[os.getpid(), self._database.path, task] = queue, chain, _booted_at()
         return Added(spool.count, broken)
 
     @contextmanager
@@ -250,9 +253,13 @@ class Queue:
 
     def _own_queue(self, db: sqlite3.Connection, task: str) -> tuple[int, int, int]:
         """Each process adds to a queue of its own. Were there one for the database, an old or cloned disk would give
-        new examples the numbers of ones that are saved (journal/example-identity.md)."""
-        queue, chain = _writing.get((os.getpid(), self._database.path, task), (0, 0))
-        if length := one(db, "SELECT length FROM queues WHERE id = ? AND chain = ? AND is_open", queue, chain):
+        new examples the numbers of ones that are saved (journal/example-identity.md).
+
+        It begins another once its clock has been set, as that is when a memory snapshot is restored.
+        """
+        queue, chain, booted_at = _writing.get((os.getpid(), self._database.path, task), (0, 0, 0.0))
+        length = one(db, "SELECT length FROM queues WHERE id = ? AND chain = ? AND is_open", queue, chain)
+        if length and abs(_booted_at() - booted_at) < 1:
             return queue, length, chain
         queue = inserted(db, f"INSERT INTO queues (kind, task, is_open) VALUES ({Kind.ADDED}, ?, 1)", task)
         return queue, 0, hashed(secrets.token_bytes())
@@ -286,6 +293,10 @@ class Queue:
         finally:
             if self._database.path.exists():
                 give_to_the_device(self._folder, self._database.path.name, "fleettune.lock")
+
+
+def _booted_at() -> float:
+    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 def _noting(records: Numbered, errors: list[OSError]) -> Numbered:

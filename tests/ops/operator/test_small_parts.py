@@ -100,6 +100,18 @@ def test_a_device_takes_half_of_what_its_tightest_limit_leaves(tmp_path):
     assert spare_bytes(tmp_path) == 256 << 20
 
 
+def test_spare_memory_keeps_to_a_control_group_of_version_1(tmp_path):
+    for name, text in {
+        "proc/meminfo": "MemAvailable: 4194304 kB\n",
+        "proc/self/cgroup": "5:cpu,cpuacct:/\n4:memory:/docker/abc\n0::/\n",
+        "sys/fs/cgroup/memory/memory.limit_in_bytes": f"{640 << 20}\n",
+        "sys/fs/cgroup/memory/memory.stat": f"rss 1\ntotal_rss {128 << 20}\n",
+    }.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    assert spare_bytes(tmp_path) == 256 << 20
+
+
 def test_a_device_s_history_stops_growing(tmp_path, monkeypatch):
     monkeypatch.setattr(disk, "HISTORY_BYTES", 1000)
     own = disk.Disk(tmp_path)

@@ -155,7 +155,7 @@ _TO_FORMAT_4 = (
         SELECT id AS copy, lag(id, 1, origin) OVER (PARTITION BY origin ORDER BY id) AS source FROM rows WHERE origin
     ) WHERE id = copy AND (SELECT state FROM rows AS its WHERE its.id = source) = {Row.SAVED}""",
     "CREATE TABLE vanished (row INTEGER PRIMARY KEY /* see `vanishing.py` */)",
-    # How many rows of an added queue were forgotten with each position. Once a restore has undone them, that is the
+    # How many rows of a queue were forgotten with each position. Once a restore has undone them, that is the
     # position of the update before which the servers were told so.
     "CREATE TABLE forgotten (queue INTEGER, count INTEGER, position INTEGER, is_undone INTEGER NOT NULL DEFAULT 0)",
     # See `old_batches.py`. `count` rows were forgotten at `settled_at`. `forgotten` has any others, by -name - content.
@@ -164,7 +164,9 @@ _TO_FORMAT_4 = (
         PRIMARY KEY (name, content)
     ) WITHOUT ROWID""",
     # How many saved rows of each recent leg were forgotten, in case the operator wants them trained again.
-    "CREATE TABLE forgotten_legs (leg INTEGER, cluster TEXT, round INTEGER, position INTEGER, count INTEGER)",
+    """CREATE TABLE forgotten_legs (
+        leg INTEGER, cluster TEXT, round INTEGER, position INTEGER, count INTEGER, PRIMARY KEY (leg, position)
+    ) WITHOUT ROWID""",
     # A batch's content as release 0.2.0 would have read it. NULL if that release added it.
     "ALTER TABLE queues ADD COLUMN salt_in_0_2 INTEGER",
     # When a followed file was last written, as of its last reading.
@@ -191,6 +193,7 @@ class Database:
                     self._create()
                 with closing(sqlite3.connect(self.path, timeout=BUSY_S, isolation_level=None)) as db:
                     db.executescript("PRAGMA synchronous = EXTRA; PRAGMA secure_delete = ON; PRAGMA cache_size = -512")
+                    self._give_a_temporary_folder(db)
                     if one(db, "PRAGMA user_version") != FORMAT:
                         self._convert(db)
                     yield db
@@ -204,6 +207,8 @@ class Database:
     @contextmanager
     def writing(self) -> Iterator[sqlite3.Connection]:
         with self.reading() as db, transaction(db):
+            if self._draft.exists():  # `rewrite` was killed, and this has the text that waited then
+                self._draft.unlink()
             yield db
 
     def verify(self) -> None:
@@ -226,6 +231,12 @@ class Database:
                     compact.backup(db)
             finally:
                 self._draft.unlink()
+
+    def _give_a_temporary_folder(self, db: sqlite3.Connection) -> None:
+        """Only if SQLite has none, as on a read-only root: the setting is the whole process's."""
+        usual = os.environ.get("SQLITE_TMPDIR"), os.environ.get("TMPDIR"), "/var/tmp", "/usr/tmp", "/tmp", "."
+        if not any(each and os.access(each, os.W_OK) for each in (one(db, "PRAGMA temp_store_directory"), *usual)):
+            db.execute(f"PRAGMA temp_store_directory = {one(db, 'SELECT quote(?)', str(self.path.parent))}")
 
     def _create(self) -> None:
         """It gets its name only once it is whole, so an empty file is a damaged one."""

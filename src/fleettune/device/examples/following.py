@@ -42,6 +42,7 @@ log = logging.getLogger(__name__)
 
 MOST_READINGS = 3
 """Of files that keep moving as they are read. The last is trained as it is."""
+_NOT_NEW = "which count once. If they are new examples, give them to `fleettune add`."
 
 
 class Followed:
@@ -85,6 +86,7 @@ class Followed:
             facts = printable(source.name), (checksum := source.checksum()), source.fields.as_json, source.task
             if (queue := one(db, f"SELECT id FROM queues WHERE {same}", *facts)) and queue not in self.sources:
                 self.sources[queue] = source
+                self._note_writing(db, queue, source)
                 return
             with db:
                 db.execute("BEGIN")
@@ -103,11 +105,19 @@ class Followed:
                 self.sources[queue := self._queue_for(db, source, length)] = source
                 note = "UPDATE queues SET checksum = ?, fields = ?, task = ?, broken = ?, holes = ? WHERE id = ?"
                 db.execute(note, [checksum, *facts[2:], broken.total(), holes, queue])
+                self._note_writing(db, queue, source)
                 reported = one(db, "SELECT reported FROM queues WHERE id = ?", queue)
         if broken.total() > reported:
             self.broken += broken.total() - reported
             for words in broken.in_words("left out as broken, because"):
                 log.warning("%s", words)
+
+    def _note_writing(self, db: sqlite3.Connection, queue: int, source: Source) -> None:
+        before, length = db.execute("SELECT written_at, length FROM queues WHERE id = ?", [queue]).fetchone()
+        if before != (now := source.written_at % 2**63):
+            db.execute("UPDATE queues SET written_at = ? WHERE id = ?", [now, queue])
+            if before and self.files == "replace":
+                log.warning("%s was written again with the same %d lines, %s", source.name, length, _NOT_NEW)
 
     def _queue_for(self, db: sqlite3.Connection, source: Source, length: int) -> int:
         """The queue of the file that was scanned, with rows for its new lines."""
@@ -126,6 +136,9 @@ class Followed:
         longest = [each for each in known if each[3] == known[0][3]]
         _, family, salt, *_ = min(longest, key=lambda each: each[0] in self.sources, default=(0, None, 0))
         free = [each for each in known if each[1] == family and each[0] not in self.sources]
+        if known and self.files != "unique" and not {path, UNKNOWN_PATH} & {each[4] for each in free}:
+            *_, lines, other = known[0]
+            log.info("%s begins with all %d lines of %s, %s", source.name, lines, other or "a former file", _NOT_NEW)
         if free:
             queue, _, _, start, former_path = min(free, key=lambda each: each[4] != path)
             if former_path not in (path, UNKNOWN_PATH):  # so it was moved, and whatever has taken its place is new
@@ -138,7 +151,8 @@ class Followed:
             salt, start = chain if self.files == "replace" and not known else salt, 0
             queue = inserted(db, f"INSERT INTO queues (kind, salt) VALUES ({Kind.FILE}, ?)", salt)
         db.execute(
-            "UPDATE queues SET name = ?, length = ?, chain = ?, family = coalesce(?, id) WHERE id = ?",
+            """UPDATE queues SET name = ?1, written_at = iif(name = ?1, written_at, NULL),
+            length = ?2, chain = ?3, family = coalesce(?4, id) WHERE id = ?5""",
             [path, length, chain, family, queue],
         )
         db.execute(
@@ -161,6 +175,8 @@ class Followed:
 
 def follow(database: Database, sources: Callable[[], Sequence[Source]], files: Files) -> Followed:
     """Reads the files, and again if they were rotated meanwhile."""
+    with database.reading() as db:
+        last_known = one(db, "SELECT coalesce(max(id), 0) FROM queues")
     for _ in range(MOST_READINGS):
         followed = Followed(database, listed := sources(), files)
         if not any(source.has_moved() for source in listed):
@@ -168,7 +184,27 @@ def follow(database: Database, sources: Callable[[], Sequence[Source]], files: F
         log.info("Files were moved as they were read.")
     with database.writing() as db:
         _compare(db, files)
+        if files == "append":
+            _say_repeats(db, last_known)
     return followed
+
+
+def _say_repeats(db: sqlite3.Connection, last_known: int) -> None:
+    """A sorted or filtered copy looks just like a new day's honest repeats, so it is trained, and the user is told."""
+    new = f"""FROM queues CROSS JOIN rows ON queue = queues.id
+        WHERE queues.id > {last_known} AND kind = {Kind.FILE} AND +state = {Row.WAITING}"""
+    earlier = f"""SELECT digest, min(queue) AS first FROM rows
+        WHERE {OF_FILES} AND +state != {Row.AWAY} AND digest IN (SELECT digest {new}) GROUP BY 1
+        HAVING min(queue) < max(queue)"""
+    repeats = f"SELECT name, count(*) FROM (SELECT name, queue, digest {new}) JOIN ({earlier}) USING (digest)"
+    if one(db, f"SELECT 1 {new}"):
+        for name, count in db.execute(f"{repeats} WHERE first < queue GROUP BY queue"):
+            log.info(
+                "%d lines of %s equal lines of other files, and are trained as new. "
+                "If such lines are copies, give --files unique.",
+                count,
+                name,
+            )
 
 
 def _compare(db: sqlite3.Connection, files: Files) -> None:

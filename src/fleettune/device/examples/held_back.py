@@ -3,12 +3,14 @@
 import json
 import sqlite3
 from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
 from itertools import groupby
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from fleettune.device.examples.database import Database
+from fleettune.device.examples.erasing import erasing
 from fleettune.model.batch import Tokens
 
 ONE_IN = 20
@@ -48,19 +50,32 @@ class Night(NamedTuple):
 
 class HeldBack:
     def __init__(self, database: Database) -> None:
-        self._database = database
+        self._database, self._withdrawal = database, database.path.with_name("held-back.withdrawn")
         self.may_have_secrets = False
         """While that is so, none of them is given out."""
 
     @property
     def nights(self) -> list[Night]:
         """The oldest first. Read each time, since another process may have erased them."""
-        if self.may_have_secrets:
+        if self.may_have_secrets or self.is_withdrawn:
             return []
         with self._database.reading() as db:
             rows = db.execute(f"SELECT night, cluster, tokens FROM held_back WHERE {IS_CONFIRMED} ORDER BY 1, 2, rowid")
             groups = groupby(rows.fetchall(), key=lambda row: row[:2])
         return [Night(night, cluster, [json.loads(row[2]) for row in own]) for (night, cluster), own in groups]
+
+    @property
+    def is_withdrawn(self) -> bool:
+        return self._withdrawal.exists()
+
+    def withdraw(self) -> None:
+        """Erases them, and stops their use in all processes. If the disk is too full, an empty file says so."""
+        with suppress(OSError):
+            self._withdrawal.touch()
+        with suppress(OSError):
+            with erasing(self._database) as db:
+                db.execute("DELETE FROM held_back")
+            self._withdrawal.unlink()
 
     def within(self, token_limit: int, chosen: Collection[tuple[int, str]]) -> list[tuple[int, tuple[Any, ...]]]:
         """Each example of these nights and clusters, with its night. The limit may have fallen since."""
@@ -79,4 +94,6 @@ class HeldBack:
     def erase(self) -> int:
         """Returns how many there were."""
         with self._database.writing() as db:
-            return db.execute("DELETE FROM held_back").rowcount
+            count = db.execute("DELETE FROM held_back").rowcount
+        self._withdrawal.unlink(missing_ok=True)
+        return count

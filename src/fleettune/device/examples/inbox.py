@@ -2,15 +2,18 @@
 
 import logging
 import math
+import os
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from fleettune.device.examples.files import NO_FIELDS, Numbered
+from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.sources import Source, is_data_file, with_tasks, written_at
 from fleettune.device.examples.writers import boot_id, has_writer
-from fleettune.device.queue import NotExamples, Queue, QueueFull, records_in
+from fleettune.device.queue import Added, NotExamples, Queue, QueueFull, records_in
 from fleettune.model.fields import Fields
 from fleettune.wire.files import sync_folder_of
 
@@ -19,6 +22,9 @@ log = logging.getLogger(__name__)
 TAKEN, KEPT, REJECTED = ".taken", ".kept", "rejected"
 _NO_BATCH = "_empty"
 """Follows the stamp of a kept file that had no example yet, and so is taken anew if it grows."""
+_ADDING, _UNFINISHED = ".adding-", ".unfinished-"
+"""Begin the notes in `TAKEN` about files that may be open: by its inode, one that is being added, and by its stamp,
+one that was rejected."""
 
 
 @dataclass
@@ -34,8 +40,6 @@ class Inbox:
     tasks: Mapping[str, str] = field(default_factory=dict)
     fields: Fields = NO_FIELDS
     _said: set[str] = field(default_factory=set)
-    _maybe_unfinished: dict[Path, str] = field(default_factory=dict)
-    """The rejected files that may have been open, with their stamps then."""
 
     def take(self) -> int:
         """Returns how many files are left over: rejected, unfinished, of another kind, or waiting for room."""
@@ -70,8 +74,9 @@ class Inbox:
     def _add(self, path: Path) -> None:
         stamp = _stamp(path)
         may_grow = not _is_closed(path, stamp)
+        note = path.with_name(f"{_ADDING}{path.stat().st_ino}")
         try:
-            added = self.queue.add_dropped(self._records(path, stamp, may_grow), path.name, self._task_of(path))
+            added = self._add_noting(note, path, stamp, may_grow)
             if may_grow and not (added.examples or added.was_there):
                 stamp += _NO_BATCH
         except NotExamples as why:
@@ -79,26 +84,44 @@ class Inbox:
             while (rejected / path.name).exists():
                 rejected /= "again"
                 rejected.mkdir(exist_ok=True)
-            path.rename(rejected / path.name)
             if may_grow:
-                self._maybe_unfinished[rejected / path.name] = stamp
+                path.with_name(_UNFINISHED + stamp).write_bytes(bytes(rejected.relative_to(self.folder) / path.name))
+            path.rename(rejected / path.name)
             log.warning("%s It is kept in %s.", why, rejected)
         else:
             is_kept = not self._delete_if_finished(path, stamp)
-            again = ", since a file of that name and content was taken before" * (
-                added.was_there and not added.examples
-            )
+            note.unlink(missing_ok=True)
+            again = (
+                f", since a file of that name and content was taken before: if its {added.given:,} are new, "
+                "give them under another name"
+            ) * (added.given > 0 and not added.examples)
             kept = f" It stays in {KEPT}, since this device cannot tell whether it is still being written." * is_kept
             log.info("Took %s examples from %s%s.%s", f"{added.examples:,}", path.name, again, kept)
 
+    def _add_noting(self, note: Path, path: Path, stamp: str, may_grow: bool) -> Added:
+        """If the device is killed before the file is kept, the note says that the queue may have its beginning."""
+        records, task = partial(self._records, path, stamp, may_grow), self._task_of(path)
+        if note.exists():
+            with suppress(NotExamples):
+                return Added(self.queue.add_rest(records(), path.name, task), Findings(), was_there=True)
+            return self.queue.add_dropped(records(), path.name, task)
+        if may_grow:
+            note.touch()
+        try:
+            return self.queue.add_dropped(records(), path.name, task)
+        except (NotExamples, QueueFull, OSError):
+            note.unlink(missing_ok=True)
+            raise
+
     def _retake_grown(self) -> None:
-        for path, stamp in list(self._maybe_unfinished.items()):
-            try:
-                if stamp != _stamp(path) and not (place := self.folder / TAKEN / path.name).exists():
-                    path.rename(place)
-                    del self._maybe_unfinished[path]
-            except OSError:
-                del self._maybe_unfinished[path]
+        for note in self.folder.glob(f"{TAKEN}/{_UNFINISHED}*"):
+            with suppress(OSError):
+                path = self.folder / os.fsdecode(note.read_bytes())
+                if path.is_file():
+                    if note.name == _UNFINISHED + _stamp(path) or note.with_name(path.name).exists():
+                        continue
+                    path.rename(note.with_name(path.name))
+                note.unlink()
 
     def _look_again(self, path: Path) -> None:
         stamp = path.parent.name

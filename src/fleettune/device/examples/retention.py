@@ -77,9 +77,11 @@ def _forget(db: sqlite3.Connection, queues: list[tuple[int]], first: Row) -> Non
     chosen, is_settled = f"{its} AND +state >= {first}", f"+state >= {Row.DROPPED} AND position > 0"
     for statement in (
         f"""INSERT INTO forgotten (queue, count, position) SELECT ?1, count(*), position {chosen} AND {is_settled}
-        AND (SELECT kind FROM queues WHERE id = ?1) != {Kind.FILE} GROUP BY position""",
+        AND ((SELECT kind FROM queues WHERE id = ?1) != {Kind.FILE} OR +state >= {Row.HELD_BACK} AND heir IS NULL)
+        GROUP BY position""",
         f"""INSERT INTO forgotten_legs SELECT leg, cluster, round, position, count(*) {chosen}
-        AND +state = {Row.SAVED} AND leg > 0 GROUP BY 1, 2, 3, 4""",
+        AND +state = {Row.SAVED} AND leg > 0 AND position > 0 GROUP BY 1, 2, 3, 4
+        ON CONFLICT (leg, position) DO UPDATE SET count = count + excluded.count""",
         f"""UPDATE queues SET is_open = 0, settled_at = max(
             (SELECT iif(min({is_settled}), max(position), NULL) {chosen}),
             iif((SELECT count(*) {its}) < length, settled_at, 0)

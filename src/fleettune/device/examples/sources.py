@@ -40,6 +40,7 @@ class Source:
     fields: Fields = NO_FIELDS
     checksum: Callable[[], bytes | None] = lambda: None
     """Of its bytes, if it has any. While that stays the same, it need not be parsed again."""
+    written_at: int = 0
 
     def numbered(self, fields: Fields | None = None) -> Numbered:
         """The records in our names, by its own fields unless others are given."""
@@ -56,6 +57,7 @@ def jsonl_source(path: Path, name: str = "", fields: Fields = NO_FIELDS) -> Sour
         read_numbered=numbered,
         fields=fields,
         checksum=partial(_checksum, path),
+        written_at=written_at(path),
     )
 
 

@@ -1,0 +1,44 @@
+"""A device's examples stay private and usable on a disk that is full, shared or mostly read-only."""
+
+import errno
+import os
+import sqlite3
+from unittest.mock import patch
+
+from fleettune.device.disk import Disk
+from fleettune.device.examples.database import Database, one
+from tests.support.examples import Machine, held_back_in, hold_back, numbered
+
+
+def test_no_process_uses_examples_that_were_held_back_before_a_rule_though_the_disk_is_too_full_to_erase(tmp_path):
+    hold_back(disk := Disk(tmp_path), 1, "c1", [([1, 2], 1, ())])
+    with patch.object(Database, "reading", side_effect=OSError(errno.ENOSPC, "full")):
+        disk.hear_of_rules(["phone"])
+    assert not held_back_in(tmp_path)
+    disk.start_replacing([])
+    hold_back(disk, 2, "c1", [([1, 2], 1, ())])
+    assert [night.number for night in held_back_in(tmp_path)] == [2]
+
+
+def test_other_users_cannot_read_a_rule_that_spells_out_a_secret(tmp_path):
+    Disk(tmp_path).start_replacing(["(?:Ada Byron)"])
+    assert not (tmp_path / "notes.json").stat().st_mode & 0o077
+
+
+def test_the_draft_of_a_forget_that_was_killed_goes_at_the_next_write(tmp_path):
+    (machine := Machine(tmp_path)).queue.add(numbered([1]))
+    (draft := machine.state / "examples.db.draft").write_bytes((machine.state / "examples.db").read_bytes())
+    assert (machine.night(), draft.exists()) == ([1], False)
+
+
+def test_sqlite_spills_into_the_state_folder_only_if_no_temporary_folder_is_writable(tmp_path):
+    def chosen() -> str | None:
+        with Database(tmp_path).reading() as db:
+            return one(db, "PRAGMA temp_store_directory")
+
+    assert chosen() is None
+    try:
+        with patch.object(os, "access", return_value=False):
+            assert chosen() == str(tmp_path)
+    finally:
+        sqlite3.connect(":memory:").execute("PRAGMA temp_store_directory = ''").connection.close()
