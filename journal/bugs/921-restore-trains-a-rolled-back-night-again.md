@@ -6,6 +6,10 @@
 
 **Cause.** The note of a rollback does not say which examples were set aside. A device trains again every row after the backup's position.
 
-**Open.** No fix was tried. A backup that is made after the rollback avoids it.
+**Fix.** The note has the numbers of the legs that are set aside. A restore puts them in the ledger, and a device parks their rows as it goes back. `rebase` had the same fault, so the ledger now keeps those numbers for good.
 
-**Test.** An expected failure in `tests/ops/operator/test_open_bugs.py`.
+**Test.** `test_a_night_that_was_rolled_back_waits_for_the_devices_user_while_the_others_are_trained_again`, and two in `test_late_commands.py`.
+
+**Cost.** Only `queue train` on each device brings such examples back. After a restore or a rebase, each hello has about 25 bytes for each night that was ever set aside.
+
+**Left.** Only a device's own disk knows which leg had a row, so one that has been wiped trains them.

@@ -226,7 +226,9 @@ class Disk:
             self.notes.replacing, self.held_back.may_have_secrets = names, False
             self.save_notes()
 
-    def train_in(self, era: int, era_positions: Mapping[int, int], is_private: bool = False) -> None:
+    def train_in(
+        self, era: int, era_positions: Mapping[int, int], is_private: bool = False, left_out: Sequence[pb.Legs] = ()
+    ) -> None:
         """Goes back to where this disk's history and the ledger's part. Only the bookmark can tell what came after."""
         if self.is_private and not is_private:
             with self.database.writing() as db:
@@ -235,6 +237,7 @@ class Disk:
             own = [*self.notes.era_positions, (self.notes.era, position := self.position)]
             in_common = max(min(its_end, era_positions.get(each, 0)) for each, its_end in own)
             with self.database.writing() as db:
+                saving.park_left_out(db, min(in_common, position), left_out)
                 spent.rewind(db, min(in_common, position))
             self.notes.era, self.notes.era_positions = era, sorted(era_positions.items())
             self.save_notes()

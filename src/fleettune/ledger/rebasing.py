@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from fleettune.ledger.records import Rebase, Terms
 from fleettune.ledger.state import Device, State
+from fleettune.ledger.stints import legs_set_aside
 
 
 def only_raises_rank(old: Terms | None, new: Terms) -> bool:
@@ -27,6 +28,7 @@ def rebase(state: State, record: Rebase) -> str | None:
     stays_private, era = state.is_private and bool(record.terms.epsilon), state.era
     if state.terms and state.terms.model != record.terms.model:  # devices then drop their fingerprints
         state.old_sketches = False
+    state.left_out = [*state.left_out, *legs_set_aside(state)]
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []
     state.retrains = {}
     state.grouping, state.era = state.grouping + 1, state.number

@@ -446,6 +446,14 @@ class NameCluster(Record, frozen=True):
     label: str
 
 
+class Legs(msgspec.Struct, frozen=True, array_like=True):
+    """A cluster's legs whose numbers are from `start` up to `stop`."""
+
+    cluster: str
+    start: int
+    stop: int
+
+
 class Restored(Record, frozen=True):
     """The log was put back from a backup, so the numbers that followed it may have been used already."""
 
@@ -463,6 +471,8 @@ class Restored(Record, frozen=True):
     """The devices whose keys may have been replaced since the backup."""
     revoked_keys: dict[str, str] = {}
     """The hash of each key that has been revoked since the backup, with its device."""
+    set_aside: list[Legs] = []
+    """As the operator's rollbacks since the backup left them."""
 
 
 AnyRecord = (

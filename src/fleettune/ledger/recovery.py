@@ -40,8 +40,8 @@ def do_without(state: State, missing: set[str]) -> None:
         if cluster.evaluation_set in missing:
             cluster.evaluation_set, cluster.has_lost_evaluation_set = "", True
         if cluster.released.weights in missing:
-            sound_releases = (each for each in cluster.sound_releases if each not in cluster.offers)
-            cluster.released = max(sound_releases, key=cluster.made_in, default=Version(0, 0))
+            former = (x for x in cluster.sound_releases if x not in cluster.offers and _was_released(cluster, x))
+            cluster.released = max(former, key=cluster.made_in, default=Version(0, 0))
         if has_lost_baseline:
             cluster.stand_in = cluster.baseline.weights
         if cluster.head.weights in missing:
@@ -63,6 +63,11 @@ def _keep_bare_weights(cluster: Cluster, missing: set[str]) -> None:
     cluster.candidate = cluster.candidate and bare(cluster.candidate)
     if cluster.trial:
         cluster.trial.version = bare(cluster.trial.version)
+
+
+def _was_released(cluster: Cluster, version: Version) -> bool:
+    """Of a version that has been offered: whether it was to all, and not only in a trial."""
+    return not (review := cluster.review_of(version)) or review.outcome in ("released", "overruled")
 
 
 def _is_sound(cluster: Cluster, version: Version) -> bool:

@@ -157,7 +157,7 @@ def _review(state: State, cluster: Cluster, review: Review) -> str | None:
     if not (cluster.measuring and _is_being_measured(state, cluster, review)):
         return "that version is not being measured"
     if review.outcome == "held":
-        why = f"version {review.version} was held"
+        why = f"version {review.version} {stints.WAS_HELD}"
         review = replace(review, set_aside=lineage.begin(state, review.cluster, cluster.baseline, why))
         if cluster.candidate:
             cluster.candidate = cluster.head

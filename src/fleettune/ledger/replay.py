@@ -27,8 +27,11 @@ def forget_stints_before(state: State, night: int) -> None:
     """A device may be away for longer, so it keeps what has become of the passes that it has yet to replay."""
     waiting = (each for each in state.devices.values() if each.taught.unsaved and not each.taught.is_lasting)
     held_in = [(x, own, own.stint_of(x.taught.leg)) for x in waiting if (own := state.clusters.get(x.taught.cluster))]
+    set_aside = stints.legs_set_aside(state)
     for cluster in state.clusters.values():
         stints.forget_before(cluster, night)
+    kept = {(each.cluster, each.start) for each in stints.legs_set_aside(state)}
+    state.left_out = [*state.left_out, *(each for each in set_aside if (each.cluster, each.start) not in kept)]
     for device, cluster, stint in held_in:
         if stint and stint is not cluster.stint_of((taught := device.taught).leg):
             device.taught = replace(taught, cluster="") if stint.why_set_aside else replace(taught, is_lasting=True)

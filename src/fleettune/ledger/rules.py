@@ -344,6 +344,9 @@ def _republish(state: State, record: r.Republish) -> Verdict:
 def _restore(state: State, record: r.Restored) -> Verdict:
     if record.epoch <= state.epoch:
         return Rejected(f"the ledger is already in epoch {state.epoch}")
+    known = {(name, each.began_in) for name, own in state.clusters.items() for each in own.stints[:-1]}
+    lost = (each for each in record.set_aside if (each.cluster, each.start) not in known)
+    state.left_out = [*dict.fromkeys([*state.left_out, *lost])]
     state.epoch, state.invitations, state.origin = record.epoch, {}, state.origin or record.store
     for name in record.revoked:
         state.devices.setdefault(name, Device()).revoked = True

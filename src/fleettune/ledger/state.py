@@ -8,7 +8,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from fleettune.ledger.answers import Answers
-from fleettune.ledger.records import Assignment, BacklogReport, Retrain, ServerTerm, Terms, Update
+from fleettune.ledger.records import Assignment, BacklogReport, Legs, Retrain, ServerTerm, Terms, Update
 from fleettune.ledger.release_records import Holding
 from fleettune.ledger.release_state import Versions
 from fleettune.ledger.version import Version
@@ -325,6 +325,8 @@ class State(Struct):
     """The nonce of each recent command of the operator's, and when it landed."""
     names: dict[str, str] = {}
     """The one name of each key that has ever joined, by the key's hash."""
+    left_out: list[Legs] = []
+    """What was set aside, and is in no cluster's stints now. No restore or rebase has it trained again."""
 
     @property
     def number(self) -> int:

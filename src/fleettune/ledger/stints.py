@@ -5,9 +5,14 @@ the last of a stint. An example belongs to the stint that holds its pass, howeve
 """
 
 from collections.abc import Iterator
+from itertools import pairwise
 
+from fleettune.ledger.records import Legs
 from fleettune.ledger.release_state import Stint
 from fleettune.ledger.state import Cluster, State
+
+WAS_HELD = "was held"
+"""How the reason for a hold ends."""
 
 
 def count(cluster: Cluster, leg: int, examples: int) -> None:
@@ -39,6 +44,15 @@ def forget_before(cluster: Cluster, night: int) -> None:
         for each in cluster.stints[:-1]
         if max(each.round, each.set_aside_in) >= night
         or (each.began_in not in released and not each.why_set_aside and each.first_weights != each.last_weights)
+    ]
+
+
+def legs_set_aside(state: State) -> list[Legs]:
+    return [
+        Legs(name, stint.began_in, following.began_in)
+        for name, cluster in state.clusters.items()
+        for stint, following in pairwise(cluster.stints)
+        if stint.examples and stint.why_set_aside
     ]
 
 

@@ -887,6 +887,33 @@ class HoldingsReply(_message.Message):
 Global___HoldingsReply: _TypeAlias = HoldingsReply  # noqa: Y015
 
 @_typing.final
+class Legs(_message.Message):
+    """A cluster's legs whose numbers are from `start` up to `stop`."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    START_FIELD_NUMBER: _builtins.int
+    STOP_FIELD_NUMBER: _builtins.int
+    cluster: _builtins.str
+    start: _builtins.int
+    stop: _builtins.int
+    def __init__(
+        self,
+        *,
+        cluster: _builtins.str = ...,
+        start: _builtins.int = ...,
+        stop: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "start", b"start", "stop", b"stop"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Legs: _TypeAlias = Legs  # noqa: Y015
+
+@_typing.final
 class Retrain(_message.Message):
     """The operator's order to train again what a device saved in that cluster and round."""
 
@@ -1156,6 +1183,7 @@ class HelloReply(_message.Message):
     ERA_FIELD_NUMBER: _builtins.int
     ERA_POSITIONS_FIELD_NUMBER: _builtins.int
     POSITION_FIELD_NUMBER: _builtins.int
+    LEFT_OUT_FIELD_NUMBER: _builtins.int
     RETRAINS_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
@@ -1211,6 +1239,10 @@ class HelloReply(_message.Message):
         """this device's position at the end of each era that led to this one"""
 
     @_builtins.property
+    def left_out(self) -> _containers.RepeatedCompositeFieldContainer[Global___Legs]:
+        """set aside before this era, so their examples are not trained again unasked"""
+
+    @_builtins.property
     def retrains(self) -> _containers.RepeatedCompositeFieldContainer[Global___Retrain]:
         """the latest orders that are for this device"""
 
@@ -1249,6 +1281,7 @@ class HelloReply(_message.Message):
         era: _builtins.int = ...,
         era_positions: _abc.Mapping[_builtins.int, _builtins.int] | None = ...,
         position: _builtins.int = ...,
+        left_out: _abc.Iterable[Global___Legs] | None = ...,
         retrains: _abc.Iterable[Global___Retrain] | None = ...,
         held_back: _builtins.int = ...,
         cluster: _builtins.str = ...,
@@ -1266,7 +1299,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -5,6 +5,7 @@ import json
 import os
 from copy import deepcopy
 from pathlib import Path
+from random import Random
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -219,3 +220,72 @@ def test_a_restore_keeps_no_rollback_that_a_later_one_took_back(tmp_path, is_fro
     live.state.clusters["c1"].kept[1] = later
     roll_back(later)
     assert rollbacks_since(deployment, backup) == ([] if is_from_before else [r.Rollback("c1", GOOD.number)])
+
+
+def roll_back(fleet: Fleet, deployment, target: Version) -> None:
+    note = rollbacks.note(deployment, "c1", target.weights)
+    fleet.propose(
+        r.Rollback("c1", next(each.number for each in fleet.cluster.versions if each.weights == target.weights))
+    )
+    note.add(fleet.state)
+
+
+def released_night(fleet: Fleet) -> Version:
+    fleet.night(8), fleet.judge("released")
+    return fleet.cluster.released
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_a_restored_release_builds_only_on_nights_that_the_live_one_does(tmp_path, seed):
+    fleet, deployment, dice = Fleet(), SimpleNamespace(authority=tmp_path), Random(seed)
+    made, behind, backups = [fleet.good], {fleet.good.weights: {fleet.good.weights}}, []
+    for _ in range(8):
+        if len(made) < 4 and dice.random() < 0.5:
+            parent = fleet.cluster.head.weights
+            made.append(released_night(fleet))
+            behind[made[-1].weights] = {made[-1].weights, *behind[parent]}
+        else:
+            roll_back(fleet, deployment, dice.choice(made))
+        backups.append(deepcopy(fleet))
+    for backup in backups:
+        backup.propose(r.Restored(1, rollbacks=rollbacks_since(deployment, backup.state)))
+        assert backup.cluster.released.weights in behind[fleet.cluster.released.weights]
+
+
+def test_a_rollback_does_not_bear_on_a_held_night_that_another_history_has_released(tmp_path):
+    wednesday, deployment = Fleet(), SimpleNamespace(authority=tmp_path)
+    wednesday.night(8), wednesday.judge("held")
+    other = deepcopy(wednesday)
+    wednesday.propose(r.Release("c1", wednesday.cluster.reviews[-1].version))
+    released_night(wednesday)
+    other.propose(r.Restored(1))
+    released_night(other), roll_back(other, deployment, other.good)
+    assert rollbacks_since(deployment, wednesday.state) == []
+
+
+def test_the_legs_that_a_restore_leaves_out_are_those_that_the_latest_rollback_left_set_aside(tmp_path):
+    fleet, deployment = Fleet(), SimpleNamespace(authority=tmp_path)
+    backup, tuesday = deepcopy(fleet.state), released_night(fleet)
+    roll_back(fleet, deployment, fleet.good)
+    assert len(rollbacks.set_aside_since(deployment, backup)) == 1
+    roll_back(fleet, deployment, tuesday)
+    assert rollbacks.set_aside_since(deployment, backup) == []
+
+
+def test_a_rebase_leaves_out_a_night_however_long_ago_it_was_rolled_back(tmp_path):
+    fleet, deployment = Fleet(), SimpleNamespace(authority=tmp_path)
+    backup = deepcopy(fleet.state)
+    released_night(fleet), roll_back(fleet, deployment, fleet.good)
+    for _ in range(2 * rules.KEPT_ROUNDS):
+        released_night(fleet)
+    assert fleet.state.left_out == rollbacks.set_aside_since(deployment, backup) != []
+
+
+@pytest.mark.parametrize("outcome", ["held", "passed", "unmeasured"])
+def test_a_lost_release_is_not_replaced_by_a_version_that_was_only_on_trial(outcome):
+    monday = released_night(fleet := Fleet())
+    fleet.night(8), fleet.judge(outcome)
+    fleet.propose(r.Release("c1", fleet.cluster.reviews[-1].version, 0.05))
+    assert fleet.cluster.trial
+    fleet.propose(r.Restored(1, missing=[released_night(fleet).weights]))
+    assert fleet.cluster.released.weights == monday.weights

@@ -3,6 +3,8 @@
 import shutil
 from functools import partial
 
+import pytest
+
 from tests.support.site import restore, running_site, until
 
 
@@ -13,6 +15,15 @@ def examples_of_a_night(site) -> int:
     return examples
 
 
+def rebase(site, backup: str) -> None:
+    site.stop("up")
+    site.up("--only", "store")
+    site.edit("version_rank = 32", "version_rank = 24")
+    site.run("rebase", backup)
+    site.stop("up")
+    site.up()
+
+
 def test_examples_that_were_trained_only_after_a_rebase_are_trained_again_when_it_is_undone(tmp_path):
     with running_site(tmp_path) as site:
         night = partial(examples_of_a_night, site)
@@ -21,12 +32,7 @@ def test_examples_that_were_trained_only_after_a_rebase_are_trained_again_when_i
         assert night() == 40
         site.write("van/tuesday.jsonl", 40)
         (tmp_path / "van/monday.jsonl").unlink()
-        site.stop("up")
-        site.up("--only", "store")
-        site.edit("version_rank = 32", "version_rank = 24")
-        site.run("rebase", "before")
-        site.stop("up")
-        site.up()
+        rebase(site, "before")
         assert night() == 40
 
         site.edit("version_rank = 24", "version_rank = 32")
@@ -61,3 +67,22 @@ def test_a_state_folder_from_before_a_restore_trains_nothing_that_was_saved_afte
         (tmp_path / "copy").rename(state)
         start_the_van()
         assert night() == 0
+
+
+@pytest.mark.parametrize("command", ["restore", "rebase"])
+def test_a_night_that_was_rolled_back_waits_for_the_devices_user_while_the_others_are_trained_again(tmp_path, command):
+    with running_site(tmp_path) as site:
+        night = partial(examples_of_a_night, site)
+        site.write("van/monday.jsonl", 40)
+        site.device("van")
+        site.run("backup", "sunday")
+        assert night() == 40
+        monday = site.json("versions")[-1]["version"]
+        site.write("van/tuesday.jsonl", 24)
+        assert night() == 24
+        site.run("rollback", "c1", monday)
+
+        restore(site, "sunday") if command == "restore" else rebase(site, "before")
+        assert night() == 40
+        site.run("queue", "train", "--state", next(tmp_path.rglob("examples.db")).parent)
+        assert night() == 24

@@ -90,6 +90,9 @@ class CheckInService:
             old_sketches=state.old_sketches,
             era_positions=device.era_positions,
             position=device.position,
+            left_out=[
+                pb.Legs(cluster=x.cluster, start=x.start, stop=x.stop) for x in state.left_out if x.start < state.era
+            ],
             retrains=[
                 pb.Retrain(
                     number=legs[0],

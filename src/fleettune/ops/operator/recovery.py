@@ -16,7 +16,7 @@ from fleettune.ops.operator.backing_up import copy_ledger
 from fleettune.ops.operator.fleet import ever_revoked
 from fleettune.ops.operator.lost_keys import in_doubt, revoked_keys_since
 from fleettune.ops.operator.retirements import retirements_since
-from fleettune.ops.operator.rollbacks import rollbacks_since
+from fleettune.ops.operator.rollbacks import rollbacks_since, set_aside_since
 from fleettune.store import backup, snapshots
 from fleettune.store.client import Store
 from fleettune.store.errors import StoreFull
@@ -79,9 +79,17 @@ async def _restore(deployment: Deployment, store: Store, folder: Path) -> tuple[
     """All that must change is in one record, so no interruption leaves half of it."""
     state = _replay(folder, taken := backup.verified(folder))
     missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), next_epoch(deployment, state)
-    since = rollbacks_since(deployment, state), retirements_since(deployment, state)
-    doubted, revoked_keys = in_doubt(deployment, state), revoked_keys_since(deployment, state)
-    restored = records.Restored(epoch, missing, ever_revoked(deployment), taken.store, *since, doubted, revoked_keys)
+    restored = records.Restored(
+        epoch=epoch,
+        missing=missing,
+        revoked=ever_revoked(deployment),
+        store=taken.store,
+        rollbacks=rollbacks_since(deployment, state),
+        retirements=retirements_since(deployment, state),
+        enrolled_again=in_doubt(deployment, state),
+        revoked_keys=revoked_keys_since(deployment, state),
+        set_aside=set_aside_since(deployment, state),
+    )
     closing_entry = records.encode(records.Envelope(restored, secrets.randbits(63), None))
     earlier = _note_stores(deployment, await store.history())
     try:
@@ -90,7 +98,7 @@ async def _restore(deployment: Deployment, store: Store, folder: Path) -> tuple[
         await snapshots.save(store, state)
         await store.log.trim(state.sequence)
         await backup.restore(store, folder, closing_entry, earlier)
-    return replace(_contents(state, taken), enroll_again=doubted), epoch
+    return replace(_contents(state, taken), enroll_again=restored.enrolled_again), epoch
 
 
 async def running_servers(store: Store) -> list[str]:

@@ -4,8 +4,10 @@ from collections.abc import Sequence
 from itertools import takewhile
 from pathlib import Path
 
+from fleettune.ledger.records import Legs
 from fleettune.ledger.release_records import Rollback
 from fleettune.ledger.state import Cluster, State, Version
+from fleettune.ledger.stints import WAS_HELD, legs_set_aside
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.notes import Note, notes_since
 from fleettune.wire.calls import KEPT_PASSED
@@ -32,6 +34,8 @@ def founded_since(state: State, cluster: str, target: Version) -> list[str]:
 
 
 def note(deployment: Deployment, cluster: str, weights: str) -> Note:
+    """Its details are the stints on which rollbacks have decided, and the legs of all that are then set aside."""
+
     def facts(state: State) -> tuple[object, ...]:
         own = state.clusters[cluster]
         numbers = [each.number for each in own.versions if each.weights == weights]
@@ -39,7 +43,9 @@ def note(deployment: Deployment, cluster: str, weights: str) -> Note:
         return _model(state), cluster, weights, made_in, own.head.lineage
 
     def stints(state: State) -> tuple[object, ...]:
-        return [each.began_in for each in state.clusters[cluster].stints], *facts(state)
+        judged = [each.began_in for each in state.clusters[cluster].stints if not each.why_set_aside.endswith(WAS_HELD)]
+        legs = [(each.start, each.stop) for each in legs_set_aside(state) if each.cluster == cluster]
+        return judged, legs, *facts(state)
 
     return Note(_file(deployment), facts, Note(_stints_file(deployment), stints))
 
@@ -47,21 +53,25 @@ def note(deployment: Deployment, cluster: str, weights: str) -> Note:
 def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
     """For each cluster of a backup's state, the latest rollback since then to weights that it has.
 
-    One to a version from before an earlier rollback takes that rollback back.
+    Each takes back those that came after its target was made, and brings back those that stood then.
     """
-    standing: list[tuple[str, str, int]] = []
-    stints_of = {tuple(facts): stints for stints, *facts in notes_since(_stints_file(deployment), state)}
+    stints_of = {tuple(facts): stints for stints, _, *facts in notes_since(_stints_file(deployment), state)}
+    targets: dict[str, dict[int, int | None]] = {name: {0: None} for name in state.clusters}  # after each rollback
     for facts in map(tuple, notes_since(_file(deployment), state)):
         (model, name, weights, made_in, number), stints = facts, stints_of.get(facts, ())
         if model == _model(state) and name in state.clusters and _bears_on(state.clusters[name], made_in, stints):
-            standing = [each for each in standing if each[0] != name or each[2] <= made_in] + [(name, weights, number)]
-    targets = {
-        name: each.number
-        for name, weights, _ in standing
-        for each in state.clusters[name].versions
-        if each.weights == weights
-    }
-    return [Rollback(name, version) for name, version in targets.items()]
+            then = targets[name][max(each for each in targets[name] if each <= made_in)]
+            kept = {each.weights: each.number for each in state.clusters[name].versions}
+            targets[name][number] = kept.get(weights, then)
+    return [Rollback(name, version) for name, own in targets.items() if (version := own[max(own)]) is not None]
+
+
+def set_aside_since(deployment: Deployment, state: State) -> list[Legs]:
+    """What the rollbacks since a backup's state have left set aside."""
+    stops: dict[tuple[str, int], int] = {}
+    for stints, legs, _, name, *_ in notes_since(_stints_file(deployment), state):
+        stops |= {(name, start): 0 for start in stints} | {(name, start): stop for start, stop in legs}
+    return [Legs(name, start, stop) for (name, start), stop in stops.items() if stop]
 
 
 def _bears_on(cluster: Cluster, made_in: int, stints: Sequence[int]) -> bool:
