@@ -56,6 +56,14 @@ def unordered(state: State, name: str) -> list[Stint]:
     return [each for each in aside if each.awaits_order or each.round not in ordered]
 
 
+def ever_set_aside(state: State) -> Iterator[tuple[str, Stint, range]]:
+    """The stints that are set aside or have come back, each with its cluster and the numbers that its legs may have."""
+    for name, cluster in state.clusters.items():
+        for stint, following in pairwise(cluster.stints):
+            if stint.set_aside_in and (stint.examples or stint.first_weights != stint.last_weights):
+                yield name, stint, range(stint.began_in, following.began_in)
+
+
 def also_set_aside(cluster: Cluster, ordered: int) -> list[int]:
     """The earlier stints that have been set aside ever since the order for that one. All go by `began_in`."""
     aside = (each for each in cluster.stints if each.examples and each.why_set_aside)

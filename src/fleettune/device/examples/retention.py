@@ -17,6 +17,7 @@ from fleettune.device.examples.database import (
     inserted,
     one,
 )
+from fleettune.device.examples.set_aside import AWAITS_RETRAINING, WITH_PASSES_BACK
 from fleettune.wire import fleet_pb2 as pb
 
 TEXT_ROUNDS = 14
@@ -60,12 +61,13 @@ def _forget_rows(db: sqlite3.Connection, night: int, is_whole: bool) -> None:
 def forget_oldest_batch(db: sqlite3.Connection) -> bool:
     """The trained, held back and dropped rows of the oldest added queue in which none waits. False if there is none.
 
-    Call once no such row has a text. Its writer, if it has one, goes on in a new queue.
+    None of them may have a text. Its writer, if it has one, goes on in a new queue.
     """
     oldest = db.execute(
         f"""SELECT id FROM queues WHERE kind != {Kind.FILE} AND (
             SELECT min(+state) >= {Row.SKIPPED} AND max(+state) >= {Row.DROPPED} FROM rows WHERE queue = queues.id
-        ) ORDER BY id LIMIT 1"""
+        ) AND NOT EXISTS (SELECT 1 FROM rows WHERE queue = queues.id AND +state >= {Row.DROPPED} AND {_WITH_TEXT})
+        ORDER BY id LIMIT 1"""
     ).fetchall()
     _forget(db, oldest, Row.DROPPED)
     return bool(oldest)
@@ -117,9 +119,10 @@ def _erase_some(db: sqlite3.Connection, which: str) -> list[int]:
 
 
 def erase_oldest_texts(db: sqlite3.Connection) -> bool:
-    """Some of the earliest round's. False if only unsaved examples have any."""
-    oldest = one(db, f"SELECT min(coalesce(round, 0)) FROM rows WHERE state >= {Row.DROPPED} AND {_WITH_TEXT}")
-    return oldest is not None and bool(_erase_some(db, f"coalesce(round, 0) = {oldest}"))
+    """Some of the earliest round's. False if only examples that are unsaved or set aside have any."""
+    is_spare = f"state >= {Row.DROPPED} AND {_WITH_TEXT} AND NOT {AWAITS_RETRAINING}"
+    oldest = one(db, f"SELECT min(coalesce(round, 0)) FROM rows WHERE {is_spare}")
+    return oldest is not None and bool(_erase_some(db, f"coalesce(round, 0) = {oldest} AND NOT {AWAITS_RETRAINING}"))
 
 
 def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain], night: int) -> int:
@@ -163,7 +166,7 @@ def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain], night: int) ->
 def _list_wanted(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
     """An order is not for a row that a restore has taken out of its legs. Nor is it for one that an earlier order
     added, if that has lapsed: the training that it stood in for may be in the adapter again, unless this order
-    says that it is set aside."""
+    says that it is set aside. Nor is it for one whose passes of a cut-off leg are in the adapter again."""
     db.execute(
         f"""WITH RECURSIVE copies (row, source) AS (
             SELECT id, copy_of FROM rows WHERE queue IN (SELECT id FROM queues WHERE name = ?) AND {_IS_RETRAINED}
@@ -172,6 +175,7 @@ def _list_wanted(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
         )
         INSERT OR IGNORE INTO wanted SELECT row FROM copies
         EXCEPT SELECT row FROM copies JOIN rows ON id = source WHERE state != {Row.SAVED} OR leg NOT BETWEEN ? AND ?
+        EXCEPT SELECT row FROM sources WHERE source IN ({WITH_PASSES_BACK})
         EXCEPT SELECT row FROM sources JOIN rows ON id = source
         WHERE queue IN (SELECT id FROM queues WHERE has_lapsed
             AND NOT EXISTS (SELECT 1 FROM json_each(?) WHERE name LIKE '%, by order ' || value))""",
