@@ -3,7 +3,6 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
-import pytest
 from msgspec import msgpack
 
 from benchmarks.control_plane.crowd import crowd, names
@@ -21,7 +20,6 @@ from tests.support.workers import PlainWorkers
 DEVICES = 600
 
 
-@pytest.mark.xfail(strict=False, reason="bug 990, which shows only on a busy machine")
 async def test_a_starved_aggregator_works_off_a_standing_backlog_and_no_leg_begins_until_it_has(tmp_path):
     async with running_rig(tmp_path, {"aggregator": 1}) as rig, crowd(rig, DEVICES, "hand_in", within_s=1) as go:
         await give_each_an_update(rig, names(DEVICES))
