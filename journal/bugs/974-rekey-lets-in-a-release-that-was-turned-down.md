@@ -6,6 +6,10 @@
 
 **Cause.** A device with new keys deleted its adapters and findings, since a thief may have given them. It then compared the release with the base model.
 
-**Open.** Commit `1dd47c47` kept each adapter until the ledger, under the new keys, had been asked about its hash. It was taken back: a thief's adapter then stayed in use until the first hello, against `test_a_device_that_lost_all_of_its_keys_trusts_nothing_that_it_was_told_under_them`. Still to try: keep the files, but take the links away until the ledger vouches for them.
+**Fix.** The device moves each adapter aside, so that its links lead nowhere, and asks the ledger, under the new keys, about its hash. If that cluster has offered those weights, they go back under a number that the ledger gave them. Otherwise they are deleted. It forgets the losses that servers helped it to measure, and measures again. If it cannot, a finding against the release still holds it back.
 
-**Test.** An expected failure, `test_new_keys_leave_a_device_the_adapter_that_the_ledger_vouches_for_under_its_true_number`.
+The first try, commit `1dd47c47`, left the links in place meanwhile. It was taken back, since a thief's adapter then stayed in use until the first hello.
+
+**Test.** The four tests with `new_keys` in their names, in `tests/gate/test_mishaps.py`.
+
+**Cost.** A field in the offer.

@@ -194,3 +194,12 @@ def test_a_folder_that_was_wiped_but_for_the_devices_history_is_still_its_own(tm
     plant(tmp_path / "other/history.jsonl")
     with pytest.raises(UserError, match="is not this device's"):
         claim(tmp_path / "other")
+
+
+def test_a_release_for_which_a_quota_has_no_room_is_downloaded_ever_more_rarely(coordinator, monkeypatch):
+    monkeypatch.setattr(adapter, "export_peft", Mock(side_effect=OSError(errno.EDQUOT, "Quota exceeded")))
+    coordinator.release("c1", 5)
+    wake = subscribed(coordinator, Limits())
+    for _ in range(31):
+        wake()
+    assert coordinator.offsets.count(0) == 5

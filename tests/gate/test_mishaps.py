@@ -1,6 +1,7 @@
 """A device uses the right adapter, whatever has happened to it."""
 
 import json
+import shutil
 
 import pytest
 
@@ -253,7 +254,6 @@ def test_a_damaged_hash_in_its_memo_does_not_stop_a_device(fleet, d0):
     assert d0.serves == sha256
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 974")
 def test_new_keys_leave_a_device_the_adapter_that_the_ledger_vouches_for_under_its_true_number(fleet, d0):
     fleet.night(RIGHT, SPOILT)
     Facts.read(link := d0.device.folder.in_use)._replace(version=10**15, era=10**15).write(link)
@@ -268,3 +268,48 @@ def test_the_application_is_told_when_the_same_weights_are_back_after_damage(fle
     assert fleet.night(WRONG, {"d0": None}) == "held"
     d0.wake()
     assert d0.serves == fleet.c1.released.sha256
+
+
+@pytest.mark.parametrize("forgets", [False, True])
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_after_new_keys_no_adapter_can_be_loaded_until_the_ledger_has_vouched_for_it(fleet, d0, forgets, is_copied):
+    fleet.night(RIGHT, SPOILT), forgets and d0.forget()
+    folder, kept = d0.device.folder, d0.serves
+    for link in [folder.in_use, folder.link_of("c1")] * is_copied:  # by a tool that follows links
+        place = link.resolve()
+        link.unlink(), shutil.copytree(place, link)
+    restore(fleet, back_up(fleet)), d0.device.disk.distrust_servers()
+    assert not (folder.in_use.exists() or folder.link_of("c1").exists())
+    d0.serves = ""
+    d0.restart(), d0.wake()
+    assert d0.serves == d0.device.has() == kept
+
+
+def test_a_kill_at_any_point_of_taking_new_keys_costs_no_adapter(fleet, d0):
+    fleet.night(RIGHT, SPOILT)
+    for d0.syncs_to_live in range(25):
+        with d0.running():
+            d0.device.disk.distrust_servers(), d0.device.wake()
+        with d0.running():
+            d0.device.disk.distrust_servers(), d0.restart(), d0.device.wake()
+        assert d0.device.knows(RARE)
+
+
+@pytest.mark.parametrize("given", ["unknown", "another cluster's", "withdrawn"])
+def test_after_new_keys_weights_that_the_cluster_does_not_offer_are_deleted(fleet, d0, given):
+    fleet.night(OTHER, {"d0": None}, cluster="c2")
+    good, bad = roll_back_three_nights(fleet)
+    sha256 = {"unknown": "ab" * 32, "another cluster's": fleet.state.clusters["c2"].released.sha256}.get(given, bad)
+    Facts.read(link := d0.device.folder.in_use)._replace(sha256=sha256).write(link)
+    d0.device.disk.distrust_servers(), d0.restart(), d0.device.adopting.hear(d0.device.hello())
+    assert not list(d0.device.folder.copies.rglob("*.safetensors"))
+    d0.wake()
+    assert d0.serves == good
+
+
+@pytest.mark.parametrize("harm_remains", [False, True])
+def test_a_finding_ends_once_a_restore_has_undone_every_night_that_it_may_be_about(fleet, d0, harm_remains):
+    before, _, after = back_up(fleet), fleet.night(RIGHT, SPOILT), back_up(fleet)
+    fleet.night(RIGHT, SPOILT), d0.forget(), restore(fleet, after if harm_remains else before)
+    fleet.night(RIGHT, {"d0": None}), d0.wake()
+    assert d0.device.knows(RARE) and (d0.serves == fleet.c1.released.sha256) != harm_remains

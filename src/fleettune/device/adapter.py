@@ -365,6 +365,7 @@ class Adapters:
         reply = self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, sha256=offer.sha256, offset=offset))
         if reply.version and reply.sha256 == offer.sha256 and not reply.data:
             raise UserError(f"Version {offer.version} is not for the model that this device has.")
+        self.has_downloaded |= bool(reply.data)
         with self._folder.alone(), draft.open("ab") as file:
             if file.tell() == offset:
                 file.write(reply.data)

@@ -40,7 +40,7 @@ CLUSTER_NAME = re.compile("c[0-9]{1,9}")
 MOST_HOLDINGS = 32
 """So many fit in one request to a coordinator."""
 _FILES = {FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE}
-_DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link|wanted)")
+_DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link|wanted|doubted)")
 
 
 class AdapterFolder:
@@ -236,8 +236,53 @@ class AdapterFolder:
             self.discard(cluster)
 
     def clear(self) -> None:
+        """Takes every adapter out of use, until `drop_undone` has asked the ledger about its weights.
+
+        What servers helped to measure is measured again. Until then, a release is taken to be as bad as the last was.
+        """
+        if not self.copies.exists():
+            return
+        with self.changing_memo() as memo:
+            worse = {name: each for name, each in memo.findings.items() if each.is_worse}
+            memo.findings = {name: each._replace(offered_sha256=bytes(32).hex()) for name, each in worse.items()}
+            memo.losses = {}
         for cluster in self._own():
-            self.discard(cluster)
+            doubted = (link := self.link_of(cluster)).with_suffix(".doubted")
+            self._link_if_a_copy(cluster)
+            with self.alone():
+                self._forget_telling(link)
+                if self.sha256_of(cluster):
+                    remove(doubted)
+                    sync_folder_of(link.resolve().rename(doubted))
+                for path in self._own().get(cluster, []):
+                    if path != doubted and not (path == link and link.is_symlink()):
+                        remove(path)
+                if not doubted.exists():
+                    self._drop(cluster)
+        if not self.in_use.is_symlink() and _is_own(self.in_use):
+            remove(self.in_use)
+
+    def _end_doubt(self, servers: Servers, cluster: str) -> None:
+        """Puts the weights back under a number that the ledger gave them, if this cluster has offered them."""
+        if not (facts := Facts.read(doubted := (link := self.link_of(cluster)).with_suffix(".doubted"))):
+            return
+        kept = pb.AdapterReply(cluster=cluster, sha256=bytes.fromhex(facts.sha256))
+        offer = servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=kept.sha256))
+        with self.alone():
+            if Facts.read(doubted) != facts:  # another process has seen to it
+                return
+            if not offer.kept_version or offer.model != facts.model:
+                self._drop(cluster)
+                log.warning("Its adapter of %s is deleted, since the ledger does not vouch for it.", cluster)
+                return
+            version = min(facts.version, offer.kept_version)
+            facts._replace(cluster=offer.label or cluster, version=version, era=offer.era).write(doubted)
+            _point(link, Path(self.place_for(kept).name))
+            sync_folder_of(doubted.rename(self.place_for(kept)))
+
+    def _link_if_a_copy(self, cluster: str) -> None:
+        if not self.in_use.is_symlink() and Facts.read(self.in_use) == Facts.read(self.link_of(cluster)):
+            self.prefer(cluster)
 
     def discard(self, cluster: str) -> None:
         with self.alone():
@@ -252,6 +297,7 @@ class AdapterFolder:
         The links of a task that still has a release stay, and await that.
         """
         for cluster in self._own():
+            self._end_doubt(servers, cluster)
             if (facts := Facts.read(link := self.link_of(cluster))) and facts.era < era:
                 offer = servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=bytes.fromhex(facts.sha256)))
                 fits = offer.model == facts.model and bool(offer.cluster)
@@ -292,8 +338,7 @@ class AdapterFolder:
                     else:
                         remove(path.resolve())
                 log.warning("The adapter in %s was damaged, and is deleted. Check this disk.", path)
-            if not self.in_use.is_symlink() and Facts.read(self.in_use) == Facts.read(self.link_of(cluster)):
-                self.prefer(cluster)
+            self._link_if_a_copy(cluster)
             try:
                 self.mend_gguf(self.link_of(cluster))
             except OSError as error:

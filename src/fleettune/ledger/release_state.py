@@ -149,9 +149,14 @@ class Versions(Struct):
 
     def has_offered(self, sha256: str) -> bool:
         """Whether this ledger remembers offering these weights, even if their blob is lost."""
-        reviewed = (each.weights for each in self.reviews if each.outcome in ("released", "overruled"))
-        kept = (each.weights for each in self.sound_releases)
-        return any(weights[-64:] == sha256 for weights in (*kept, *reviewed, *self.former_numbers.values()))
+        return sha256 in self.offered_numbers
+
+    @property
+    def offered_numbers(self) -> dict[str, int]:
+        """By their hash, the highest number under which it remembers offering each set of weights."""
+        reviewed = ((e.version, e.weights) for e in self.reviews if e.outcome in ("released", "overruled"))
+        kept = ((each.number, each.weights) for each in self.sound_releases)
+        return {weights[-64:]: number for number, weights in sorted([*kept, *reviewed, *self.former_numbers.items()])}
 
     def made_in(self, version: Version) -> int:
         """The number under which these weights were reviewed, or else the lowest under which they are kept."""

@@ -83,6 +83,8 @@ class AdapterDownloads:
             reply.is_rolled_back = is_withdrawn(state, kept)
             is_known = reply.is_rolled_back or any(each.has_offered(kept) for each in state.clusters.values())
             reply.is_kept_withdrawn = not is_known
+            if asked and not reply.is_rolled_back:
+                reply.kept_version = max(state.clusters[each].offered_numbers.get(kept, 0) for each in {asked, name})
             if asked and not is_known:
                 reply.eras.extend(self._eras_of(asked, asker))
         if reply.version and reply.sha256 and request.sha256 == reply.sha256:
@@ -118,7 +120,7 @@ class AdapterDownloads:
             is_ordered=is_held_on_trial or version.weights == cluster.imposed,
             moves_link=is_held_on_trial or (version.weights == cluster.ordered_weights and not has_trained_since),
         )
-        if request.worse_sha256 and is_undone(cluster, request.worse_sha256.hex(), request.kept_sha256.hex()):
+        if request.worse_sha256 and is_undone(state, cluster, request.worse_sha256.hex(), request.kept_sha256.hex()):
             reply.undone_sha256 = request.worse_sha256
         if review and review.unit == UNIT and "all" in review.losses:
             reply.usual_loss = review.losses["all"].loss if review.usual_loss is None else review.usual_loss
