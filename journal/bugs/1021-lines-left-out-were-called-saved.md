@@ -6,7 +6,7 @@
 
 **Cause.** The rows that keep such lines' places were not among a span's gaps.
 
-**Fix.** They are now. A batch with another number of gaps is parked. Where the span has none, the lines were trained, and are marked so.
+**Fix.** They are now. A batch with another number of gaps is parked. Where the span has none, the lines were trained, and are marked so. A small queue that forgot such a batch also called all of it saved, and now parks it if it comes again.
 
 **Test.** `tests/device/test_batches_again.py`.
 

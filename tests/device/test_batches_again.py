@@ -3,8 +3,10 @@
 import pytest
 
 from fleettune.device.examples.files import read_file
+from fleettune.device.queue import Queue
 from fleettune.errors import UserError
 from fleettune.model.fields import Fields
+from tests.device.test_small_queue import shrink_all
 from tests.support.checking import jsonl
 from tests.support.examples import Machine, numbered
 
@@ -54,3 +56,13 @@ def test_a_file_that_is_taken_in_other_parts_after_a_lost_disk_is_parked(tmp_pat
     machine.queue.add_rest(lines, "day.jsonl", "")
     assert (machine.night(), machine.counts["unsure"]) == ([], 10)
     assert (machine.queue.settle(train=True), machine.night()) == (10, list(range(10)))
+
+
+def test_a_line_that_was_left_out_is_not_called_saved_once_its_batch_is_forgotten(tmp_path):
+    machine, (one, two) = Machine(tmp_path), numbered([1, 2])
+    (path := tmp_path / "day.jsonl").write_bytes(jsonl(one, two | {"remark": "It rained all day."}))
+    machine.queue.add_file(path, batch="day", skip_broken=True)
+    assert Queue(machine.state, most_mb=0.01).add_file(path, batch="day", skip_broken=True).was_there
+    machine.night(), shrink_all(machine)
+    machine.queue.add_file(path, batch="day", fields=CURE)
+    assert machine.queue.counts() == {"day": {"parked": 2}}

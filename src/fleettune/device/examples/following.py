@@ -164,7 +164,7 @@ class Followed:
         return int(queue)
 
     def _note_presence(self, db: sqlite3.Connection) -> None:
-        realign(db, self.sources, may_have_grown=self.files != "replace")
+        realign(db, self.sources, self.files)
         present = ", ".join(map(str, self.sources))
         db.execute(f"UPDATE queues SET is_open = id IN ({present}) WHERE kind = {Kind.FILE}")
         db.execute(

@@ -12,7 +12,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from fleettune.device.examples.database import NO_ROW, Kind, Row, one, signed
+from fleettune.device.examples.database import NO_ROW, Files, Kind, Row, one, signed
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import spelt
 from fleettune.device.examples.saving import move_spans
@@ -24,8 +24,9 @@ _LINE = np.dtype([("digest", "i8"), ("seq", "i8")])
 _UNKNOWN = 0
 
 
-def realign(db: sqlite3.Connection, present: Mapping[int, Source], may_have_grown: bool) -> None:
+def realign(db: sqlite3.Connection, present: Mapping[int, Source], files: Files) -> None:
     """Gives the rows of each file that was not there at the last reading what had become of the same lines before."""
+    may_have_grown = files != "replace"
     vanished = f"(SELECT id FROM queues WHERE is_open AND id NOT IN ({(numbers := ','.join(map(str, present)))}))"
     for queue, own in db.execute(f"SELECT id, fields FROM queues WHERE id IN ({numbers}) AND NOT is_open").fetchall():
         db.execute("UPDATE queues SET heir = NULL WHERE id = ?", [queue])
@@ -39,6 +40,8 @@ def realign(db: sqlite3.Connection, present: Mapping[int, Source], may_have_grow
         ).fetchall():
             lines, places = lines_by(fields), np.frombuffer(holes, np.uint32).tolist()
             if (seqs := _align(_rows(db, former)["digest"], places, lines, may_have_grown)) is not None:
+                if files != "unique" and _may_fit_by_chance(db, former, queue, lines, seqs):
+                    continue
                 db.execute(
                     "UPDATE queues SET heir = ?, name = iif(fields IS NULL, NULL, name) WHERE id = ?", [queue, former]
                 )
@@ -48,6 +51,27 @@ def realign(db: sqlite3.Connection, present: Mapping[int, Source], may_have_grow
                 settled = f"SELECT settled_length FROM queues WHERE id = {former}"
                 db.execute(f"UPDATE queues SET settled_length = ({settled}) WHERE id = ?", [queue])
                 pass_on(db, f"id = {former}")
+
+
+def _may_fit_by_chance(db: sqlite3.Connection, former: int, queue: int, lines: np.ndarray, seqs: np.ndarray) -> bool:
+    """Where lines repeat, any long file has those of a short one in their order.
+
+    So a file is in doubt if more lines have come between them than broken ones have gone. If it has more broken ones
+    there than before, it is no mend. Otherwise only the user knows, and the lines that fit trained ones are parked.
+    """
+    last = seqs.max(initial=NO_ROW)
+    between = lines["digest"][(lines["seq"] != NO_ROW) & (lines["seq"] <= last)]
+    holes = np.frombuffer(one(db, "SELECT holes FROM queues WHERE id = ?", queue), np.uint32)
+    gone = one(db, "SELECT broken FROM queues WHERE id = ?", former) - np.count_nonzero(holes <= last)
+    if len(between) - np.count_nonzero(seqs != NO_ROW) <= max(0, gone) or len(np.unique(between)) == len(between):
+        return False
+    db.executemany(
+        f"""UPDATE rows SET state = {Row.PARKED}, position = its.position FROM rows AS its
+        WHERE its.queue = {former} AND its.seq = ? AND +its.state > {Row.SKIPPED}
+        AND rows.queue = {queue} AND rows.seq = ? AND +rows.state <= {Row.SKIPPED}""",
+        enumerate(map(int, seqs)) if gone >= 0 else (),
+    )
+    return True
 
 
 def _rows(db: sqlite3.Connection, queue: int) -> np.ndarray:

@@ -76,7 +76,7 @@ def forget_oldest_batch(db: sqlite3.Connection) -> bool:
 def _forget(db: sqlite3.Connection, queues: list[tuple[int]], first: Row) -> None:
     """Their rows in that state or a later one. They stay counted, in case a restore wants them again."""
     its = "FROM rows WHERE queue = ?1"
-    chosen, is_settled = f"{its} AND +state >= {first}", f"+state >= {Row.DROPPED} AND position > 0"
+    chosen, is_settled = f"{its} AND +state >= {first}", f"+state >= {Row.DROPPED} AND coalesce(position, 0) > 0"
     for statement in (
         f"""INSERT INTO forgotten (queue, count, position) SELECT ?1, count(*), position {chosen} AND {is_settled}
         AND ((SELECT kind FROM queues WHERE id = ?1) != {Kind.FILE} OR +state >= {Row.HELD_BACK} AND heir IS NULL)
