@@ -5,15 +5,13 @@ import shutil
 import pytest
 
 from fleettune.device.examples.encoding import Examples
-from fleettune.device.training.fingerprint import Fingerprints
-from fleettune.device.training.voting import Ballots
 from fleettune.ledger import records
 from fleettune.model import noise
 from fleettune.model.recipe import Recipe
 from fleettune.wire import fingerprint as wire
 from tests.device.test_queue import with_two_nights
 from tests.security.test_differential_privacy import Killed, Watched
-from tests.support.fleets import ENCODER, SKETCHER, Fleet, noised
+from tests.support.fleets import ENCODER, Fleet, noised
 from tests.support.nights import history, night
 from tests.support.placing import chats
 from tests.support.servers import running_servers, sums
@@ -28,14 +26,6 @@ def test_a_census_writes_no_single_devices_fingerprint_to_the_ledger():
     fleet.regroup()
     written = b"".join(centre for _, centre in fleet.state.all_centres)
     assert not [name for name in sent if wire.decode([sent[name]]).means_ND.astype("<f2").tobytes() in written]
-
-
-@pytest.mark.xfail(strict=True, reason="bug 804", raises=AssertionError)
-def test_an_example_that_has_voted_enters_no_fingerprint(tmp_path):
-    examples = Examples.of(chats(40), ENCODER)
-    Ballots(tmp_path / "fingerprint.votes").elect(examples.digests[:10], ["c1", "c2"], lambda rows: ["c1"] * len(rows))
-    sent = Fingerprints(SKETCHER, tmp_path / "fingerprint").latest(examples, 0, 40)
-    assert wire.decode([sent]).examples_N[0] <= 30
 
 
 @pytest.mark.xfail(strict=True, reason="bug 805", raises=AssertionError)

@@ -15,7 +15,6 @@ from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.evaluation import Known, losses_under
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
-from fleettune.device.training.voting import Ballots
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Tokens
 from fleettune.wire import fleet_pb2 as pb
@@ -51,8 +50,8 @@ class Placing:
         self._link = Permit(disk.database).over(link)
         self._night, self._token_limit = hello.round, hello.token_limit
         self._sketcher = Sketcher(base, hello.old_sketches)
-        self._fingerprints = Fingerprints(self._sketcher, disk.fingerprint)
-        self._ballots = Ballots(disk.fingerprint.with_suffix(".votes"))
+        self._fingerprints = Fingerprints(self._sketcher, disk.fingerprint, hello.era)
+        self._ballots = self._fingerprints.ballots
         self._known: Known = {}
         self._standing = 0, False
         """The digest of the next run's first example, and whether that run is surely no cluster's."""
@@ -74,7 +73,15 @@ class Placing:
         """The cluster of each of some consecutive examples, which is blank if its work is surely no cluster's."""
         chooser = Chooser(self._sketcher, examples, tasks, self._losses, self._ballots)
         clusters, latest = chooser.clusters(self.centres), self._latest
-        self._has_strays = not chooser.are_few(self.centres) and "" in clusters
+        unnamed = [index for index, task in enumerate(tasks) if not task]
+        self._has_strays = not chooser.are_few and not all(clusters[index] for index in unnamed)
+        if chooser.are_few:
+            for index, name in zip(
+                unnamed, self._ballots.placed([examples.digests[at] for at in unnamed]), strict=True
+            ):
+                clusters[index] = name if name and name in self.centres.clusters else clusters[index]
+        else:
+            self._ballots.note_placed({examples.digests[index]: clusters[index] for index in unnamed})
         if (index := chooser.latest_work) is not None and (not latest or latest.key == self.key):
             self._latest = _Latest(self.key, examples.digests[index], clusters[index])
         elif latest and latest.digest in examples.digests:
@@ -96,15 +103,15 @@ class Placing:
         self.chooser.describe(request, self.centres, first)
         if self._cluster:
             request.cluster, request.is_surely_stray = self._cluster, False
-        elif self._has_strays and first < len(examples) and self.chooser.are_few(self.centres):
+        elif self._has_strays and first < len(examples) and self.chooser.are_few:
             request.is_stray = request.is_surely_stray = True  # they were enough to tell before some were held back
         request.home = self._latest.cluster if self._latest else ""
         if request.backlog.total == request.backlog.position:
             request.cluster = request.home or request.cluster
         self._standing = examples.digests[run.start], request.is_surely_stray
         request.has_waited = self._standing in self._waiting or (self._standing[0], True) in self._waiting
-        waits, are_few = request.is_surely_stray, run.stop - run.start < TELLING
-        request.fingerprint = BLANK if are_few else fingerprints.latest(examples, first, run.stop, waits)
+        waits, is_needless = request.is_surely_stray, run.task or run.stop - run.start < TELLING
+        request.fingerprint = BLANK if is_needless else fingerprints.latest(examples, first, run.stop, waits)
 
     def wait(self, reply: pb.CheckInReply, backlog: Backlog, first: int) -> None:
         """Rests while a cluster may be founded for its next examples. The history says why, once for each reason."""

@@ -27,7 +27,7 @@ NORMS_D = np.repeat(_NORMS, _WIDTHS)
 WIDTH = sum(_WIDTHS)
 SIZE = 2 * (1 + WIDTH)
 BLANK = bytes(SIZE)
-"""What a device sends for a few examples. They could show no task, so their privacy is spent on a vote instead."""
+"""What a device sends for examples that name their task, and for a few, whose privacy is spent on a vote instead."""
 
 MU = 0.5
 """The bound of Gaussian differential privacy: no test tells one example from another over 59.9% of the time."""

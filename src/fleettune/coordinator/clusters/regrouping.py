@@ -120,6 +120,7 @@ class Regrouper:
             name: founding.Witness(each.fingerprint, each.sighting)
             for name, each in trusted.items()
             if self._discovers and name in heard and each.sighting and not census.has_missed(each)
+            if each.fingerprint != BLANK
         }
         fingerprints = [each.fingerprint for each in reports.values()]
         record, founders = founding.judge(state, witnesses, fingerprints, quorum)

@@ -1,6 +1,5 @@
 """Chooses the cluster for each run of a device's examples: by their sketches, or by loss if those leave a doubt."""
 
-import logging
 from collections.abc import Callable, Mapping, Sequence
 from itertools import pairwise, takewhile
 from typing import NamedTuple
@@ -17,8 +16,6 @@ from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import MOST_CANDIDATES
-
-log = logging.getLogger(__name__)
 
 PIECE, MOST_PIECES = 128, 8
 """A run in doubt is placed in pieces of so many examples or more, since no run ends between a task and its twin."""
@@ -95,7 +92,6 @@ class Chooser:
             some, rows = examples.some(first, first + AT_ONCE), slice(first, first + AT_ONCE)
             self._forms_EF[rows], self._labels_E[rows] = sketcher.forms(some), labels_of(some)
         self._runs = runs_of(self._forms_EF, tasks, np.array(examples.digests), np.array(examples.sources))
-        self._unknown: set[str] = set()
         self._grouping, self._choices, self._clusters = -1, dict[Run, Choice](), dict[Run, list[str]]()
 
     def clusters(self, centres: pb.Centres) -> list[str]:
@@ -110,9 +106,10 @@ class Chooser:
             )
         ]
 
-    def are_few(self, centres: pb.Centres) -> bool:
+    @property
+    def are_few(self) -> bool:
         """Whether it must choose for some examples, and they are too few to hide one another."""
-        return 0 < sum(run.stop - run.start for run in self._runs if run.task not in centres.labels) < wire.TELLING
+        return 0 < sum(run.stop - run.start for run in self._runs if not run.task) < wire.TELLING
 
     @property
     def latest_work(self) -> int | None:
@@ -154,10 +151,9 @@ class Chooser:
     def _choose(self, run: Run, centres: pb.Centres) -> Choice:
         if run.task in centres.labels:
             return Choice([centres.labels[run.task]])
-        if run.task and run.task not in self._unknown and any(centres.clusters):
-            self._unknown.add(run.task)
-            log.warning("No task is called %r, so its examples go to the nearest: see `fleettune task`.", run.task)
-        if self.are_few(centres):
+        if run.task:
+            return Choice(is_surely_stray=True)
+        if self.are_few:
             return Choice([self._elected(centres)], is_stray=not any(centres.clusters))
         if not centres.centres:
             return Choice(is_stray=True)
@@ -196,7 +192,7 @@ class Chooser:
 
     def _elected(self, centres: pb.Centres) -> str:
         clusters = sorted({*centres.clusters} - {""})
-        rows = [row for row, task in enumerate(self._tasks) if task not in centres.labels]
+        rows = [row for row, task in enumerate(self._tasks) if not task]
         if len(clusters) < 2 or not self._ballots:
             return ""
         return self._ballots.elect(

@@ -1,7 +1,7 @@
 """Makes a device's noised fingerprint.
 
 Noise that is drawn afresh for the same examples can be averaged away. So an example enters one fingerprint only, which
-is written to disk before it is sent, and is sent again unchanged.
+is written to disk before it is sent, and is sent again unchanged. One that has voted enters none.
 """
 
 from collections.abc import Sequence
@@ -13,12 +13,11 @@ import numpy as np
 
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import Sketcher
+from fleettune.device.training.voting import REMEMBERED, Ballots, short_hash
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire.files import replace_file
 
-REMEMBERED = 1 << 15
-"""How many of the latest examples are known to have entered a fingerprint, should the same text come again."""
 KEPT = 4
 _HASH_BYTES = 4
 
@@ -31,8 +30,9 @@ def fingerprint(sketcher: Sketcher, examples: Sequence[Tokens]) -> bytes:
 
 
 class Fingerprints:
-    def __init__(self, sketcher: Sketcher, path: Path) -> None:
+    def __init__(self, sketcher: Sketcher, path: Path, era: int = 0) -> None:
         self._sketcher, self._path = sketcher, path
+        self.ballots = Ballots(path.with_suffix(".votes"), era, lambda: self._read()[1])
 
     def last(self) -> bytes:
         sent, _ = self._read()
@@ -46,9 +46,11 @@ class Fingerprints:
         """
         if first >= len(examples):
             return self.last()
-        sent, described_E = self._read()
-        upcoming = range(first, min(stop, first + 2 * wire.MOST_EXAMPLES))
-        hashes_E = np.array([examples.digests[index] % 2**32 for index in upcoming], "<u4")
+        (sent, described_E), voters = self._read(), self.ballots.voters()
+        ahead = range(first, min(stop, first + 2 * wire.MOST_EXAMPLES))
+        if not (upcoming := [index for index in ahead if short_hash(examples.digests[index]) not in voters]):
+            return wire.BLANK
+        hashes_E = np.array([short_hash(examples.digests[index]) for index in upcoming], "<u4")
         is_fresh_E = ~np.isin(hashes_E, described_E)
         fresh_E = np.flatnonzero(is_fresh_E)
         own = [each for each in sent if have_waited and int.from_bytes(each[:_HASH_BYTES]) in hashes_E]

@@ -6,7 +6,8 @@ therefore has one vote, the tallies get noise, and the winner is written to disk
 
 import json
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random, SystemRandom
 
@@ -17,7 +18,8 @@ EPSILON = 2.0
 """Replacing one example makes no cluster over e**EPSILON times likelier to win. A fingerprint has the same bound."""
 FEWEST_VOTERS = 4
 """The noise lets a given rival beat so many unanimous votes 0.9% of the time. It would beat one 18% of the time."""
-REMEMBERED = 1024
+REMEMBERED = 1 << 15
+"""How many of the latest examples are known to have voted, or entered a fingerprint, should their text come again."""
 FORMAT = 1
 DICE: Random = SystemRandom()
 
@@ -28,30 +30,71 @@ def winner(votes: Sequence[str], clusters: Sequence[str], dice: Random) -> str:
     return max(clusters, key=lambda name: tally[name] + dice.expovariate(EPSILON / 2))
 
 
+def short_hash(digest: int) -> int:
+    return digest % 2**32
+
+
+@dataclass
+class _Stored:
+    results: dict[int, str]
+    """For each example that has voted, the cluster that won."""
+    placed: dict[int, str] = field(default_factory=dict)
+    """The cluster of each example that was placed among many. It may be in a fingerprint, and then has no vote."""
+
+
 class Ballots:
     """What the latest examples have voted for. An example votes once, since fresh noise could be averaged away."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, era: int = 0, described: Callable[[], Container[int]] = tuple) -> None:
+        """`described` gives the short hashes of the examples that have entered a fingerprint."""
+        self._path, self._era, self._described = path, era, described
+
+    def voters(self) -> Container[int]:
+        return self._read().results
 
     def elect(self, digests: Sequence[int], clusters: Sequence[str], votes: Callable[[list[int]], list[str]]) -> str:
         """The cluster for the examples with these digests, or "" if too few of them have a vote left.
 
         `votes` gives the choice of each example whose index it is given, by that example alone.
         """
-        results, keys = self._read(), [str(digest % 2**32) for digest in digests]
-        if len(voters := [index for index, key in enumerate(keys) if key not in results]) >= FEWEST_VOTERS:
-            results |= dict.fromkeys([keys[index] for index in voters], winner(votes(voters), clusters, DICE))
-            kept = dict([*results.items()][-REMEMBERED:])
-            replace_file(self._path, json.dumps({"format": FORMAT, "results": kept}).encode(), mode=0o600)
-        return next((name for key, name in reversed(results.items()) if key in keys and name in clusters), "")
+        stored, keys, described = self._read(), list(map(short_hash, digests)), self._described()
+        voters = [index for index, key in enumerate(keys) if key not in stored.results and key not in described]
+        if len(voters) >= FEWEST_VOTERS:
+            elected = winner(votes(voters), clusters, DICE)
+            stored.results = _latest(stored.results, {keys[index]: elected for index in voters})
+            self._write(stored)
+        return next((name for key, name in reversed(stored.results.items()) if key in keys and name in clusters), "")
 
-    def _read(self) -> dict[str, str]:
+    def note_placed(self, clusters: Mapping[int, str]) -> None:
+        """Takes each digest's cluster, so that a few which are left over, or come again, need no vote."""
+        stored, news = self._read(), {short_hash(digest): name for digest, name in clusters.items()}
+        if not news.items() <= stored.placed.items():
+            stored.placed = _latest(stored.placed, news)
+            self._write(stored)
+
+    def placed(self, digests: Sequence[int]) -> list[str]:
+        placed = self._read().placed
+        return [placed.get(short_hash(digest), "") for digest in digests]
+
+    def _read(self) -> _Stored:
         if not self._path.exists():
-            return {}
+            return _Stored({})
         try:
-            if (stored := json.loads(self._path.read_bytes()))["format"] != FORMAT:
+            if (fields := json.loads(self._path.read_bytes()))["format"] != FORMAT:
                 raise unknown_format(self._path)
-            return dict(stored["results"])
+            results, placed = (
+                {int(key): name for key, name in dict(each).items()}
+                for each in (fields["results"], fields.get("placed", {}))
+            )
         except (ValueError, TypeError, KeyError):
             raise damaged(self._path) from None
+        if fields.get("era", self._era) != self._era:  # a cluster's name may now be another task's
+            return _Stored(dict.fromkeys(results, ""))
+        return _Stored(results, placed)
+
+    def _write(self, stored: _Stored) -> None:
+        replace_file(self._path, json.dumps({"format": FORMAT, "era": self._era, **vars(stored)}).encode(), mode=0o600)
+
+
+def _latest(earlier: Mapping[int, str], news: Mapping[int, str]) -> dict[int, str]:
+    return dict([*(each for each in earlier.items() if each[0] not in news), *news.items()][-REMEMBERED:])

@@ -1,0 +1,81 @@
+"""An example enters one fingerprint or one vote, and neither if it names its task."""
+
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from fleettune.device.disk import Disk
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.placing import Placing
+from fleettune.device.training import fingerprint, voting
+from fleettune.device.training.choosing import Chooser
+from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.wire import fingerprint as wire
+from fleettune.wire import fleet_pb2 as pb
+from tests.support.fleets import ENCODER, SKETCHER
+from tests.support.placing import chats
+from tests.support.servers import sums
+
+CENTRES = pb.Centres(
+    grouping=1,
+    centres=[wire.encode_centre(SKETCHER.mean(Examples.of(each(40), ENCODER).some(0, 40))) for each in (sums, chats)],
+    clusters=["c1", "c2"],
+    labels={"chat": "c2"},
+)
+
+
+@pytest.fixture
+def spent(monkeypatch):
+    """An example's tokens, for each fingerprint or vote that it enters."""
+    entered, make, vote = [], fingerprint.fingerprint, Chooser._votes
+
+    def noted(examples):
+        entered.extend(tuple(each[0]) for each in examples)
+        return examples
+
+    monkeypatch.setattr(fingerprint, "fingerprint", lambda sketcher, examples: make(sketcher, noted(examples)))
+    monkeypatch.setattr(Chooser, "_votes", lambda self, examples, centres: vote(self, noted(examples), centres))
+    monkeypatch.setattr(voting, "DICE", Random(0))
+    return entered
+
+
+def check_in(folder, pairs, task="", era=0):
+    """The examples' clusters, and the fingerprint, from a device that has just started."""
+    (disk := Disk(folder, bytes(32))).prepare()
+    placing = Placing(Mock(), Mock(), BaseModel(SMALL_MODEL), disk, Mock(), pb.HelloReply(era=era))
+    placing.centres, examples, tasks = CENTRES, Examples.of(pairs, ENCODER), [task] * len(pairs)
+    clusters = placing.clusters_of(examples, tasks)
+    placing.read(backlog := SimpleNamespace(cluster=clusters[0], examples=examples, tasks=tasks))
+    placing.describe(request := pb.CheckInRequest(), backlog, 0)
+    return set(clusters), request.fingerprint
+
+
+@pytest.mark.parametrize(
+    "nights", [[(0, 10), (0, 40)], [(0, 40), (30, 40)], [(0, 40), (35, 47), (40, 80)], [(0, 10), (10, 20), (0, 20)]]
+)
+def test_an_example_enters_one_vote_or_one_fingerprint_however_many_wait_with_it(tmp_path, spent, nights):
+    for first, stop in nights:
+        assert check_in(tmp_path, chats(80)[first:stop])[0] == {"c2"}
+    assert len(spent) == len(set(spent)) == max(stop for _, stop in nights)
+
+
+@pytest.mark.parametrize("task", ["chat", "unknown"])
+@pytest.mark.parametrize("count", [10, 40])
+def test_examples_that_name_their_task_enter_no_vote_and_no_fingerprint(tmp_path, spent, task, count):
+    assert check_in(tmp_path, chats(count), task) == ({CENTRES.labels.get(task, "")}, wire.BLANK)
+    assert not spent
+
+
+def test_votes_are_remembered_as_long_as_fingerprints(tmp_path):
+    ballots = voting.Ballots(tmp_path / "votes")
+    for digests in range(10), range(10, 32_768):
+        ballots.elect(digests, ["c1", "c2"], lambda voters: ["c1"] * len(voters))
+    assert 0 in ballots.voters()
+
+
+@pytest.mark.parametrize("count", [10, 40])
+def test_a_cluster_that_was_chosen_before_a_restore_is_not_taken_for_its_namesake(tmp_path, spent, count):
+    check_in(tmp_path, chats(count))
+    assert check_in(tmp_path, chats(10), era=7)[0] == {""} and len(spent) == count
