@@ -229,3 +229,34 @@ def test_a_count_after_a_whole_number_stays(secret, after):
 )
 def test_a_number_s_own_last_digits_are_hidden(secret):
     assert len({replaced(f"{day}: on {secret} please")[0][-9:] for day in ("Mon", "Tue", "Wed")}) > 1
+
+
+@pytest.mark.parametrize(
+    ("kind", "text"),
+    [*(("phone", each) for each in (
+        "0171/123456", "030 / 123456", "+49 171/123 456", "415/555-0134", "06/12/34/56/78", "415-555-\n0134",
+        "555-\r\n0134", "(415)\n555 0134", "+1 415 555\n> 0134", "Tel0171123456", "x415-555-0134")),
+     *(("card", each) for each in ("4111/2222/3333/4444", "4111 2222\n3333 4444", "3782-\n822463-10005"))],
+)  # fmt: skip
+def test_every_digit_of_a_number_is_hidden_across_a_slash_or_a_line_break_and_after_a_word(kind, text):
+    fakes = [replaced(f"{day}: {text} please", rules=[kind])[0][3:-7] for day in "abcdefgh"]
+    assert {re.sub(r"\d", "0", fake) for fake in fakes} == {re.sub(r"\d", "0", text)}
+    assert all(len(set(drawn)) > 1 for drawn in zip(*map(digits_of, fakes), strict=True))
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["1998-2002", "1455\u20131536", "2023/2024", "1920/1080", "120\n340\n560", "2019\n2020\n2021\n2022", "05/01/27",
+     "0.0125/10000", "KF1234567"],
+)  # fmt: skip
+def test_years_ratios_and_columns_of_numbers_stay(text):
+    assert replaced(f"It was {text} then")[0] == f"It was {text} then"
+
+
+@pytest.mark.parametrize("role", ["ann@example.com", {"description": "ask ann@example.com"}])
+def test_text_below_a_key_named_role_is_searched(role):
+    tool = {"type": "function", "function": {"name": "add", "parameters": {"properties": {"role": role}}}}
+    turns = [{"role": "user", "content": "Hi"}, {"role": "assistant", "content": "Yes"}]
+    for more in {"tools": [tool]}, {"chat_template_kwargs": {"role": role}}:
+        assert "ann@" in str(example := parse_example({"messages": turns} | more))
+        assert "ann@" not in str(Replacer(KINDS, KEY).replace(example))

@@ -34,6 +34,7 @@ LONG_NAME, LONG_NUMBER, SHORT_NUMBER = 6, 7, 4
 _FRAME = {"system", "prompt", "completion", "text", "messages", "options", "tools", "role", "content", "tool_calls"}
 _FRAME |= {"type", "function", "name", "arguments", "id", "tool_call_id", "description", "parameters", "properties"}
 """The keys that templates look for."""
+_ROLES = ("system", "developer", "user", "assistant", "tool")
 _NAMES = re.compile(r"[\w\s,;:/&-]*|(?i:[\W_]*+(?:(?:phone|e-?mail|card)s?[\W_]*+)+)")
 """A rule of plain words, or of the kinds' names, was meant as a name. As a pattern it would find no secret."""
 
@@ -265,7 +266,9 @@ def _mapped(value: Any, change: Callable[[str], str], is_argument: bool = False)
             frame = () if is_argument else _FRAME
             return {
                 key if key in frame else _mapped(key, change): (
-                    each if key == "role" and frame else _mapped(each, change, is_argument or key == "arguments")
+                    each
+                    if key == "role" and frame and each in _ROLES
+                    else _mapped(each, change, is_argument or key == "arguments")
                 )
                 for key, each in value.items()
             }

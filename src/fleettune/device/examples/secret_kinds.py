@@ -26,6 +26,21 @@ _CARD = re.compile(
     rf"(?:{_START}|(?<=[A-Za-z])(?=\d{{4}}))(?:(?P<whole>[2-6]\d{{12,18}})\.\d++(?!{_NEXT_DIGIT})|{_START}{_DECIMALS}"
     rf"|(?P<run>[2-6]{_NEXT_DIGIT}{{12,18}}(?!\d){_NEXT_DIGIT}*+))"
 )
+_YEARS = re.compile(r"(?:1\d|20)\d\d ?- ?(?:1\d|20)\d\d")
+
+# A slash or a line break mostly parts two numbers, and digits after a letter are mostly a code. So these need a shape.
+_WIDE_GAP = r"(?:[ .()-]{0,3}(?:/|\r?\n)[ >(-]{0,8}|[ .()-]{1,3})"
+_SHAPED_PHONE = re.compile(
+    rf"{_START}(?<!\d[.,])(?:(?<=\+)[1-9]|0\d)(?:{_WIDE_GAP}?\d){{0,7}}(?=[ .()-]{{0,3}}[/\r\n]){_WIDE_GAP}\d\d"
+    r"(?:[ ./-]?\d){0,10}(?!\d)"
+    rf"|(?<!\d)[2-9]\d\d{_WIDE_GAP}\d{{3}}{_WIDE_GAP}\d{{4}}(?!\d)"
+    rf"|{_START}\d(?:[ .-]?\d){{1,8}}-\r?\n[ >]{{0,8}}\d(?:[ .-]?\d){{1,8}}(?!\d)"
+    rf"|(?i:(?<=tel|fax|mob)|(?<=call|cell)|(?<=phone)|(?<=mobile|number))\d{_NEXT_DIGIT}{{6,}}+"
+)
+_SHAPED_CARD = re.compile(
+    rf"(?<!\d)(?=[\d .-]{{4,20}}[/\r\n])[2-6]\d{{3}}{_WIDE_GAP}?"
+    rf"(?:\d{{4}}{_WIDE_GAP}?\d{{4}}{_WIDE_GAP}?\d{{4}}|\d{{6}}{_WIDE_GAP}?\d{{5}})(?!\d)"
+)
 
 _UNSPACED = "\u0e00-\u0eff\u3040-\u9fff\uac00-\ud7af"
 """Scripts in which the words around an address touch it."""
@@ -39,13 +54,16 @@ _EMAIL = re.compile(
 )
 
 
-def _numbers(pattern: re.Pattern[str], least_digits: int, text: str) -> Iterator[Span]:
+def _numbers(pattern: re.Pattern[str], shaped: re.Pattern[str], least_digits: int, text: str) -> Iterator[Span]:
     text = DATE_OR_TIME.sub(lambda match: "#" * len(match[0]), text)
     for match in pattern.finditer(text):
         if match.lastgroup:
             start, stop = _within_a_sentence(text, *match.span(match.lastgroup))
-            if _digits(text[start:stop]) >= least_digits:
+            if _digits(text[start:stop]) >= least_digits and not _YEARS.fullmatch(text, start, stop):
                 yield start, _before_a_count(text, start, stop, least_digits)
+    for match in shaped.finditer(text):
+        if _digits(match[0]) >= least_digits and match[0].count("\n") < 2:
+            yield match.span()
 
 
 def _digits(text: str) -> int:
@@ -73,7 +91,7 @@ def _within_a_sentence(text: str, start: int, stop: int) -> Span:
 
 
 KINDS: dict[str, Callable[[str], Iterator[Span]]] = {
-    "phone": lambda text: _numbers(_PHONE, 7, text),
+    "phone": lambda text: _numbers(_PHONE, _SHAPED_PHONE, 7, text),
     "email": lambda text: (match.span() for match in _EMAIL.finditer(text)),
-    "card": lambda text: _numbers(_CARD, 13, text),
+    "card": lambda text: _numbers(_CARD, _SHAPED_CARD, 13, text),
 }
