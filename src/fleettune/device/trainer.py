@@ -99,7 +99,8 @@ class Trainer:
         with ExitStack() as stack:
             try:
                 stack.enter_context(claim(self._folder))
-                Disk(self._folder).prepare()
+                (disk := Disk(self._folder)).prepare()
+                disk.hear_of_rules(self._replace)  # `fetch` does not know them, and may come before any training
                 if gguf:
                     AdapterFolder(self._folder).want_gguf()
                 self._credentials = self._identify()

@@ -96,3 +96,11 @@ def test_a_device_that_is_waiting_stops_from_another_thread_and_on_sigterm(site)
     site.write("service/day.jsonl", 8)
     site.device("service", "--replace", r"KF-\d+", "--finder", "shlex:split")
     assert site.stop("service") == 0 and "Stopped" in site.log("service")
+
+
+def test_a_trainer_with_a_new_rule_erases_what_was_held_back_before_it_trains(site):
+    with Trainer(folder := site.folder / "desk", site.run("enroll", "desk")) as trainer:
+        night(site, trainer, calls(80))
+    for rules in ["phone"], ["(?:Okafor)"]:
+        with Trainer(folder, replace=rules):
+            assert bool(held_back(folder)) == (rules == ["phone"])
