@@ -7,6 +7,7 @@ from fleettune.coordinator.clusters.clustering import centres_for, centres_messa
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache, Report
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES
 from fleettune.coordinator.clusters.regrouping import EMPTY_ROUNDS, MOST_FOUNDINGS
+from fleettune.coordinator.clusters.stored_centres import CentreCache
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.choosing import Chooser
 from fleettune.lab.workloads import kestrel
@@ -130,7 +131,7 @@ def test_a_named_run_goes_to_that_task_whatever_it_looks_like():
     while first < len(examples):
         chooser.describe(request := pb.CheckInRequest(), centres, first)
         legs.append((request.cluster, first := chooser.leg_stop(centres, first, request.cluster)))
-    assert legs == [("c2", 3), ("c1", 63)]
+    assert legs == [("c2", 3), ("", 33), ("c1", 63)]
 
 
 def test_devices_with_a_few_examples_train_and_found_nothing():
@@ -212,10 +213,10 @@ def test_no_fleet_gets_more_centres_than_the_most():
 
 def test_a_device_that_chooses_is_given_the_centres_until_it_has_the_latest():
     state = Script("a").state
-    assert centres_for(pb.CheckInRequest(), state) is None
-    centres = centres_for(pb.CheckInRequest(grouping=0), state).centres
+    assert centres_for(pb.CheckInRequest(), state, CentreCache()) is None
+    centres = centres_for(pb.CheckInRequest(grouping=0), state, CentreCache()).centres
     assert centres.clusters == ["c1", "c2"]
-    assert centres_for(pb.CheckInRequest(grouping=centres.grouping), state) is None
+    assert centres_for(pb.CheckInRequest(grouping=centres.grouping), state, CentreCache()) is None
 
 
 def test_a_device_is_in_the_cluster_of_its_latest_work_as_soon_as_its_last_update_is_saved():

@@ -4,28 +4,13 @@ import shutil
 
 import pytest
 
-from fleettune.device.examples.encoding import Examples
 from fleettune.ledger import records
 from fleettune.model import noise
 from fleettune.model.recipe import Recipe
-from fleettune.wire import fingerprint as wire
 from tests.device.test_queue import with_two_nights
 from tests.security.test_differential_privacy import Killed, Watched
-from tests.support.fleets import ENCODER, Fleet, noised
 from tests.support.nights import history, night
-from tests.support.placing import chats
 from tests.support.servers import running_servers, sums
-
-
-@pytest.mark.xfail(strict=True, reason="bug 803", raises=AssertionError)
-def test_a_census_writes_no_single_devices_fingerprint_to_the_ledger():
-    sent = {f"d{n}": noised(Examples.of(chats(120, 200 * n), ENCODER).some(0, 120), n) for n in range(6)}
-    (fleet := Fleet()).begin_night(sent)
-    for name, fingerprint in sent.items():
-        fleet.stray(name, fingerprint)
-    fleet.regroup()
-    written = b"".join(centre for _, centre in fleet.state.all_centres)
-    assert not [name for name in sent if wire.decode([sent[name]]).means_ND.astype("<f2").tobytes() in written]
 
 
 @pytest.mark.xfail(strict=True, reason="bug 805", raises=AssertionError)

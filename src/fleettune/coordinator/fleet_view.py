@@ -10,6 +10,7 @@ from typing import NoReturn
 
 from fleettune.coordinator.admission.pacing import Load
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache
+from fleettune.coordinator.clusters.stored_centres import CentreCache
 from fleettune.coordinator.holds import Holds
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.company import Company
@@ -31,6 +32,7 @@ class FleetView:
     sizes: Sizes | None = None
     census: FleetCensus = field(default_factory=FleetCensus)
     fingerprints: FingerprintCache = field(default_factory=FingerprintCache)
+    centres: CentreCache = field(default_factory=CentreCache)
     servers: list[Member] = field(default_factory=list)
     """The split servers that take new legs."""
     trouble: str = ""

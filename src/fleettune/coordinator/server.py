@@ -137,7 +137,8 @@ async def run(context: Context, settings: Settings) -> None:
             serving(context.listen, context.credentials, handlers, LIMITS, reach.admit, may_be_proxied=is_proxied),
             running(reach.watch(), view.keep_census(), nights_end.watch()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
-            running(view.fingerprints.share(store.bus), keep_clusters(view, settings, leader.leads)),
+            running(view.fingerprints.share(store.bus), view.centres.share(store.bus, ledger.state)),
+            running(keep_clusters(view, settings, leader.leads)),
             running(markers.run(), review_nights(context, ledger, settings, evaluation_sets, leader.leads)),
         ):
             await context.stopping.wait()

@@ -76,10 +76,8 @@ class Placing:
         unnamed = [index for index, task in enumerate(tasks) if not task]
         self._has_strays = not chooser.are_few and not all(clusters[index] for index in unnamed)
         if chooser.are_few:
-            for index, name in zip(
-                unnamed, self._ballots.placed([examples.digests[at] for at in unnamed]), strict=True
-            ):
-                clusters[index] = name if name and name in self.centres.clusters else clusters[index]
+            for at, name in zip(unnamed, self._ballots.placed([examples.digests[at] for at in unnamed]), strict=True):
+                clusters[at] = name if name and name in self.centres.clusters else clusters[at]
         else:
             self._ballots.note_placed({examples.digests[index]: clusters[index] for index in unnamed})
         if (index := chooser.latest_work) is not None and (not latest or latest.key == self.key):

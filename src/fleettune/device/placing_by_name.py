@@ -10,7 +10,7 @@ from fleettune.wire.fingerprint import BLANK
 
 
 class PlacingByName:
-    """As `Placing`. Examples that name no known task are trained only while the fleet has one cluster."""
+    """As `Placing`. Examples that name no task are trained only while the fleet has one cluster."""
 
     def __init__(self, servers: Servers) -> None:
         self._servers, self._count = servers, 0
@@ -22,7 +22,7 @@ class PlacingByName:
 
     def clusters_of(self, examples: Examples, tasks: Sequence[str]) -> list[str]:
         only, *others = {*self.centres.clusters} - {""}
-        return [self.centres.labels.get(task, "" if others else only) for task in tasks]
+        return [self.centres.labels.get(task, "" if task or others else only) for task in tasks]
 
     def read(self, backlog: Backlog) -> None:
         self._count = len(backlog.examples)

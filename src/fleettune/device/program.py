@@ -39,6 +39,7 @@ from fleettune.wire.enrollment import depot_of
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
+from fleettune.wire.task_names import some_names
 
 log = logging.getLogger(__name__)
 
@@ -337,6 +338,9 @@ class Device:
             if placed_by != self._placing.key:
                 placed_by, is_due = self._placing.key, True
                 backlog.place(None if placed_by is None else self._placing.clusters_of)
+            if self._placing.centres.grouping or not hello.has_centres:
+                is_due |= backlog.known_tasks != (known := {*self._placing.centres.labels})
+                backlog.known_tasks = known
             if is_due or backlog.is_spent(self._disk.position):
                 self._select(backlog, spent)
             if backlog.has_moved and readings < MOST_READINGS:
@@ -395,9 +399,11 @@ class Device:
                 "`fleettune queue` lists them, and `fleettune queue train` or `drop` settles them.",
                 parked,
             )
+        for task, waiting in backlog.unknown_tasks.items():
+            log.warning("%d examples wait, since no task is called %r: see `fleettune task`.", waiting, task)
         if not counts["usable"] and any(counts[kind] for kind in ("broken", "skipped", "unread")):
             why = "none of its new data could be used, and `fleettune check` says why"
-        left = backlog.total - self._disk.position + counts["unsure"]
+        left = backlog.total - self._disk.position + counts["unsure"] + counts["unknown_task"]
         held = f", {count} held back to measure with," if (count := counts["held_back"]) else ""
         log.info("Round %d: %d examples saved%s and %d left; %s.", self._night, self._saved, held, left, why)
 
@@ -418,6 +424,9 @@ class Device:
             taught=backlog.taught if self._disk.is_private or backlog.has_an_unfinished_leg() else None,
             replays=backlog.is_replay and backlog.total > position,
         )
+        if backlog.unknown_tasks:  # which may have been declared since
+            request.unknown_tasks[:] = some_names(backlog.unknown_tasks)
+            request.grouping = self._placing.centres.grouping
         self._adopting.describe(request)
         if len(backlog.examples) and not backlog.is_replay:
             self._placing.describe(request, backlog, position - backlog.first)

@@ -117,6 +117,7 @@ class LineCounts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unread: int = 0
     erased: int = 0
     vanished: int = 0
+    unknown_task: int = 0
 
 
 class Retrain(Record, frozen=True):
@@ -152,6 +153,8 @@ class BacklogReport(Record, frozen=True):
     """That of the state folder which reports: see `twins.py`."""
     unlike_clusters: int = 0
     """Of a stray that has had its census and waits for more devices with its work: how many clusters there were."""
+    unknown_tasks: tuple[str, ...] = ()
+    """The first few names that its examples give, and no task has."""
 
 
 class TwinCalled(Record, frozen=True):
@@ -178,7 +181,7 @@ class Regroup(Record, frozen=True):
     founded: list[NewCluster]
     why: str
     proposed: list[bytes] = []
-    """The centres that belong to no cluster yet."""
+    """The hashes of the centres that belong to no cluster yet. Those stay in the coordinators' memory."""
     counted: int = 0
     """If it ends a census: the number of the ledger's last record when that began."""
 

@@ -97,7 +97,7 @@ class Saved(Struct, frozen=True, gc=False):
 
 class Cluster(Versions):
     centres: list[bytes] = []
-    """The mean fingerprints of its groups of devices."""
+    """The mean fingerprints of its groups of devices, with more noise: see `stored_centres.py`."""
     parent: str | None = None
     ended: bool = False
     is_declared: bool = False
@@ -251,7 +251,11 @@ class Device(Struct, gc=False):
     @property
     def unsaved(self) -> int:
         """Unlike `remaining`, this has the examples that it will not train in this round."""
-        return max(0, seen.total - self.position) + seen.lines.unsure if (seen := self.backlog_report) else 0
+        return max(0, seen.total - self.position) + self._left_out if (seen := self.backlog_report) else 0
+
+    @property
+    def _left_out(self) -> int:
+        return seen.lines.unsure + seen.lines.unknown_task if (seen := self.backlog_report) else 0
 
     @property
     def done(self) -> bool:
@@ -262,12 +266,13 @@ class Device(Struct, gc=False):
     @property
     def is_blocked_by_data(self) -> bool:
         """Whether it has examples that are not saved and that it will not train, or it found no usable one."""
-        return bool(self.backlog_report and self.backlog_report.lines.unsure) or self.found_nothing_usable
+        return bool(self._left_out) or self.found_nothing_usable
 
     @property
     def found_nothing_usable(self) -> bool:
         """Whether it could use none of its new data, or has never had any. Having nothing new does not count."""
-        if (seen := self.backlog_report) is None or seen.lines.usable or seen.pause or seen.excuse:
+        seen = self.backlog_report
+        if seen is None or seen.lines.usable or seen.lines.unknown_task or seen.pause or seen.excuse:
             return False
         return bool(seen.lines.broken + seen.lines.skipped + seen.lines.unread) or not seen.total
 
@@ -299,7 +304,7 @@ class State(Struct):
     grouping: int = 0
     """Rises whenever the centres or the clusters' names change."""
     proposed: list[bytes] = []
-    """Centres that belong to no cluster yet."""
+    """The hashes of the centres that belong to no cluster yet. A coordinator works on a copy that has the centres."""
     latest_stray: int = 0
     """The highest of the devices' `stray_since`."""
     counted: int = 0

@@ -1197,6 +1197,7 @@ class HelloReply(_message.Message):
     IN_USE_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
     IS_PRIVATE_FIELD_NUMBER: _builtins.int
+    HAS_CENTRES_FIELD_NUMBER: _builtins.int
     OLD_SKETCHES_FIELD_NUMBER: _builtins.int
     protocol: _builtins.int
     """the servers', which a device's must equal"""
@@ -1230,6 +1231,8 @@ class HelloReply(_message.Message):
     """and the one at which it last said that `adapter` points"""
     is_private: _builtins.bool
     """privacy.epsilon is set"""
+    has_centres: _builtins.bool
+    """a device that holds none will be sent them, with the tasks' names, when it checks in"""
     old_sketches: _builtins.bool
     """the centres are of the sketches of release 0.1.0"""
     @_builtins.property
@@ -1295,11 +1298,12 @@ class HelloReply(_message.Message):
         in_use: _builtins.str = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
         is_private: _builtins.bool = ...,
+        has_centres: _builtins.bool = ...,
         old_sketches: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "has_centres", b"has_centres", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1323,6 +1327,7 @@ class CheckInRequest(_message.Message):
     LAYERS_FIELD_NUMBER: _builtins.int
     MEASURES_FIELD_NUMBER: _builtins.int
     LINES_FIELD_NUMBER: _builtins.int
+    UNKNOWN_TASKS_FIELD_NUMBER: _builtins.int
     GROUPING_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     HOME_FIELD_NUMBER: _builtins.int
@@ -1391,6 +1396,10 @@ class CheckInRequest(_message.Message):
     @_builtins.property
     def lines(self) -> Global___LineCounts: ...
     @_builtins.property
+    def unknown_tasks(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """some of the names for which `lines.unknown_task` wait"""
+
+    @_builtins.property
     def sighting(self) -> Global___Sighting:
         """among those centres"""
 
@@ -1425,6 +1434,7 @@ class CheckInRequest(_message.Message):
         layers: _builtins.int = ...,
         measures: _builtins.bool = ...,
         lines: Global___LineCounts | None = ...,
+        unknown_tasks: _abc.Iterable[_builtins.str] | None = ...,
         grouping: _builtins.int | None = ...,
         cluster: _builtins.str = ...,
         home: _builtins.str = ...,
@@ -1444,7 +1454,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -1599,6 +1609,7 @@ class LineCounts(_message.Message):
     UNREAD_FIELD_NUMBER: _builtins.int
     REWRITTEN_FIELD_NUMBER: _builtins.int
     ERASED_FIELD_NUMBER: _builtins.int
+    UNKNOWN_TASK_FIELD_NUMBER: _builtins.int
     VANISHED_FIELD_NUMBER: _builtins.int
     usable: _builtins.int
     broken: _builtins.int
@@ -1619,6 +1630,8 @@ class LineCounts(_message.Message):
     """those of the unsure that equal saved lines of a rewritten file. The rest are parked"""
     erased: _builtins.int
     """wanted again, by a restore or an order, after their text was erased"""
+    unknown_task: _builtins.int
+    """left waiting, since no task has the name that they give. Not among the usable"""
     vanished: _builtins.int
     """read and not trained, and their file has since been overwritten or is not there"""
     def __init__(
@@ -1634,11 +1647,12 @@ class LineCounts(_message.Message):
         unread: _builtins.int = ...,
         rewritten: _builtins.int = ...,
         erased: _builtins.int = ...,
+        unknown_task: _builtins.int = ...,
         vanished: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "erased", b"erased", "held_back", b"held_back", "missing", b"missing", "rewritten", b"rewritten", "skipped", b"skipped", "trimmed", b"trimmed", "unread", b"unread", "unsure", b"unsure", "usable", b"usable", "vanished", b"vanished"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "erased", b"erased", "held_back", b"held_back", "missing", b"missing", "rewritten", b"rewritten", "skipped", b"skipped", "trimmed", b"trimmed", "unknown_task", b"unknown_task", "unread", b"unread", "unsure", b"unsure", "usable", b"usable", "vanished", b"vanished"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

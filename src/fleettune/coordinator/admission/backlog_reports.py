@@ -12,6 +12,7 @@ from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, TryAgain
+from fleettune.wire.task_names import some_names
 
 REPORT_EVERY_S = 2.0
 
@@ -56,6 +57,7 @@ class BacklogReporter:
             request.is_stray,
             home=request.home if request.home in self._ledger.state.centres else "",
             nonce=request.nonce,
+            unknown_tasks=some_names(request.unknown_tasks),
             unlike_clusters=len(self._ledger.state.clusters) if awaits_founders else 0,
         )
         await self._propose(backlog_report)
@@ -95,6 +97,7 @@ class BacklogReporter:
         if seen := device.backlog_report:
             request.backlog.total = request.backlog.total or seen.total
             request.lines.unsure, request.lines.rewritten = seen.lines.unsure, seen.lines.rewritten
+            request.lines.unknown_task, request.unknown_tasks[:] = seen.lines.unknown_task, seen.unknown_tasks
         await self.record(name, request, device.cluster, excuse)
 
 
@@ -120,4 +123,4 @@ def _line_counts(device: Device, request: pb.CheckInRequest) -> LineCounts:
     """The highest counts reported in this round, since a restarted device omits lines that it has already passed."""
     said = device.backlog_report.lines if device.backlog_report else LineCounts()
     most = {name: max(getattr(said, name), getattr(request.lines, name)) for name in LineCounts.__struct_fields__}
-    return LineCounts(**most | {"unsure": request.lines.unsure, "rewritten": request.lines.rewritten})
+    return LineCounts(**most | {name: getattr(request.lines, name) for name in ("unsure", "rewritten", "unknown_task")})

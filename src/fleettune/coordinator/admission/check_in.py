@@ -88,6 +88,7 @@ class CheckInService:
             epoch=state.epoch,
             era=state.era,
             old_sketches=state.old_sketches,
+            has_centres=bool(state.grouping),
             era_positions=device.era_positions,
             position=device.position,
             left_out=[
@@ -133,7 +134,7 @@ class CheckInService:
             return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
         if answer := await self._replay_first(name, device, request):
             return answer
-        if first := clustering.centres_for(request, state):
+        if first := clustering.centres_for(request, state, self._view.centres):
             return first
         if wait := await self._wait_if_stray(name, device, request):
             return wait

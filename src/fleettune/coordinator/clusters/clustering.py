@@ -4,6 +4,7 @@ A *stray* is a device whose next examples may fit no cluster. Before there are a
 """
 
 from fleettune.coordinator.clusters.proposing import quorum
+from fleettune.coordinator.clusters.stored_centres import CentreCache
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.ledger.state import Device, State
 from fleettune.wire import fingerprint as wire
@@ -25,10 +26,13 @@ def centres_message(state: State) -> pb.Centres:
     return pb.Centres(grouping=state.grouping, centres=centres, clusters=names, labels=labels, released=released)
 
 
-def centres_for(request: pb.CheckInRequest, state: State) -> pb.CheckInReply | None:
+def centres_for(request: pb.CheckInRequest, state: State, cache: CentreCache) -> pb.CheckInReply | None:
     """The centres to send to a device that chooses its cluster, unless it has chosen among these."""
-    is_stale = request.HasField("grouping") and request.grouping != state.grouping
-    return pb.CheckInReply(centres=centres_message(state)) if is_stale else None
+    if not request.HasField("grouping") or request.grouping == state.grouping:
+        return None
+    if not cache.has_proposed(state):
+        return pb.CheckInReply(call_again_s=STRAY_WAIT_S)
+    return pb.CheckInReply(centres=centres_message(cache.restored(state)))
 
 
 def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = None) -> str | None:

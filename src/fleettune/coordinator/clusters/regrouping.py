@@ -154,12 +154,17 @@ async def keep_clusters(view: FleetView, settings: Settings, leads: Callable[[],
         if not (state.round.open and leads()):
             regrouper.census = None
             continue
+        if not view.centres.has_proposed(state):
+            regrouper.census = seen = None
+            await _lands(view, Regroup(state.grouping, {}, [], "a census begins again, since its centres were lost"))
+            continue
         seeing = view.fingerprints.changes, state.grouping, state.round.number, state.latest_stray
         if not regrouper.census and (seeing == seen or awaits_callers(state, view.census, settings, ledger.now())):
             continue
         seen = seen if regrouper.census else seeing
         started, reports = time.monotonic(), view.fingerprints.of_enrolled(state)
-        record = await asyncio.to_thread(regrouper.next_record, state.steady_copy(), reports, ledger.now())
+        steady = view.centres.restored(state.steady_copy())
+        record = await asyncio.to_thread(regrouper.next_record, steady, reports, ledger.now())
         pause_s = 5 * (time.monotonic() - started)
         if record and not await _lands(view, record):
             regrouper.census = seen = None
@@ -168,6 +173,8 @@ async def keep_clusters(view: FleetView, settings: Settings, leads: Callable[[],
 
 async def _lands(view: FleetView, record: Regroup | Retire) -> bool:
     log.info("regrouping: %s", record.why)
+    if isinstance(record, Regroup):
+        record = view.centres.to_store(record, view.ledger.state)
     try:
         return not isinstance(await view.ledger.propose(record), Rejected)
     except StoreUnavailable:

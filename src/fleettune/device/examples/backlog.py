@@ -106,6 +106,10 @@ class Backlog:
         """Whether `examples` are those."""
         self.waiting = dict[str, int]()
         """For each cluster, how many rows are to be trained there. "" has those that fit none, or are not placed."""
+        self.known_tasks: Collection[str] | None = None
+        """Rows that name any other task are left waiting. None until the servers have said."""
+        self.unknown_tasks = dict[str, int]()
+        """How many rows wait for each of those. They are no part of `total`."""
         self.counts = Counter(broken=followed.broken, unread=followed.unread, skipped=0, trimmed=0, erased=0)
         self._undone = 0
         """How many of the erased ones have no row, and were last found unreported."""
@@ -177,6 +181,7 @@ class Backlog:
         with self._database.writing() as db:  # rows that were skipped or unsure at the reading may wait by now
             settle_alike(db, self.followed.files)
         counts, window = self._next_window(spent)
+        self.counts["unknown_task"] = sum(self.unknown_tasks.values())
         for words in self._skipped.in_words("skipped because"):
             log.warning("%s", words)
         self._skipped = Findings()
@@ -224,21 +229,27 @@ class Backlog:
         """How many rows wait in each cluster, and the usable ones among those that come next."""
         while True:
             with self._database.reading() as db:
-                waiting = (
-                    f"SELECT cluster, count(*) FROM rows AS own WHERE state = {Row.WAITING} AND id <= {self._last}"
-                )
+                may_train = f"state = {Row.WAITING} AND NOT ({self._find_unknown_tasks(db)})"
+                waiting = f"SELECT cluster, count(*) FROM rows AS own WHERE {may_train} AND id <= {self._last}"
                 counts = dict(db.execute(f"{waiting} GROUP BY cluster ORDER BY ({_LATEST_WORK}), min(id)").fetchall())
                 taught, self._was_to_hold = saving.taught_rows(db, self.taught.leg, self.taught.examples)
             if not counts:
                 return counts, Window()
             self.cluster, self.is_replay = min(counts, key=lambda name: (name in spent, not name)), bool(taught)
             self._window = self._held = Window()  # two at once may not fit
-            rows = taught + self._was_to_hold or next(
-                self._parts(f"state = {Row.WAITING} AND cluster = ?", self.cluster), []
-            )
+            rows = taught + self._was_to_hold or next(self._parts(f"{may_train} AND cluster = ?", self.cluster), [])
             if rows and (window := self._load(rows)).rows:
                 counts[self.cluster] -= len(rows) - len(window.rows)
                 return counts, window
+
+    def _find_unknown_tasks(self, db: sqlite3.Connection) -> str:
+        """Counts the rows that wait for one, and returns their condition. One that is trained again may have a home."""
+        known, named = self.known_tasks, db.execute("SELECT id, task FROM queues WHERE task != ''")
+        queues = ",".join(str(queue) for queue, task in named if known is not None and task not in known)
+        is_unknown = f"cluster = '' AND queue IN ({queues})"
+        theirs = f"rows JOIN queues ON queues.id = queue WHERE state = {Row.WAITING} AND {is_unknown}"
+        self.unknown_tasks = dict(db.execute(f"SELECT task, count(*) FROM {theirs} GROUP BY task").fetchall())
+        return is_unknown
 
     def is_spent(self, position: int) -> bool:
         """Whether `select` is due: the examples in memory are trained, or another process has withdrawn some."""

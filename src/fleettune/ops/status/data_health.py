@@ -1,6 +1,7 @@
 """Which lines the devices could not use in this round, and on which devices."""
 
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from heapq import nlargest
 from operator import attrgetter
 
@@ -17,6 +18,7 @@ PROBLEMS = {
     "skipped": "skipped",
     "trimmed": "cut to the token limit",
     "unsure": "left out as perhaps trained before",
+    "unknown_task": "waiting, since they name a task that does not exist",
     "erased": "wanted again, but erased",
     "vanished": "gone from their files before they were trained",
     "missing": "saved earlier and not found since a lost, old or cloned state folder",
@@ -39,6 +41,8 @@ class Problem(Struct):
     """The devices with the most."""
     rewritten: int = 0
     """Of unsure examples, those whose files were rewritten. The rest are parked."""
+    tasks: Sequence[str] = ()
+    """The unknown names that the most devices give."""
 
 
 _counts_of = attrgetter(*PROBLEMS.keys() & set(LineCounts.__struct_fields__))
@@ -58,6 +62,11 @@ def problems(state: State) -> dict[str, Problem]:
             worst = dict(nlargest(NAMED, counts.items(), key=lambda item: item[1]))
             rewritten = sum(said[name]["rewritten"] for name in counts) if kind == "unsure" else 0
             found[kind] = Problem(sum(counts.values()), len(counts), worst, rewritten)
+    if unknown := found.get("unknown_task"):
+        given = Counter(
+            task for name in said if (seen := state.devices[name].backlog_report) for task in seen.unknown_tasks
+        )
+        unknown.tasks = [task for task, _ in given.most_common(NAMED)]
     if names := [name for name, each in state.devices.items() if each.twins and twins.unfinished(each)]:
         found["twin"] = Problem(len(names), len(names), dict.fromkeys(names[:NAMED], 1))
     return found
@@ -71,7 +80,16 @@ def fleet_in_words(kind: str, problem: Problem) -> str:
         names = f"{', '.join(problem.worst)}{more}"
         return f"{plural(problem.devices, 'device')} {PROBLEMS[kind]}: {names}. {advice}"
     said = f"{plural(problem.examples, 'file' if kind == 'unread' else 'example')} {PROBLEMS[kind]}, on {worst}{more}."
-    return " ".join([said, *_causes(problem.examples, problem.rewritten)]) if kind == "unsure" else said
+    causes = _causes(problem.examples, problem.rewritten) if kind == "unsure" else _unknown(problem.tasks)
+    return " ".join([said, *causes])
+
+
+def _unknown(tasks: Sequence[str]) -> Iterator[str]:
+    if tasks:
+        yield (
+            f"No task is called {' or '.join(tasks)}: declare it with `fleettune task`, or name a cluster so with "
+            "`fleettune name`. If the name is misspelt, declare it and run `fleettune retire NAME --into TASK`."
+        )
 
 
 def _causes(unsure: int, rewritten: int) -> Iterator[str]:
@@ -88,13 +106,10 @@ def _causes(unsure: int, rewritten: int) -> Iterator[str]:
         )
 
 
-def device_in_words(lines: LineCounts) -> list[str]:
+def device_in_words(lines: LineCounts, unknown_tasks: Sequence[str] = ()) -> list[str]:
+    causes = [*_causes(lines.unsure, lines.rewritten), *_unknown(unknown_tasks)]
     said = [
         f"{n:,} {PROBLEMS[kind]}" for kind, n in asdict(lines).items() if n and kind in PROBLEMS.keys() - {"unread"}
     ]
     files = [f"It has {plural(lines.unread, 'data file')} {PROBLEMS['unread']}."] if lines.unread else []
-    return (
-        [f"Of its examples in this round: {'; '.join(said)}.", *_causes(lines.unsure, lines.rewritten), *files]
-        if said
-        else files
-    )
+    return [f"Of its examples in this round: {'; '.join(said)}.", *causes, *files] if said else files

@@ -41,7 +41,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
         sentences.append(f"It is in cluster {home}, and trains on no version below {device.highest_version}.")
     sentences.append(f"{plural(saved, 'example')} of its own have been saved in all, and {left:,} are left.")
     if device.backlog_report:
-        sentences += device_in_words(device.backlog_report.lines)
+        sentences += device_in_words(device.backlog_report.lines, device.backlog_report.unknown_tasks)
     if twins.unfinished(device):
         sentences.append(f"It {PROBLEMS['twin']}. {TWIN_ADVICE}")
     sentences += holding_in_words(state, name)
