@@ -12,7 +12,10 @@ and at its start for as many as called in the last round. One that first calls a
 **Not chosen.** A nonce for each process would make every restart a twin. A lasting nonce would be cloned with the disk. To wait for a silent twin as for a silent device would hold
 the round for its whole window after an old disk is put back, since the ledger sees the same calls in both cases.
 
-**Limits.** A machine that is cloned in mid-round has its original's nonce until the next round. A twin that is silent for 30 s outside a leg, or pauses, holds the round no longer; `status` still names it.
+**Then: clones made in mid-round** had their original's nonce (seed 812). A folder now notes its inode and the machine's identity with the nonce, and draws another if either has changed.
+One that is moved to another disk in mid-round, or whose file system renumbers it, counts as an old disk does.
+
+**Limits.** A disk image that is taken in mid-round and keeps its `/etc/machine-id` has its original's nonce until the next round. A twin that is silent for 30 s outside a leg, or pauses, holds the round no longer; `status` still names it.
 
 **Test.** `tests/device/test_clones.py`, and the last of `tests/coordinator/test_closing.py`.
 

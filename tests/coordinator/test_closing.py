@@ -154,3 +154,29 @@ def test_a_round_waits_for_a_fleet_that_was_outdated_when_it_last_called():
     for name in "ab":
         script.write(r.Outdated(name, True))
     assert why_close(script, 600) is None
+
+
+@pytest.mark.parametrize(("upgraded", "examples", "closes"), [("a", 0, False), ("a", 8, True), ("ab", 0, True)])
+def test_a_first_upgraded_device_with_nothing_to_train_does_not_close_the_round_on_the_rest(upgraded, examples, closes):
+    script = Script(*"abc")
+    for name in "abc":
+        script.write(r.Outdated(name, name not in upgraded))
+    for name in upgraded:
+        script.report_backlog(name, examples)
+        if examples:
+            script.hand_in(script.assign(name), at=5)
+    assert bool(why_close(script, 600)) == closes
+    script.write(r.CloseRound(1, "")), script.write(r.OpenRound(2, 1000))
+    for name in upgraded:
+        script.write(r.BacklogReport(name, 2, "scanner", examples, None))
+    assert why_close(script, 600)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 404: a silent clone looks like a replaced disk")
+def test_a_round_does_not_close_on_a_clone_that_has_fallen_silent():
+    script = Script("a")
+    for nonce, total in (1, 900), (2, 0):
+        script.write(r.BacklogReport("a", 1, "box", total, None, nonce=nonce))
+    script.write(r.TwinCalled("a", 1, nonce=1, left=900))
+    script.state.time += HERE_S
+    assert why_close(script, script.state.time) is None

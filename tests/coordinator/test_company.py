@@ -471,3 +471,19 @@ def test_a_small_devices_last_leg_ends_within_a_few_steps_of_its_cluster():
 def test_sixteen_that_rehearse_make_a_step_of_the_usual_size():
     load = Load(16_384, 64)
     assert 16 * rehearsal_pass_examples(256, load, 16) == 64 * pass_examples(256, 256, load, 16)
+
+
+def test_a_device_that_waits_in_one_cluster_is_not_at_work_in_a_leg_that_it_gave_up_in_another():
+    (night := Night(6)).finish(*night.names[1:])
+    night.call("d0"), night.assign("d0", "c2"), night.write(r.Waiting("d0", 1, "c1"))
+    assert night.company.wants_rehearsal(slots=24)
+
+
+@pytest.mark.parametrize("last_cluster", [None, "c1"])
+def test_devices_that_wait_for_founders_are_awaited_only_once_a_cluster_is_founded(last_cluster):
+    (night := Night(6)).call("d0")
+    for name in night.names[1:]:
+        night.write(r.BacklogReport(name, 1, "scanner", 100, last_cluster, is_stray=True, unlike_clusters=2))
+    assert night.admit("d0") == Admission(1)
+    night.write(r.Regroup(night.state.grouping, {}, [r.NewCluster(b"3", None)], ""))
+    assert night.company.members == 6

@@ -87,3 +87,28 @@ async def test_a_device_waits_for_a_clones_leg_and_not_for_its_own_whose_ticket_
     lost = coordinator.assign("van", allowance=allowance, examples=8).number
     coordinator.assign("van", allowance=allowance, examples=8, lost_leg=lost if is_its_own else 0)
     assert await is_queued(coordinator, "van", lost_leg=lost) == is_its_own
+
+
+async def test_a_stop_at_the_byte_cap_is_acknowledged_only_once_the_ledger_has_it():
+    coordinator = Coordinator(van=300)
+    while coordinator._service._reporter.may_cause_record("van"):
+        pass
+    coordinator.now += (await coordinator.call("van", at_byte_cap=True)).call_again_s
+    assert (await coordinator.call("van", at_byte_cap=True)).finished
+    assert coordinator.state.devices["van"].excuse == Reason.BYTE_CAP
+
+
+async def test_a_round_does_not_wait_for_a_device_that_is_refused_as_ahead_of_the_ledger():
+    coordinator = Coordinator(van=300)
+    coordinator._service._catch_up.to_device = AsyncMock()
+    with pytest.raises(Refused, match="older_version"):
+        await coordinator.call("van", highest_version=10**9)
+    assert coordinator.state.devices["van"].done
+    assert await is_queued(coordinator, "van")
+
+
+async def test_a_device_that_is_too_small_to_rehearse_is_not_refused_for_the_night():
+    coordinator = Coordinator(van=8, other=300)
+    coordinator.hand_in(coordinator.assign("van"), at=0), coordinator.call_roll()
+    coordinator._view.servers = [SPLIT]
+    assert "MB" in (await coordinator.call("van", rehearses=["c1"], memory_bytes=1)).finished

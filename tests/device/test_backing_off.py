@@ -27,3 +27,11 @@ def test_word_of_a_spent_byte_cap_goes_to_the_next_coordinator_if_one_is_cut_off
     link = Mock(call=Mock(side_effect=[TryAgain("silence"), pb.CheckInReply()]))
     Servers(link, ["a:1", "b:1", "c:1"], "van").say_stopped(pb.CheckInRequest(at_byte_cap=True))
     assert len({call.args[0] for call in link.call.call_args_list}) == link.call.call_count == 2
+
+
+def test_word_of_a_spent_byte_cap_is_repeated_until_a_coordinator_has_recorded_it():
+    answers = [*[TryAgain("silence")] * 5, pb.CheckInReply(call_again_s=4), pb.CheckInReply(finished="stopped")]
+    servers = Servers(link := Mock(call=Mock(side_effect=answers)), ["a:1", "b:1"], "van")
+    servers.rest = Mock()
+    servers.say_stopped(pb.CheckInRequest(at_byte_cap=True))
+    assert link.call.call_count == len(answers)

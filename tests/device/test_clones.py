@@ -11,6 +11,8 @@ from fleettune.coordinator.admission import check_in
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.timing import why_close
 from fleettune.coordinator.settings import Settings
+from fleettune.device import state_folder
+from fleettune.device.disk import Disk
 from fleettune.device.training import fingerprint
 from fleettune.ledger import twins
 from fleettune.ops.status.data_health import problems
@@ -122,3 +124,18 @@ async def test_a_disk_that_is_behind_puts_no_saved_example_in_a_second_fingerpri
         await night(limited(replace(servers, folder=tmp_path / "other"), "a", 90)[0])
         await servers.until(lambda: servers.ledger.state.devices["a"].position == 90)
     assert described == [20, 30, 40]
+
+
+@pytest.mark.parametrize("change", ["restarted", "renamed", "copied", "imaged"])
+def test_a_clone_that_is_made_in_mid_round_draws_its_own_nonce_and_a_restart_does_not(tmp_path, monkeypatch, change):
+    def nonce_of(folder) -> int:
+        (disk := Disk(folder)).draw_nonce(0, 1)
+        return disk.notes.nonce[2]
+
+    monkeypatch.setattr(state_folder, "MACHINE_ID", tmp_path / "machine-id")
+    before = nonce_of(folder := tmp_path / "a")
+    if change == "imaged":
+        state_folder.MACHINE_ID.write_text("another")
+    elif change != "restarted":
+        folder = (shutil.copytree if change == "copied" else shutil.move)(folder, tmp_path / "b")
+    assert (nonce_of(folder) != before) == (change in ("copied", "imaged"))

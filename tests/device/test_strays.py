@@ -8,6 +8,7 @@ import pytest
 
 from fleettune.coordinator.clusters.clustering import FOR_CENSUS, FOR_FOUNDERS, centres_message, may_founders_come
 from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.rounds.waits import awaits_founders
 from fleettune.device.examples import backlog
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.limits import Limits, Stopped
@@ -309,3 +310,23 @@ async def test_put_off_lines_do_not_move_a_device_whose_last_ones_still_fit_no_c
         await start(servers, "desk", day + sums(40, 100))
         assert trained(servers) == {"c1": 40, "c2": 40}
         assert (state.devices["desk"].excuse, state.devices["desk"].cluster) == ("fits_no_cluster", "c1")
+
+
+@pytest.mark.parametrize("own_sums", [0, 100], ids=["it trains alone", "they rehearse for it"])
+async def test_a_clusters_last_device_is_not_held_up_by_strays_that_wait_for_it(tmp_path, monkeypatch, own_sums):
+    monkeypatch.setattr("fleettune.coordinator.clusters.regrouping.MOST_FOUNDINGS", 0)
+    monkeypatch.setattr("fleettune.aggregator.lanes.lane_for", lambda *_: 0)  # a slow device does not rehearse
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(quorum=3)
+        await declare(servers, "sums", sums(20))
+        await servers.open_round([*(strays := ["one", "other"]), "last"], window_s=10**6)
+        state = servers.ledger.state
+        nights = [start(servers, name, sums(own_sums) + chats(200)) for name in strays]
+        try:
+            await servers.until(lambda: all(awaits_founders(state, state.devices[name]) for name in strays))
+            nights.append(start(servers, "last", sums(48)))
+            await servers.until(lambda: not state.round.open)
+        finally:
+            await servers.ledger.propose(records.CloseRound(1, ""))
+            await asyncio.gather(*nights)
+        assert state.devices["last"].position == 48 and not state.devices["last"].lacks_company

@@ -28,7 +28,7 @@ from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.realigning import pass_on
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.queue import Queue
-from fleettune.device.state_folder import require_room
+from fleettune.device.state_folder import place_of, require_room
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.bookmark_label import MOST_PROOFS, tag_of
@@ -63,6 +63,8 @@ class Notes:
     """A round, and the bytes on the link since it opened."""
     capped: tuple[int, int | None] = (0, None)
     """The last round in which the cap stopped its training, and that cap."""
+    nonce_place: int | None = None
+    """Where the folder was when it drew its nonce."""
     nonce: tuple[int, int, int] = (0, 0, 0)
     """The latest epoch and round that it has heard of, and a number drawn then, which tells it from its clones."""
     began: tuple[int, int] = (0, 0)
@@ -246,9 +248,10 @@ class Disk:
                 db.execute("UPDATE device SET is_private = 1 WHERE NOT is_private")
 
     def draw_nonce(self, epoch: int, round: int) -> bool:
-        """False, with nothing changed, if it has drawn one for this round or a later one."""
-        if is_new := (epoch, round) > tuple(self.notes.nonce[:2]):
-            self.notes.nonce = epoch, round, 1 + secrets.randbits(52)
+        """False, with nothing changed, if this very folder has drawn one for this round or a later one."""
+        place = place_of(self.model.parent)
+        if is_new := (epoch, round) > tuple(self.notes.nonce[:2]) or self.notes.nonce_place not in (None, place):
+            self.notes.nonce, self.notes.nonce_place = (epoch, round, 1 + secrets.randbits(52)), place
             self.save_notes()
         return is_new
 

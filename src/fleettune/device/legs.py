@@ -96,8 +96,8 @@ class Legs:
         self._repertoire = Repertoire()
 
     def rehearse_meanwhile(self, own: pb.CheckInRequest, base: BaseModel) -> None:
-        """While the device waits for company in one cluster, rehearses for those that wait for it in another."""
-        if self._repertoire.kept.keys() - {own.cluster}:
+        """While the device waits for company or for founders, rehearses for those whose wait is earlier."""
+        if self._repertoire.kept.keys() - {"" if own.is_surely_stray else own.cluster}:
             request = pb.CheckInRequest(round=own.round, kind=own.kind, memory_bytes=own.memory_bytes)
             self._rehearse_while_needed(request, base)
 

@@ -373,6 +373,8 @@ class Device:
                 self._placing.centres = reply.centres
             elif reply.HasField("stray_wait_s"):
                 self._placing.wait(reply, backlog, position - backlog.first)
+                if reply.may_rehearse:
+                    self._legs.rehearse_meanwhile(request, self._base)
             elif reply.HasField("put_off"):
                 spent.add(backlog.cluster)
                 self._disk.record(self._night, "put_off", cluster=request.cluster)
@@ -441,13 +443,14 @@ class Device:
                     )
                 )
 
-        self._servers.on_pause, said = say_why, ""
+        self._servers.on_pause, said = say_why, set[str]()
         try:
             while (reply := self._servers.check_in(request)).HasField("call_again_s"):
-                if reply.why and reply.why != said:
-                    log.info("Round %d: waiting, since %s.", self._night, said := reply.why)
-                    self._disk.record(self._night, "waiting", why=said)
-                if reply.why:
+                if reply.why not in said:
+                    said.add(reply.why)
+                    log.info("Round %d: waiting, since %s.", self._night, reply.why)
+                    self._disk.record(self._night, "waiting", why=reply.why)
+                if reply.may_rehearse:
                     self._legs.rehearse_meanwhile(request, self._base)
                 self._servers.rest(reply.call_again_s)
                 self._limits.require(request.ByteSize())

@@ -68,14 +68,18 @@ class Servers:
                 return reply
 
     def say_stopped(self, request: pb.CheckInRequest) -> None:
-        """Tells a coordinator why the device has stopped. A round waits for word of a byte cap, so that tries each."""
+        """Tells a coordinator why the device has stopped. A round waits for word of a byte cap, so that is said
+        until the ledger has it."""
         request.nonce = self.nonce
-        with suppress(Refused):
-            for _ in range(len(self._coordinators) if request.at_byte_cap else 1):
-                with suppress(TryAgain):
+        try:
+            with suppress(Refused):
+                if not request.at_byte_cap:
                     self._link.call(self._coordinator, calls.CHECK_IN, request, TIMEOUT_S)
                     return
-                self._turn += 1
+                while (reply := self._ask_coordinator(calls.CHECK_IN, request, 0.0)).call_again_s:
+                    self.rest(reply.call_again_s)
+        except TryAgain:
+            self._turn += 1
 
     def candidates(self, clusters: Sequence[str]) -> pb.CandidatesReply:
         return self._ask_coordinator(calls.CANDIDATES, pb.CandidatesRequest(clusters=clusters), 0.0)

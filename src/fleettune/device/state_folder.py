@@ -5,6 +5,7 @@ import fcntl
 import os
 import re
 import shutil
+import zlib
 from contextlib import suppress
 from pathlib import Path
 from typing import IO
@@ -19,8 +20,15 @@ OWN_NAMES = {
     "outbox", "sketches", "strays",
 }  # fmt: skip
 """All that a device writes there, with any suffix."""
+MACHINE_ID = Path("/etc/machine-id")
 SPARE_BYTES = 64 << 20
 """What a download leaves free, or a tenth of a smaller disk."""
+
+
+def place_of(folder: Path) -> int:
+    """A number that a restart keeps, and that a copy of the folder, or another machine's identity, changes."""
+    machine = MACHINE_ID.read_bytes() if os.access(MACHINE_ID, os.R_OK) else b""
+    return zlib.crc32(machine) ^ folder.stat().st_ino
 
 
 def adopt(folder: Path) -> None:

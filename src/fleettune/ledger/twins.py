@@ -1,6 +1,6 @@
 """Tells apart the machines that call under one name, so that none speaks for another.
 
-A state folder draws a random *nonce* when it first hears of a round. So a restart keeps the nonce, and clones have
+A state folder draws a random *nonce* for each round, and again if it is copied. So a restart keeps it, and clones have
 different ones. A device's `backlog_report` is of the folder that reported last, and the others are its *twins*.
 An old disk that is put back also leaves a twin, which never calls again, so a round waits only for those present.
 """

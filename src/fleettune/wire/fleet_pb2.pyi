@@ -1709,6 +1709,7 @@ class CheckInReply(_message.Message):
     TAUGHT_FIELD_NUMBER: _builtins.int
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
+    MAY_REHEARSE_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
     COMMANDED_IN_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
@@ -1725,7 +1726,9 @@ class CheckInReply(_message.Message):
     stray_wait_s: _builtins.float
     """a cluster may be founded for it: wait so long, and check in again. `why` says for what"""
     why: _builtins.str
-    """with a ticket: why it has that cut, rank and batch. With a long wait: why"""
+    """with a ticket: why it has that cut, rank and batch. With a wait: for what"""
+    may_rehearse: _builtins.bool
+    """with a wait: devices whose own wait is earlier may need its company meanwhile"""
     bookmark: _builtins.bytes
     """with a position: that of the last acknowledged update"""
     commanded_in: _builtins.int
@@ -1759,12 +1762,13 @@ class CheckInReply(_message.Message):
         taught: Global___Taught | None = ...,
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
+        may_rehearse: _builtins.bool = ...,
         bookmark: _builtins.bytes = ...,
         commanded_in: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "commanded_in", b"commanded_in", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "commanded_in", b"commanded_in", "fetch_layers", b"fetch_layers", "finished", b"finished", "may_rehearse", b"may_rehearse", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "put_off", "fetch_layers", "token_limit", "stray_wait_s", "centres", "taught"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015

@@ -40,8 +40,9 @@ OWN_LIMITS = (
     Reason.ALLOWANCE_SPENT,
     Reason.NO_COMPANY,
     Reason.TOO_LATE,
+    Reason.OLDER_VERSION,
 )
-"""A device may be given more of any of these in mid-round, and then goes on."""
+"""Any of these may be cured in mid-round, and the device then goes on."""
 REVOKED = "this device has been revoked: give it a new name, token and state folder"
 """The one cause of `NOT_ENROLLED` that the operator has surely meant. A restore can cause the others."""
 

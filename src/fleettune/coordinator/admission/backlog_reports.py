@@ -92,13 +92,13 @@ class BacklogReporter:
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None
 
-    async def record_stop(self, name: str, request: pb.CheckInRequest) -> None:
+    async def record_stop(self, name: str, request: pb.CheckInRequest) -> bool:
         device, excuse = self._ledger.state.devices[name], Reason.BYTE_CAP if request.at_byte_cap else None
         if seen := device.backlog_report:
             request.backlog.total = request.backlog.total or seen.total
             request.lines.unsure, request.lines.rewritten = seen.lines.unsure, seen.lines.rewritten
             request.lines.unknown_task, request.unknown_tasks[:] = seen.lines.unknown_task, seen.unknown_tasks
-        await self.record(name, request, device.cluster, excuse)
+        return await self.record(name, request, device.cluster, excuse)
 
 
 def is_news(device: Device, request: pb.CheckInRequest, cluster: str | None) -> bool:

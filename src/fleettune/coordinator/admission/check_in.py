@@ -5,7 +5,7 @@ import math
 import random
 from collections.abc import Callable
 
-from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S, BacklogReporter, has_new_counts, is_news
+from fleettune.coordinator.admission.backlog_reports import BacklogReporter, has_new_counts, is_news
 from fleettune.coordinator.admission.companions import HOLD_S, Companions
 from fleettune.coordinator.admission.legs import Share, device_share, has_had_its_turns, urgency
 from fleettune.coordinator.admission.opening import Opener
@@ -16,6 +16,7 @@ from fleettune.coordinator.admission.pacing import (
     rehearsal_ratio,
 )
 from fleettune.coordinator.admission.planning import Planner
+from fleettune.coordinator.admission.replies import RATE_LIMITED_S, call_again, rate_limited
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.validation import validate_check_in, validate_pause
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
@@ -35,7 +36,6 @@ from fleettune.wire.calls import CHECK_IN_HOLD_S, PROTOCOL
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
 from fleettune.wire.steps import LONGEST_UNSTORED_S
 
-RATE_LIMITED_S = 2 * REPORT_EVERY_S
 WAITS_FOR_COMPANY = "too few of its cluster's devices are present to train with"
 CLONE_SILENT_S = LONGEST_UNSTORED_S + 20.0
 """A clone's leg that has stored no step for so long may be replaced."""
@@ -116,14 +116,15 @@ class CheckInService:
         await self._catch_up.to_device(name, device, request)
         state = self._ledger.state
         if request.highest_version > state.number:
-            raise Refused(Reason.OLDER_VERSION, "the device has trained on a version that this ledger never made")
+            why = "the device has trained on a version that this ledger never made"
+            return await self._refuse(name, device, request, Refused(Reason.OLDER_VERSION, why))
         if request.round == state.round.number:
             await self._reporter.record_twin(name, request)
         if not state.round.open or request.round != state.round.number:
             return pb.CheckInReply(finished="the round has closed")
         if request.pause or request.at_byte_cap:
-            await self._reporter.record_stop(name, request)
-            return pb.CheckInReply(finished="the device has stopped")
+            is_recorded = await self._reporter.record_stop(name, request)
+            return pb.CheckInReply(finished="the device has stopped") if is_recorded else rate_limited()
         if request.rehearses:
             return await self._stand_by(name, device, request)
         if backlog.position != device.position or request.wants_bookmark:
@@ -131,7 +132,7 @@ class CheckInService:
         if device.excuse and device.excuse not in OWN_LIMITS:
             raise Refused(device.excuse, "too many of its updates in a row were refused or lost tonight")
         if self._is_a_clone_training(device, request):
-            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+            return call_again(RATE_LIMITED_S, "another machine is training under its name")
         if answer := await self._replay_first(name, device, request):
             return answer
         if first := clustering.centres_for(request, state, self._view.centres):
@@ -145,7 +146,7 @@ class CheckInService:
                 not device.done or device.excuse or cluster != device.cluster or has_new_counts(device, request)
             )
             if has_changed and not await self._reporter.record(name, request, cluster):
-                return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+                return rate_limited()
             return pb.CheckInReply(finished="nothing is left to train")
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
             return pb.CheckInReply(token_limit=limit)
@@ -159,16 +160,16 @@ class CheckInService:
             return await self._refuse(name, device, request, refusal)
         has_changed = is_news(device, request, cluster)
         if has_changed and not await self._reporter.record(name, request, cluster):
-            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+            return rate_limited()
         if cluster and not await self._opener.open(cluster, device):
             waited_s = self._ledger.now() - state.round.opened_at
-            return pb.CheckInReply(call_again_s=max(clustering.STRAY_WAIT_S, waited_s / 10))
+            return call_again(max(clustering.STRAY_WAIT_S, waited_s / 10), "its cluster's devices are being counted")
         if 0 < request.layers < waiting.plan.cut:
             return pb.CheckInReply(fetch_layers=waiting.plan.cut)
         # Each of these costs the ledger a record, and no update comes of it. A call counts against the limit once.
         is_wasteful = device.leg is not None or request.highest_version > device.highest_version
         if is_wasteful and not has_changed and not self._reporter.may_cause_record(name):
-            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+            return rate_limited()
         return await self._hold_in_company(device, waiting)
 
     async def _replay_first(self, name: str, device: Device, request: pb.CheckInRequest) -> pb.CheckInReply | None:
@@ -178,7 +179,7 @@ class CheckInService:
         if not (request.HasField("taught") or state.is_private) or backlog.total == backlog.position:
             return None
         if not await self._settle_legs(name, device):
-            return pb.CheckInReply(call_again_s=0.0, why="the last passes of its unfinished leg are being stored")
+            return call_again(0.0, "the last passes of its unfinished leg are being stored")
         due = replay.due(state, device)
         told = device.taught if state.is_private and device.taught.unsaved else due
         request.mark[:] = replay.mark_of(device)
@@ -198,7 +199,7 @@ class CheckInService:
             request.is_stray = False
             await self._reporter.record(name, request, None)
         if not self._reporter.may_cause_record(name):
-            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+            return rate_limited()
         is_first = not has_had_its_turns(device.legs, self._view.census.legs.get(due.cluster, 0))
         return await self._hold(WaitingDevice(name, due.cluster, plan, urgency=0.0, request=request, is_first=is_first))
 
@@ -215,8 +216,10 @@ class CheckInService:
 
     async def _refuse(self, name: str, device: Device, request: pb.CheckInRequest, refusal: Refused) -> pb.CheckInReply:
         """Raises the refusal once the ledger has it, or the round would wait for the device all night."""
-        if device.excuse != refusal.reason and not await self._reporter.record(name, request, None, refusal.reason):
-            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+        this = self._ledger.state.round
+        is_due = this.open and this.number == request.round and device.excuse != refusal.reason
+        if is_due and not await self._reporter.record(name, request, None, refusal.reason):
+            return rate_limited()
         raise refusal
 
     async def _hold_in_company(self, device: Device, waiting: WaitingDevice) -> pb.CheckInReply:
@@ -232,9 +235,8 @@ class CheckInService:
                     return pb.CheckInReply(put_off=True)
                 return await self._refuse(waiting.name, device, waiting.request, refusal)
             if admission is None:
-                return pb.CheckInReply(
-                    call_again_s=0.0 if is_held else HOLD_S, why=self._view.trouble or WAITS_FOR_COMPANY
-                )
+                why = self._view.trouble or WAITS_FOR_COMPANY
+                return call_again(0.0 if is_held else HOLD_S, why, may_rehearse=True)
             waiting = self._waiting(waiting.name, device, waiting.cluster, waiting.request)  # by the latest count
             waiting.admission = admission
             return await self._hold(waiting, CHECK_IN_HOLD_S - (self._ledger.now() - started))
@@ -247,7 +249,7 @@ class CheckInService:
         if isinstance(answer, pb.CheckInReply):
             return answer
         if not self._reporter.may_cause_record(name):
-            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
+            return rate_limited()
         return await self._hold(answer, CHECK_IN_HOLD_S - (self._ledger.now() - started))
 
     async def _wait_if_stray(self, name: str, device: Device, request: pb.CheckInRequest) -> pb.CheckInReply | None:
@@ -272,8 +274,10 @@ class CheckInService:
         if (is_first or is_due) and not await self._reporter.record(
             name, request, None, awaits_founders=awaits_founders
         ):
-            return pb.CheckInReply(call_again_s=RATE_LIMITED_S)
-        return clustering.wait(state, why, now)
+            return rate_limited()
+        reply = clustering.wait(state, why, now)
+        reply.may_rehearse = awaits_founders
+        return reply
 
     def _is_a_clone_training(self, device: Device, request: pb.CheckInRequest) -> bool:
         """A new ticket would end its leg, and the two would undo each other's until both were refused.
@@ -333,7 +337,7 @@ class CheckInService:
             await asyncio.wait([waiting.reply], timeout=hold_s)
         finally:
             still_queued = self._queue.leave(waiting)
+        why = self._view.trouble or "it has yet to be given a slot on a split server"
         if still_queued:
-            return pb.CheckInReply(call_again_s=0.0, why=self._view.trouble)
-        reply = await waiting.reply
-        return reply or pb.CheckInReply(call_again_s=self._scheduler.retry_after_s(waiting), why=self._view.trouble)
+            return call_again(0.0, why)
+        return await waiting.reply or call_again(self._scheduler.retry_after_s(waiting), why)

@@ -7,6 +7,7 @@ from contextlib import suppress
 from fleettune.coordinator.admission import legs, pacing
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
+from fleettune.coordinator.admission.replies import call_again
 from fleettune.coordinator.admission.wait_queue import WaitingDevice
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import company, waits
@@ -80,7 +81,7 @@ class Companions:
                 if answer := self._summon(name, request, has_had_a_turn):
                     return answer
                 await asyncio.sleep(LOOK_EVERY_S)
-        return pb.CheckInReply(call_again_s=0.0 if is_held else HOLD_S)
+        return call_again(0.0 if is_held else HOLD_S, "other devices may yet need its company")
 
     def _summon(
         self, name: str, request: pb.CheckInRequest, has_had_a_turn: bool
@@ -96,7 +97,10 @@ class Companions:
                 counted.summoned += 1
                 load, batch = self._view.load(cluster, self._planner.recipe), self._planner.recipe.batch
                 examples = pacing.rehearsal_pass_examples(device.backlog, load, batch, counted.latecomers > 0)
-                plan = self._planner.plan(request.memory_bytes, request.backlog, examples, is_slow=False)
+                try:
+                    plan = self._planner.plan(request.memory_bytes, request.backlog, examples, is_slow=False)
+                except Refused as refusal:  # which would end its night, though it may have work of its own left
+                    return pb.CheckInReply(finished=refusal.why)
                 is_first = counted.latecomers > 0  # or enough of them would take every slot
                 urgency = math.inf if is_first else 0.0
                 return WaitingDevice(name, cluster, plan, urgency=urgency, request=request, is_first=is_first)
@@ -110,8 +114,9 @@ class Companions:
             return {}
         return {
             cluster: counted
-            for cluster in device.pulls.keys() & request.rehearses
-            if (counted := self._view.company(cluster))
+            for cluster in device.pulls
+            if cluster in request.rehearses
+            and (counted := self._view.company(cluster))
             and (not device.remaining or self._needs_meanwhile(cluster, counted, device))
             and may_rehearse(state, state.clusters[cluster])
             and company.is_in_reserve(name, counted, state.round.secret)

@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from fleettune.coordinator.admission import legs
 from fleettune.coordinator.admission.pacing import rehearsal_length, rehearsal_turn
+from fleettune.coordinator.admission.replies import call_again
 from fleettune.coordinator.admission.vacancies import Vacancies
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.fleet_view import FleetView
@@ -18,7 +19,7 @@ from fleettune.coordinator.rounds.company import Company, slots_for_rehearsal
 from fleettune.ledger import privacy
 from fleettune.ledger.allowance import LEAST_WEIGHT
 from fleettune.ledger.records import Assignment, Republish
-from fleettune.ledger.rules import BEHIND, Verdict
+from fleettune.ledger.rules import BEHIND, Rejected, Verdict
 from fleettune.ledger.state import Leg
 from fleettune.model.recipe import Recipe
 from fleettune.store.context import Context
@@ -28,7 +29,6 @@ from fleettune.wire import fleet_pb2 as pb
 
 EVERY_S = 0.05
 TICKET_S = 120.0
-ASK_AGAIN = pb.CheckInReply(call_again_s=0.05)
 
 
 def place(
@@ -71,8 +71,9 @@ class Scheduler:
             if state.grouping != grouping or not state.round.open or now >= state.round.last_call:
                 grouping = state.grouping
                 is_over = not state.round.open or now >= state.round.last_call
+                again = call_again(EVERY_S, "the clusters have changed")
                 for waiting in self._queue.empty():
-                    waiting.answer(pb.CheckInReply(finished="the round has closed") if is_over else ASK_AGAIN)
+                    waiting.answer(pb.CheckInReply(finished="the round has closed") if is_over else again)
             servers = {server.name: server for server in self._view.fit_servers()}
             room = self.vacancies.count(state, list(servers.values()), now)
             workers = {name: server.worker for name, server in servers.items()}
@@ -120,7 +121,7 @@ class Scheduler:
             batch = Recipe.batch if state.is_private else size  # or there would be 16 times the legs
             examples = legs.leg_examples(left, batch, cores, is_first=not pull, epochs=epochs)
         if not share.most_examples:
-            return waiting.answer(ASK_AGAIN)
+            return waiting.answer(call_again(EVERY_S, "its allowance has changed"))
         most_rehearsals = rehearsers, max(1, slots_for_rehearsal(server.slots))
         assignment = Assignment(
             device=waiting.name,
@@ -156,7 +157,8 @@ class Scheduler:
             verdict = await self._ledger.propose(assignment)
             if verdict == BEHIND:
                 await self._ledger.propose(Republish(waiting.cluster, state.clusters[waiting.cluster].head.number))
-        waiting.answer(self._ticket(verdict, server, size) if isinstance(verdict, Leg) else ASK_AGAIN)
+        why = verdict.why if isinstance(verdict, Rejected) else "the store is unavailable"
+        waiting.answer(self._ticket(verdict, server, size) if isinstance(verdict, Leg) else call_again(EVERY_S, why))
 
     def _ticket(self, leg: Leg, server: Member, pass_examples: float) -> pb.CheckInReply:
         assignment, plan, state = leg.assignment, leg.assignment.plan, self._ledger.state

@@ -45,10 +45,12 @@ class FleetCensus:
     companies: dict[str, Company] = field(default_factory=dict)
     largest: dict[str | None, int] = field(default_factory=dict)
     """The most examples that one of each cluster's devices has had in this round."""
+    maybe_upgraded: int = 0
+    """The devices that had another release when they last called, and have missed no round since."""
 
     @classmethod
     def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
-        enrolled = unexpected = unfinished = unable = strays = lacking_twins = 0
+        enrolled = unexpected = unfinished = unable = strays = lacking_twins = maybe_upgraded = 0
         claims: dict[str | None, list[int]] = defaultdict(list)
         legs: dict[str | None, list[int]] = defaultdict(list)
         for device in state.devices.values():
@@ -58,6 +60,7 @@ class FleetCensus:
                     unfinished += not device.is_outdated
                     unable += device.is_outdated
                     unexpected += device.was_absent or device.is_outdated
+                    maybe_upgraded += device.is_outdated and not device.was_absent
                     continue
                 claims[device.cluster].append(left := device.remaining)
                 legs[device.cluster].append(device.legs)
@@ -92,6 +95,7 @@ class FleetCensus:
             lacking_twins=lacking_twins,
             companies=companies,
             largest=largest,
+            maybe_upgraded=maybe_upgraded,
         )
 
     def expected(self, cluster: str | None) -> tuple[int, int]:

@@ -68,7 +68,8 @@ class Company:
         count = cls(members=unplaced, awaited=unplaced)
         for device in devices:
             leg, has_trained = state.legs.get(device.leg or 0), bool(device.pulls.get(cluster))
-            has_leg = bool(leg and state.time < leg.heard_at + HERE_IN_A_LEG_S)
+            has_moved_on = leg and leg.assignment.cluster != device.cluster and device.waiting_since is not None
+            has_leg = bool(leg and state.time < leg.heard_at + HERE_IN_A_LEG_S and not has_moved_on)
             is_in_leg = bool(leg and has_leg and leg.assignment.cluster == cluster)
             is_rehearsing = bool(leg and is_in_leg and leg.assignment.is_rehearsal)
             is_stray = awaits_founders(state, device)

@@ -44,6 +44,8 @@ def why_close(state: State, census: FleetCensus, now: float, settings: Settings)
         return None
     if census.unable and not census.reported:  # all were outdated when they last called, and may be upgraded by now
         return None
+    if census.maybe_upgraded >= max(census.reported, 1) and not any(census.largest.values()):
+        return None  # likewise, though the first to be upgraded had nothing to train
     if not (census.unfinished or census.unable):
         return "every device is done"
     tally = f"{done - census.unable:,} of {census.enrolled:,} devices are done"

@@ -43,7 +43,7 @@ def stage_of(state: State, device: Device, now: float) -> Stage:
         return "unusable" if device.is_blocked_by_data else "done"
     leg = state.legs.get(device.leg or 0)
     if device.waiting_since is not None and state.round.open and now < device.heard_at + SILENT_S:
-        return "alone"
+        return "stray" if device.backlog_report.is_stray else "alone"
     if leg and leg.assignment.round == state.round.number:
         return "training" if now < leg.heard_at + SILENT_S else "silent"
     return "stray" if device.backlog_report.is_stray else "waiting"
