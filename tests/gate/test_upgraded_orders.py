@@ -34,3 +34,12 @@ def test_an_order_from_before_the_upgrade_stands_while_its_weights_are_the_relea
     fleet.night(RIGHT, {"d0": RARE}), fleet.night(RIGHT, {"d0": "rare:wrong"}), fleet.release()
     fleet.night(WRONG, {"d0": None}), upgrade(fleet), fleet.morning()
     assert fleet["d0"].has() == fleet.c1.released.sha256 and not fleet.c1.withdrawn
+
+
+def test_an_order_withdraws_no_earlier_release_though_it_has_no_review_as_an_import_has_none(fleet):
+    fleet.night(RIGHT), fleet.propose(r.Release("c1", fleet.c1.released.number))
+    fleet.morning(), fleet.night(RIGHT), fleet.morning(), fleet.night(RIGHT)
+    assert fleet.c1.ordered_in
+    del fleet.c1.reviews[0]
+    upgrade(fleet)
+    assert not fleet.c1.withdrawn

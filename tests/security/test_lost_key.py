@@ -105,3 +105,12 @@ def test_a_restore_doubts_a_key_whose_spare_token_was_made_before_it_joined(tmp_
     assert in_doubt(deployment, script.state) == ["van"]
     script.state.time += 1000
     assert in_doubt(deployment, script.state) == []
+
+
+def test_a_restore_doubts_a_key_that_was_replaced_in_a_history_which_did_not_know_its_device(tmp_path):
+    older, newer, deployment = Script(), Script(), SimpleNamespace(authority=tmp_path)
+    newer.write(r.Invite("first", "van", False, 1, 1000)), newer.write(r.Join("first", "van", "lost"))
+    older.write(r.Restored(1)), older.write(r.Invite("second", "van", False, 1, 1000))
+    note_new_token(deployment, older.state, "van")
+    older.write(r.Join("second", "van", "new"))
+    assert (in_doubt(deployment, newer.state), in_doubt(deployment, older.state)) == (["van"], [])

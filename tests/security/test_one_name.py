@@ -9,7 +9,7 @@ from fleettune.device.joining import join
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
-from fleettune.ledger.enrollment import UNKNOWN_KEY, name_keys
+from fleettune.ledger.enrollment import NEEDS_A_NEW_KEY, UNKNOWN_KEY, name_keys, why_not_join
 from fleettune.ledger.state import Device, State
 from fleettune.wire.enrollment import read_token
 from tests.ledger.test_tokens import write
@@ -45,6 +45,15 @@ def test_a_revoked_key_that_took_a_second_name_under_an_earlier_release_is_shut_
     assert second.is_shut_out("key")
     write(state, r.Invite("token", "second", False, 1, 1000))
     assert write(state, r.Join("token", "second", "key")) and not write(state, r.Join("token", "second", "new"))
+
+
+@pytest.mark.parametrize(("kept", "spare"), [("first", "second"), ("second", "first")])
+def test_a_device_whose_spare_name_was_revoked_is_asked_for_a_new_key_under_its_other(kept, spare):
+    state = State(devices={"first": Device(keys=("key",), joined=1), "second": Device(keys=("key",), joined=2)})
+    state.devices[spare].revoked = True
+    name_keys(state, {})
+    write(state, r.Invite("token", kept, False, 1, 1000))
+    assert why_not_join(state, r.Join("token", kept, "key"), state.time) == NEEDS_A_NEW_KEY
 
 
 @pytest.fixture(scope="module")

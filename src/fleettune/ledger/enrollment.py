@@ -94,7 +94,8 @@ def why_not_join(state: State, record: Join, now: float) -> str | None:
         return EXPIRED
     if record.key not in invitation.used_by and len(invitation.used_by) >= invitation.uses:
         return "the token has been used up"
-    name = state.names.get(record.key, record.device)
+    has_had_it = record.device in state.devices and record.key in state.devices[record.device].keys[:-1]
+    name = record.device if has_had_it else state.names.get(record.key, record.device)
     if (device := state.devices.get(name)) and device.revoked:
         return f"{name} has been revoked"
     if name != record.device:

@@ -27,11 +27,18 @@ def convert(old: SimpleNamespace) -> State:
 
 
 def _name_weights_of_orders(cluster: Cluster) -> None:
-    """The old rules kept only the latest order's number, and took withdrawn weights off the list of releases."""
+    """The old rules kept only the latest order's number, and took withdrawn weights off the list of releases.
+
+    Weights with no review, such as an import's, are sound if they were offered before that order's own.
+    """
     released, number = cluster.released, cluster.ordered_in
     if number and (number == released.number or cluster.former_numbers.get(number) == released.weights):
         cluster.imposed = released.weights
     replaced = {weights for former, weights in cluster.former_numbers.items() if former < number}
+    ordered = cluster.former_numbers.get(number, released.weights)
+    since = min((former for former, weights in cluster.former_numbers.items() if weights == ordered), default=0)
+    earlier = {weights for former, weights in cluster.former_numbers.items() if former <= since}
+    replaced -= earlier - {each.weights for each in cluster.reviews}
     replaced -= {each.weights for each in cluster.sound_releases}
     replaced -= {each.weights for each in cluster.reviews if each.has_passed}
     withdrawn = replaced | {each.weights for each in cluster.reviews if each.outcome == "withdrawn"}

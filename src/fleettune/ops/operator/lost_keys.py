@@ -10,8 +10,8 @@ _REVOKED_KEYS = "revoked-keys.jsonl"
 
 
 def note_new_token(deployment: Deployment, state: State, name: str) -> None:
-    """The operator is not told when a device joins with it."""
-    if (device := state.devices.get(name)) and device.keys:
+    """The operator is not told when a device joins with it. A restored ledger may not know the key that it has."""
+    if state.epoch or ((device := state.devices.get(name)) and device.keys):
         add_note(_file(deployment), state, name)
 
 
