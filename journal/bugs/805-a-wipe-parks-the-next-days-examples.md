@@ -6,6 +6,10 @@
 
 **Cause.** The new disk parks all as it catches up. It then has nothing left, so the coordinator does not tell it of the unfinished leg. It is told once it has new examples. It has no note of that leg, so `park_taught` parks all again.
 
-**Open.** No fix was tried.
+**Fix.** Under ε a coordinator tells of the leg even if nothing is left, so both parkings fall on the same examples.
 
-**Test.** An expected failure in `tests/security/test_open_bugs.py`.
+The second parking had also caught a batch that was added again after the wipe. So named batches are still parked, through the first later round that has any new examples. Nothing on the new disk says whether the lost leg had such a batch. That now also covers a wipe in a device's very first leg.
+
+**Test.** The last two in `tests/device/test_spent.py`.
+
+**Cost.** Under ε, a device's last check-in asks its cluster's owner once more. The next day's named batches still need `fleettune queue train NAME`.

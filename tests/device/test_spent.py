@@ -1,8 +1,18 @@
 """Under `privacy.epsilon`, a disk that has lost a record trains no example twice, and still trains new ones."""
 
+import shutil
+
 import pytest
 
-from tests.support.examples import Ledger, Machine
+from fleettune.device.examples.spent import park_taught
+from fleettune.ledger import records
+from fleettune.model import noise
+from fleettune.model.recipe import Recipe
+from fleettune.wire import fleet_pb2 as pb
+from tests.security.test_differential_privacy import Killed, Watched
+from tests.support.examples import Ledger, Machine, numbered
+from tests.support.nights import history, night
+from tests.support.servers import running_servers, sums
 
 
 @pytest.fixture
@@ -41,3 +51,39 @@ def test_a_disk_whose_notes_were_removed_still_parks_what_a_restore_undid(machin
     machine.ledger.restore(Ledger(is_private=True))
     machine.write("b.jsonl", [30])
     assert (machine.night(), machine.counts["unsure"]) == ([30], 20)
+
+
+async def test_under_epsilon_a_wipe_in_mid_leg_parks_none_of_the_next_days_examples(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        servers.recipe, servers.guarantee = Recipe(batch=1), noise.Guarantee(4, 1e-8)
+        await servers.start_all(codec="exact")
+        await servers.open_round(["a"])
+        await night(servers.device("a", sums(2)))
+        await servers.until(lambda: servers.ledger.state.reviewed)
+        await servers.open_round(["a"])
+        with pytest.raises(Killed):
+            await night(servers.device("a", sums(20), Watched(servers)), after=1)
+        await servers.until(lambda: servers.ledger.state.devices["a"].taught.unsaved)
+        shutil.rmtree(tmp_path / "a")
+        await night(servers.device("a", sums(20)), after=1)
+        await servers.ledger.propose(records.CloseRound(2, "it would wait for the first disk"))
+        await servers.until(lambda: servers.ledger.state.reviewed)
+        await servers.open_round(["a"])
+        await night(servers.device("a", sums(24)), after=2)
+        parked, saved = history(servers, "a", "read")[-1]["unsure"], servers.ledger.state.devices["a"].position
+    assert (parked, saved) == (18, 2 + 4)
+
+
+@pytest.mark.parametrize("idle_nights", [0, 2])
+def test_a_batch_that_comes_again_after_a_wiped_disk_has_heard_of_the_lost_leg_is_parked(tmp_path, idle_nights):
+    machine = Machine(tmp_path, Ledger(is_private=True))
+    machine.night()
+    with (followed := machine.backlog.followed).database.writing() as db:
+        park_taught(db, pb.Taught(leg=1, examples=2), followed, night=1)
+    for _ in range(idle_nights):
+        machine.night()
+    machine.queue.add(numbered([1, 2, 3]), batch="monday")
+    machine.queue.add(numbered([4]))
+    assert (machine.night(), machine.counts["unsure"]) == ([4], 3)
+    machine.queue.add(numbered([5]), batch="wednesday")
+    assert machine.night() == [5]

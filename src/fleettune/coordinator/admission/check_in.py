@@ -176,7 +176,8 @@ class CheckInService:
         """Tells of examples that a replica has and no update counts, or gives their leg. That moves no replica, so it
         needs neither company nor allowance."""
         state, backlog = self._ledger.state, request.backlog
-        if not (request.HasField("taught") or state.is_private) or backlog.total == backlog.position:
+        may_replay = request.HasField("taught") and backlog.total > backlog.position
+        if not (may_replay or state.is_private):  # a disk that heard of it later would park later examples too
             return None
         if not await self._settle_legs(name, device):
             return call_again(0.0, "the last passes of its unfinished leg are being stored")
