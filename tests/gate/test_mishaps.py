@@ -313,3 +313,12 @@ def test_a_finding_ends_once_a_restore_has_undone_every_night_that_it_may_be_abo
     fleet.night(RIGHT, SPOILT), d0.forget(), restore(fleet, after if harm_remains else before)
     fleet.night(RIGHT, {"d0": None}), d0.wake()
     assert d0.device.knows(RARE) and (d0.serves == fleet.c1.released.sha256) != harm_remains
+
+
+def test_a_task_that_is_declared_again_gets_its_own_weights_back_though_the_heirs_have_a_higher_number(fleet):
+    fleet.night(RIGHT, {"d0": f"{OTHER}@c2"}), fleet.propose(r.NameCluster("c2", "chat")), fleet.morning()
+    fleet.propose(r.Retire("c2", "by hand", "c1")), fleet.night(RIGHT, {"d0": OTHER})
+    assert fleet["d0"].has("c2") == fleet.c1.released.sha256
+    fleet.propose(r.Declare(fleet.state.grouping, "chat", fleet.state.clusters["c2"].centres[0], "c2"))
+    fleet["d0"].wake()
+    assert fleet["d0"].has("c2") == fleet.state.clusters["c2"].released.sha256

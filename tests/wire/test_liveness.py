@@ -13,7 +13,7 @@ from fleettune.wire import addresses, calls, connection
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Authority
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import TryAgain
+from fleettune.wire.refusals import Refused, TryAgain
 from fleettune.wire.serving import Limits, serving
 from tests.support.slow_link import slow_link
 from tests.support.store import reserve_ports
@@ -217,3 +217,9 @@ async def test_a_call_goes_on_through_the_other_proxy_only_if_the_server_answers
             leg = Leg(link, None, pb.Sealed(body=pb.Ticket(server_address=address).SerializeToString()))
             assert (await asyncio.to_thread(leg._call, calls.FORWARD, pb.ForwardRequest(hidden=b"x"))).hidden == b"x"
         assert dialled[0] not in dialled[1:] and len(dialled) == (3 if silent == "its proxy" else 2)
+
+
+async def test_a_request_that_is_too_large_for_its_server_is_refused_for_good(authority):
+    async with split_server(authority) as wire:
+        with pytest.raises(Refused, match=r"malformed: .* too large"):
+            await echo(GrpcLink(authority.issue("device", "d")), wire.address, size=(1 << 20) + 1)

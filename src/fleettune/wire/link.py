@@ -16,10 +16,11 @@ from fleettune.wire.calls import LOCATE, MEASURE, OPEN, Call, Reply, Request
 from fleettune.wire.connection import DOUBT_S, SILENCE_S, Connection, Response, Silence
 from fleettune.wire.files import memory_file
 from fleettune.wire.identity import Credentials, dns_name
-from fleettune.wire.refusals import Crowded, Misconfigured, Refused, TryAgain, Unresponsive
+from fleettune.wire.refusals import Crowded, Misconfigured, Reason, Refused, TryAgain, Unresponsive
 from fleettune.wire.traffic import Traffic
 
 _OK, _RESOURCE_EXHAUSTED, _FAILED_PRECONDITION = 0, 8, 9
+_TOO_LARGE = "message larger than max"  # gRPC gives it the status of a crowded server
 _NOT_YET_VALID, _EXPIRED, _OTHER_NAME = 9, 10, 62  # OpenSSL's codes
 SUSPECT_S, SUSPECT_DIAL_S = 30.0, 2.0
 """For so long after a server has fallen silent, its machine gets only so long to accept a connection."""
@@ -62,6 +63,8 @@ class GrpcLink:
                 return call.reply.FromString(cast(bytes, response.message))  # it takes any buffer
             if response.status == _FAILED_PRECONDITION:
                 raise Refused.parse(response.details)
+            if response.status == _RESOURCE_EXHAUSTED and _TOO_LARGE in response.details:
+                raise Refused(Reason.MALFORMED, f"its {call.name} request is too large ({response.details})")
             failure, trouble = Crowded if response.status == _RESOURCE_EXHAUSTED else TryAgain, response.details
         except (OSError, DecodeError, ValueError) as error:
             failure, trouble = TryAgain, str(error)
