@@ -65,6 +65,6 @@ def test_no_name_for_loopback_opens_a_server_to_the_network(tmp_path):
     for host in "Localhost", "localhost.localdomain", "fleet.localhost":
         servers = loaded(tmp_path, MACHINES.replace("127.0.0.1", host)).servers.values()
         assert {each.listen_host for each in servers} == {"127.0.0.1"}
-    for host in "ip6-localhost", "ip6-loopback", "localhost6":
+    for host in "ip6-localhost", "ip6-loopback", "localhost6", "ip6-localhost.", "127.1", "127.000.000.001":
         with pytest.raises(UserError, match="for loopback"):
             loaded(tmp_path, MACHINES.replace("127.0.0.1", host))

@@ -1,5 +1,7 @@
 """A folder keeps one copy of each blob. A damaged one is never used, is named, and is put back or given up."""
 
+from contextlib import suppress
+
 from tests.support.site import running_site, until
 from tests.support.store_disks import HARMS
 
@@ -42,3 +44,17 @@ def test_a_damaged_version_is_named_and_comes_back_from_a_backup_or_is_given_up(
         assert exported("gone back", "--version", max(each["version"] for each in site.json("versions"))) == first
         assert exported("released") == first
         train(3)
+
+
+def test_a_damaged_version_is_neither_released_nor_rolled_back_to(tmp_path):
+    with running_site(tmp_path, "store.blobs=folder", "releases.approval=manual") as site:
+        site.write("a/monday.jsonl", 64)
+        site.device("a")
+        site.run("open", "--wait")
+        before = site.json("versions")
+        for path in tmp_path.glob("servers/blobs/*/version-*"):
+            with suppress(FileNotFoundError):  # an older one may be swept meanwhile
+                HARMS["a flipped bit"](path)
+        assert "fleettune scrub" in site.run("release", "c1", code=1)
+        assert "fleettune scrub" in site.run("rollback", "c1", before[-1]["version"], code=1)
+        assert not any(each["released"] for each in site.json("versions"))

@@ -3,6 +3,8 @@
 import asyncio
 import datetime
 import json
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -129,8 +131,21 @@ def base_of(deployment: Deployment, state: State) -> BaseModel:
 
 
 async def read(deployment: Deployment, store: Store, base: BaseModel, version: Version) -> Adapter:
-    try:
+    with _naming_if_lost(version):
         return await read_version(store, base.config, deployment.recipe, version)
+
+
+async def check_is_stored(store: Store, version: Version) -> None:
+    """Call before it takes the place of weights that can be read."""
+    with _naming_if_lost(version):
+        if version.weights:
+            await store.blobs.get(version.weights)
+
+
+@contextmanager
+def _naming_if_lost(version: Version) -> Iterator[None]:
+    try:
+        yield
     except BlobMissing:
         advice = "try again, and then run `fleettune scrub`"
         raise UserError(f"Version {version.number} has just been replaced, or is damaged: {advice}.") from None

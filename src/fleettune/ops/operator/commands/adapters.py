@@ -122,6 +122,7 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
         needs_approval = deployment.releases.approval == "manual"
         name, version, *_ = kept = versions.to_release(ledger.state, task, number, needs_approval)
+        await versions.check_is_stored(store, version)
         was = kept.review.outcome if kept.review and not kept.is_released else "released"
         before = rollbacks.set_aside(ledger.state, name)
         await session.enact(ledger, Release(name, version.number, share), "see `fleettune versions`")
@@ -218,6 +219,7 @@ def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> N
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
         name, target, *_ = versions.find(ledger.state, task, version)
+        await versions.check_is_stored(store, target)
         before = rollbacks.set_aside(ledger.state, name)
         note = rollbacks.note(deployment, name, target.weights)
         await session.enact(
