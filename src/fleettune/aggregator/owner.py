@@ -265,6 +265,7 @@ class Owner:
                 draft.stepper.is_refused = True
                 if isinstance(error, StoreFull):
                     self._context.vitals.found_store_full_at = time.monotonic()
+                    self._context.vitals.no_room = str(error)
                 await asyncio.sleep(RETRY_S)
         draft.stepper.is_refused = False
         if not weights or (self._cluster.head.generation, self._cluster.head.weights) != (draft.parent + 1, weights):

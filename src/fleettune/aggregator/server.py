@@ -63,7 +63,7 @@ async def run(context: Context, settings: Settings) -> None:
             unanswering=[each.name for each in workers.unanswering()],
             broken_links=workers.broken_links(),
             failed_holders=workers.failed_holders(),
-            finds_store_full=is_full,
+            no_room=context.vitals.no_room if is_full else "",
             waiting=door.report_backlog(),
         )
 

@@ -68,7 +68,11 @@ class Store:
 
     async def reachable(self) -> set[str]:
         """The addresses of the nodes that serve: the log in the first group, and blobs in any other."""
-        return {str(link.address) for link in self._stream.links if link.is_up} | await self.blobs.answering(1)
+        return await self.blobs.answering(1) | self.linked()
+
+    def linked(self) -> set[str]:
+        """The addresses of the first group's nodes to which it is connected at this moment."""
+        return {str(link.address) for link in self._stream.links if link.is_up}
 
     @property
     def is_in_reach(self) -> bool:

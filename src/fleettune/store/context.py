@@ -44,6 +44,7 @@ class Vitals:
     member: Member | None = None
     beat_at: float = 0.0
     ledger: Ledger | None = None
+    no_room: str = ""
     found_store_full_at: float = float("-inf")
 
 

@@ -67,8 +67,8 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     """From an aggregator: each holder that cannot reach another worker, and that worker."""
     failed_holders: list[int] = []
     """From an aggregator: the workers that have lately lost a replica."""
-    finds_store_full: bool = False
-    """From an aggregator: the store has lately had no room for a version."""
+    no_room: str = ""
+    """From an aggregator: the store's refusal, if it has lately had no room for a version."""
     lost_blobs: list[str] = []
     """From a reader of the ledger: some blobs that it needs, and of which the store has no sound copy."""
 

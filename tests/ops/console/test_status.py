@@ -1,5 +1,6 @@
 import asyncio
 import json
+import re
 import time
 
 import msgspec
@@ -224,7 +225,7 @@ def test_it_says_when_no_version_fits_the_store(tmp_path):
         site.write("van/day.jsonl", 100)
         site.device("van")
         site.run("open")
-        until(lambda: "no room for the next version" in site.run("status"), 120)
+        until(lambda: re.search(r"no room for the next version.*raise store\.max_gb", site.run("status")), 120)
 
 
 def test_status_gives_only_the_present_evaluation_sets_figures(script, console_of):

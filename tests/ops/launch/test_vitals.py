@@ -70,10 +70,10 @@ async def test_status_has_its_word_though_its_peers_are_slow_to_answer_in_the_el
 
     monkeypatch.setattr(health, "health_of", health_of)
     nodes, store = (
-        [SimpleNamespace(name=name) for name in ("sound", "full")],
-        AsyncMock(reachable=AsyncMock(return_value=set())),
+        [SimpleNamespace(name=name, address=name) for name in ("sound", "full")],
+        AsyncMock(reachable=AsyncMock(return_value=set()), linked=set),
     )
-    async with Watch.of(Mock(of_role=lambda _: nodes), store) as watch:
+    async with Watch.of(Mock(of_role=lambda _: nodes, servers={}), store) as watch:
         await watch.first_look()
         assert watch.store_troubles == {"full": "its disk is full"}
 

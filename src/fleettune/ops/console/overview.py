@@ -122,6 +122,8 @@ def _doubt_in_words(claim: tuple[str, int]) -> str:
 def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
     warnings = [f"{name} runs, but {trouble}." for name, trouble in sorted(watch.store_troubles.items())]
     warnings += watch.earlier_warnings
+    if silent := sorted(watch.silent_monitors & watch.serving_nodes()):
+        warnings.append(f"The /health of {_first_few(silent)} did not answer, so a bad disk there would not show here.")
     if watch.store_answered_at is None:
         return ["The store's log does not answer, so all of this may be out of date.", *warnings]
     if (silent_s := time.monotonic() - watch.store_answered_at) > STORE_SILENT_S:
@@ -131,8 +133,8 @@ def _warnings(watch: Watch, servers: list[ServerView]) -> list[str]:
         warnings.append(f"The store's {stream} stream is {used:.0%} full: run `fleettune trim`, or raise store.max_gb.")
     if why := max((member.why_not_open for member in watch.members()), default=""):
         warnings.append(f"No scheduled round will open, since {why}.")
-    if any(member.finds_store_full for member in watch.members()):
-        warnings.append("The store has no room for the next version, so training has stopped: raise store.max_gb.")
+    if refusal := max((member.no_room for member in watch.members()), default=""):
+        warnings.append(f"Training has stopped, since there is no room for the next version. {refusal}")
     if lost := sorted({str(Label.of(key)) for member in watch.members() for key in member.lost_blobs}):
         warnings.append(f"The store has no sound copy of {_first_few(lost)}, so work waits: run `fleettune scrub`.")
     if down := [server.name for server in servers if server.health == "down"]:
@@ -164,8 +166,9 @@ def _first_few(names: list[str]) -> str:
 
 def _servers(watch: Watch) -> list[ServerView]:
     """Those of the deployment file, and any that have joined since it was read."""
+    serving = watch.serving_nodes()
     views = {
-        name: ServerView(server.role, name, "up" if server.address in watch.store_nodes_up else "down")
+        name: ServerView(server.role, name, "up" if name in serving else "down")
         for name, server in watch.deployment.servers.items()
     }
     views |= {member.name: _heard(member) for member in watch.members()}

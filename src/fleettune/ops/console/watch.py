@@ -1,33 +1,35 @@
 """A live view of a running deployment that writes nothing: its servers' health, and its ledger."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from typing import NoReturn
 
 from fleettune.ledger.state import State
+from fleettune.ops.launch import health
 from fleettune.ops.launch.deployment import Deployment, Server
-from fleettune.ops.launch.health import reported_troubles
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.questions import Answer, Question, answer, ask
 from fleettune.ops.transcript import lines
 from fleettune.store.client import Store
 from fleettune.store.context import running
 from fleettune.store.errors import StoreUnavailable
-from fleettune.store.presence import BEAT_S, Member, Roster
+from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster
 from fleettune.store.snapshots import Preference, Snapshot, newest_first, starting_state
 
 POLL_S = 1.0
 HEALTH_POLL_S = 5.0
-FIRST_LOOK_S = 2.5
 ANSWER_PATIENCE_S = 10.0
 
 
 class Watch:
     """The servers' heartbeats, and what the store says of itself."""
 
-    def __init__(self, deployment: Deployment, rosters: dict[str, Roster]) -> None:
+    def __init__(
+        self, deployment: Deployment, rosters: dict[str, Roster], linked: Callable[[], set[str]] = set
+    ) -> None:
         self.deployment = deployment
         self.rosters = rosters
         self.store_nodes_up: set[str] = set()
@@ -35,21 +37,26 @@ class Watch:
         self.earlier_warnings: list[str] = []
         self.store_answered_at: float | None = None
         self.fullest_stream = "", 0.0
-        self._began_at, self._unpolled = time.monotonic(), {node.name for node in deployment.of_role("store")}
+        self.silent_monitors: set[str] = set()
+        """The store nodes that have not said how they are."""
+        self._began_at, self._linked = time.monotonic(), linked
+        self._well_at: dict[str, float] = {}
 
     @classmethod
     @asynccontextmanager
     async def of(cls, deployment: Deployment, store: Store) -> AsyncIterator["Watch"]:
         roles = ("coordinator", "aggregator", "split")
-        watch = cls(deployment, {role: await Roster.of(store, role) for role in roles})
+        watch = cls(deployment, {role: await Roster.of(store, role) for role in roles}, store.linked)
+        watch.silent_monitors = {node.name for node in deployment.of_role("store")}
         async with running(watch._poll(store), *map(watch._poll_health, deployment.of_role("store"))):
             yield watch
 
     async def first_look(self) -> None:
-        """Returns once every live server has had time to be heard. A store node that hangs is not waited for."""
+        """Returns once every server is heard, or has been silent for so long that its peers would call it lost."""
         await asyncio.sleep(self._began_at + 1.5 * BEAT_S - time.monotonic())
-        while time.monotonic() < self._began_at + FIRST_LOOK_S:
-            if not self._unpolled and self.store_answered_at:
+        while time.monotonic() < self._began_at + LOST_AFTER_S:
+            heard = {member.name for member in self.members()} | self.serving_nodes()
+            if heard.issuperset(self.deployment.servers) and not self.silent_monitors and self.store_answered_at:
                 break
             await asyncio.sleep(0.05)
 
@@ -60,6 +67,15 @@ class Watch:
 
     def members(self) -> list[Member]:
         return [member for roster in self.rosters.values() for member in roster.alive()]
+
+    def serving_nodes(self) -> set[str]:
+        """The names of the store nodes that this process reaches, or that have just said that they are well."""
+        reached, since = self.store_nodes_up | self._linked(), time.monotonic() - LOST_AFTER_S
+        return {
+            node.name
+            for node in self.deployment.of_role("store")
+            if node.address in reached or self._well_at.get(node.name, -math.inf) > since
+        }
 
     async def _poll(self, store: Store) -> NoReturn:
         while True:
@@ -75,10 +91,15 @@ class Watch:
     async def _poll_health(self, node: Server) -> NoReturn:
         """Each node apart: during an election the sound ones are slow to answer, and would hide the one at fault."""
         while True:
-            reported = await reported_troubles([node])
+            pid, trouble = await health.health_of(node, is_local=False)
             self.store_troubles.pop(node.name, None)
-            self.store_troubles |= reported
-            self._unpolled.discard(node.name)
+            self.silent_monitors.discard(node.name)
+            if pid is None:
+                self.silent_monitors.add(node.name)
+            elif trouble:
+                self.store_troubles[node.name] = trouble
+            else:
+                self._well_at[node.name] = time.monotonic()
             await asyncio.sleep(HEALTH_POLL_S)
 
 

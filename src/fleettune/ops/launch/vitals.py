@@ -14,7 +14,7 @@ from fleettune.ledger.state import Device
 from fleettune.ops.launch.monitor import Reading
 from fleettune.store.blobs.node import blobs_health
 from fleettune.store.context import Context
-from fleettune.store.disk_probe import DiskProbe
+from fleettune.store.disk_probe import IS_FULL, DiskProbe
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.store.layout import LOG_STREAM
@@ -61,13 +61,15 @@ async def examine_server(context: Context) -> Reading:
 
 async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Reading:
     """It is well if its server, its copy of the log and its blobs are up to date, and its disk is quick."""
-    reading, sync_s, blobs = Reading(), disk.quickest_s, await blobs_health(node)
+    reading, sync_s = Reading(), disk.quickest_s
+    blobs = await blobs_health(node, _UNWELL_SYNC_S if disk.trouble else _PATIENCE_S)
+    blobs_full = blobs.text if blobs.text.startswith(IS_FULL) else ""
     reading.trouble = blobs.text or reading.trouble
     used: dict[str, float] = {"BLOBS": blobs.used} if blobs.quota else {}
     quota: dict[str, float] = {"BLOBS": blobs.quota} if blobs.quota else {}
     current = {} if node.group else {LOG_STREAM: 0.0}
     try:
-        async with asyncio.timeout(0 if disk.trouble else 2 * _PATIENCE_S):  # `status` will not wait
+        async with asyncio.timeout(0 if disk.trouble or blobs_full else 2 * _PATIENCE_S):  # `status` will not wait
             if not node.group:
                 level = await _level_servers(Stream([link], _PATIENCE_S / 2))
                 status = await status_of_node(link, _PATIENCE_S)
@@ -79,7 +81,7 @@ async def examine_store_node(node: StoreNode, link: Link, disk: DiskProbe) -> Re
         reading.trouble = "it is waiting for its peers, or for a leader"
     if sync_s > _UNWELL_SYNC_S:
         reading.trouble = f"its disk is slow, at {sync_s:.1f} s for a sync"
-    reading.trouble = disk.trouble or reading.trouble
+    reading.trouble = disk.trouble or blobs_full or reading.trouble
     reading.gauge("store_sync_seconds", "The quickest sync on this node's disk in the last few seconds.", sync_s)
     reading.gauges("store_bytes", "Held in the log, and in blobs.", "stream", used)
     reading.gauges("store_quota_bytes", "Each refuses writes beyond this.", "stream", quota)

@@ -248,8 +248,10 @@ class Blobs:
 
         poll = await self._ask(group, request, is_settled, self._at_once, data)
         if poll.count(Status.OK) < self._quorum:
-            why = next(reply.text for reply in poll.replies.values() if reply.status is Status.FULL)
-            raise StoreFull(f"The store has no room for a blob: {why}.")
+            full = [
+                f"at {peer.address}, {each.text}" for peer, each in poll.replies.items() if each.status is Status.FULL
+            ]
+            raise StoreFull(f"The store has no room for a blob: {', and '.join(sorted(full))}.")
 
     async def _list(self, group: list[Peer], start: str) -> tuple[dict[str, int], int]:
         """The size of each copy whose name begins so, and the quota."""

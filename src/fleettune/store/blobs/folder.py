@@ -87,6 +87,9 @@ class Folder:
     async def delete(self, names: Iterable[str]) -> None:
         await self.write(self._unlink, [self.root / name for name in names])
 
+    async def is_full(self) -> bool:
+        return (await self._read(shutil.disk_usage, self.root)).free < LEAST_ROOM
+
     async def write(self, work: Callable[..., T], *arguments: Any) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._writers, work, *arguments)
 
@@ -101,7 +104,7 @@ class Folder:
     def _begin(self, draft: Path, room: int) -> BinaryIO:
         self._check_is_there()
         if shutil.disk_usage(self.root).free < room:
-            raise OSError(errno.ENOSPC, f"the disk of {self.root} is full")
+            raise OSError(errno.ENOSPC, f"the disk of {self.root} is full; free space on it")
         self._drafts.mkdir(parents=True, exist_ok=True)
         return draft.open("xb")
 

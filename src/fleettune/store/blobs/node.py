@@ -19,6 +19,7 @@ from fleettune.store.blobs.calls import FOLDER, NODES, OWED, Peer, Reply, Reques
 from fleettune.store.blobs.folder import Folder, holds_blobs
 from fleettune.store.blobs.quorum import PATIENCE_S
 from fleettune.store.blobs.replica import Replica, has_hash
+from fleettune.store.disk_probe import IS_FULL
 from fleettune.store.identity import identity_of
 from fleettune.store.server import BLOBS_FOLDER, BLOBS_VOUCHED_FILE, LOG_VOUCHED_FILE, StoreNode
 from fleettune.wire.files import replace_file
@@ -61,12 +62,16 @@ class _Usage:
 
 
 class BlobNode:
-    def __init__(self, place: str, shelf: Shelf, max_bytes: int) -> None:
+    def __init__(self, place: str, shelf: Shelf, max_bytes: int, folder: Folder | None) -> None:
+        """`folder` is where the shelf keeps its files, unless it is a bucket."""
+        self._folder = folder
         self._place, self._shelf, self._quota = place, shelf, int(_SHARE_OF_QUOTA * max_bytes)
         self._replica = shelf if isinstance(shelf, Replica) else None
         self._usage: dict[str, _Usage] = {}
         self._arriving: Counter[str] = Counter()
         self._puts = 0
+        self._last_named = ""
+        """How the names in the latest call began. Outside the first group, only so does a node know its store."""
         self.report: Callable[[], object] = lambda: None
         """The start gate's, which peers ask for on the same connections."""
         self.upgrading_from = ""
@@ -145,17 +150,18 @@ class BlobNode:
             if self.upgrading_from and request.name != calls.THE_UPGRADE:
                 raise OSError(calls.UPGRADING)
             return Reply(text=self._place), None
+        if request.verb == "health":
+            return await self._health(request.name or self._last_named), None
         if self._replica and request.name:  # peers name no store, and learn what it knows, as from an empty disk
             self._replica.check_can_read(request.name)
-        if request.verb == "health":
-            return await self._health(request.name), None
         if request.place != self._place:
             raise OSError(f"its store.blobs is {self._place!r}, and others' is {request.place!r}: make them the same")
         is_valid = calls.is_copy if self._replica and request.verb not in ("get", "check") else calls.is_blob
         if request.verb != "list" and not all(map(is_valid, request.names or [request.name])):
             raise OSError("that is no blob's name")
-        if self._replica and request.name and request.verb != "get":
-            self._replica.stores_in_use.add(request.name.partition("/")[0])
+        if request.name and request.verb != "get":
+            self.use(store := request.name.partition("/")[0])
+            self._last_named = f"{store}/"
         if request.verb != "get":
             return await self._reply_to(request, pieces), None
         try:
@@ -192,8 +198,12 @@ class BlobNode:
         return Reply()
 
     async def _health(self, start: str) -> Reply:
-        replica, sizes = self._replica, await self._shelf.sizes(start)
+        if replica := self._replica:
+            replica.check_can_read(start)
+        sizes = await self._shelf.sizes(start)
         trouble = "" if not replica else _UNSURE if not replica.is_sure else _BEHIND if replica.is_behind else ""
+        if self._folder and await self._folder.is_full():  # it may be on another disk than the node's own folder
+            trouble = f"{IS_FULL}: free space under {self._folder.root}" + (trouble and f" ({trouble})")
         return Reply(text=trouble, quota=self._quota, used=sum(size for size in sizes.values() if size != OWED))
 
     def _lack_of(self, name: str) -> Reply:
@@ -231,7 +241,7 @@ async def running_blob_node(node: StoreNode) -> AsyncIterator[BlobNode]:
     if node.blobs != NODES:
         shelf = await _shared_shelf(node)
         _note_place(node)
-        yield BlobNode(node.blobs, shelf, node.max_bytes)
+        yield BlobNode(node.blobs, shelf, node.max_bytes, shelf if isinstance(shelf, Folder) else None)
         return
     tls = calls.tls_for(node.credentials_folder)
     folder, peers = Folder(node.folder / BLOBS_FOLDER, node.name), [Peer(address, tls) for address in node.peers]
@@ -242,18 +252,19 @@ async def running_blob_node(node: StoreNode) -> AsyncIterator[BlobNode]:
     try:
         async with asyncio.TaskGroup() as tasks:
             repairing = tasks.create_task(replica.keep_repairing())
-            yield BlobNode(NODES, replica, node.max_bytes)
+            yield BlobNode(NODES, replica, node.max_bytes, folder)
             repairing.cancel()
     finally:
         for peer in peers:
             peer.hang_up()
 
 
-async def blobs_health(node: StoreNode) -> Reply:
+async def blobs_health(node: StoreNode, patience_s: float = _HEALTH_S) -> Reply:
     """Of a node on this machine. The reply's text is its trouble, if it has any."""
-    peer, store = Peer(node.local_address, calls.tls_for(node.credentials_folder)), identity_of(node.data_folder)
+    peer = Peer(node.local_address, calls.tls_for(node.credentials_folder))
+    store = "" if node.group else identity_of(node.data_folder)
     try:
-        async with asyncio.timeout(_HEALTH_S):
+        async with asyncio.timeout(patience_s):
             return await peer.call(Request("health", name=store and f"{store}/"))
     except TimeoutError:
         return Reply(Status.FAILED, f"it is slow to list its blobs, in {node.blobs!r}")
