@@ -1,6 +1,9 @@
 """A store that has lost sight of its disks does not become the deployment's."""
 
+import psutil
+
 from fleettune.device.trainer import Trainer
+from fleettune.ops.launch.logs import LOG_FILE
 from tests.support.site import running_site, until
 
 
@@ -32,3 +35,13 @@ def test_nobody_is_enrolled_in_a_store_that_began_empty_while_its_disks_were_awa
         assert "restore a backup" in site.run("enroll", "ben", code=1)
         (tmp_path / "authority/store.txt").unlink()
         site.run("enroll", "ben")
+
+
+def test_a_node_that_dies_after_data_was_edited_does_not_come_back_on_empty_folders(tmp_path):
+    with running_site(tmp_path, "store.blobs=folder") as site:
+        site.edit('data = "servers"', 'data = "big-disk"')
+        servers = psutil.Process(site.processes["up"].pid).children()
+        next(each for each in servers if each.cmdline()[-1] == "store-1").kill()
+        log = tmp_path / "servers/store-1" / LOG_FILE
+        until(lambda: "store-1 would start empty" in log.read_text() or (tmp_path / "big-disk/blobs").exists())
+        assert not (tmp_path / "big-disk").exists()

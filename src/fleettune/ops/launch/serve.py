@@ -19,6 +19,7 @@ import uvloop
 from fleettune.errors import UserError, first_of
 from fleettune.model.base import BaseModel
 from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment, Server, read_privacy
+from fleettune.ops.launch.disks import check_node_has_not_moved
 from fleettune.ops.launch.logs import log_to_stderr
 from fleettune.ops.launch.monitor import Monitor
 from fleettune.ops.launch.name_check import call_names, callers, is_reached
@@ -31,7 +32,7 @@ from fleettune.store.context import Context, Joining, running
 from fleettune.store.disk_probe import DiskProbe
 from fleettune.store.errors import OtherStore, StoreUnavailable
 from fleettune.store.link import Link
-from fleettune.store.node import StoreNode, run_store_node
+from fleettune.store.node import UPGRADING_FROM, StoreNode, run_store_node
 from fleettune.store.presence import BEAT_S
 from fleettune.store.snapshots import check_is_whole
 from fleettune.store.succession import Replaced, stop_when_replaced, take_term
@@ -88,6 +89,8 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
     loop.add_signal_handler(signal.SIGTERM, task.cancel)
     with suppress(asyncio.CancelledError):
         if server.role == "store":
+            if UPGRADING_FROM not in os.environ:  # an upgrade's nodes do begin in other folders
+                await asyncio.to_thread(check_node_has_not_moved, deployment, server)
             node = store_node_of(deployment, server, wiring)
             link, disk = Link(node.server_address, tls_context(keys)), DiskProbe(node.folder)
             monitor.examine = partial(examine_store_node, node, link, disk)

@@ -15,17 +15,12 @@ import psutil
 
 from fleettune.errors import UserError
 from fleettune.ops.launch.deployment import Deployment, Server
+from fleettune.ops.launch.disks import check_bucket_is_its_own, check_no_disk_is_left_out, note_disks
 from fleettune.ops.launch.health import health_of, troubles
 from fleettune.ops.launch.keys import issue_keys, lacking_keys
 from fleettune.ops.launch.logs import LOG_FILE, keep_log
 from fleettune.ops.launch.name_check import wait_for_name
-from fleettune.ops.launch.preflight import (
-    check_bucket_is_its_own,
-    check_no_disk_is_left_out,
-    check_servers,
-    check_stored_formats,
-    note_disks,
-)
+from fleettune.ops.launch.preflight import check_servers, check_stored_formats
 from fleettune.ops.launch.supervisor import STOPPING_ORDER, Supervised, check_ports
 from fleettune.split.server import DRAIN_S
 from fleettune.store.context import running
