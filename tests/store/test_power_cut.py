@@ -8,7 +8,7 @@ from contextlib import aclosing
 import pytest
 
 from fleettune.store.entries import Stored
-from fleettune.store.segments import Segments, files_in
+from fleettune.store.segments import MARKS_FILE, Segments, files_in
 from fleettune.store.server import StoreNode
 from tests.support.slow_disks import needs_slow_disks
 from tests.support.store import NODES, running_trio
@@ -18,7 +18,10 @@ from tests.support.store_disks import asides, assert_every_node_holds, change, f
 def tear_a_write(node: StoreNode, tail: str) -> None:
     """The node was writing one more entry."""
     segments = Segments(node.data_folder)
+    segments.copy_marks()
+    marks = (node.data_folder / MARKS_FILE).read_bytes()
     segments.write([Stored(segments.marks.last + 1, 0.0, "torn", b"x" * 9000)])
+    (node.data_folder / MARKS_FILE).write_bytes(marks)  # they are copied only once the write is synced
     change(
         files_in(node.data_folder)[-1],
         lambda data: {"cut": data[:25], "zeros": data[:4096] + bytes(5000)}.get(tail, b""),

@@ -41,8 +41,9 @@ def test_entries_and_marks_are_read_back_after_a_restart(tmp_path):
 def test_a_last_write_that_is_torn_anywhere_is_as_if_never_made(tmp_path, rest):
     segments = disk_with(folder := tmp_path / "data", entries(1, 3))
     [path] = files_in(folder)
-    synced = path.read_bytes()
+    synced, marks = path.read_bytes(), (folder / MARKS_FILE).read_bytes()
     segments.write(entries(4, 6))
+    (folder / MARKS_FILE).write_bytes(marks)  # they are copied only once the write is synced
     last = path.read_bytes()[len(synced) :]
     for cut in range(len(last)):
         zeros = bytes(len(last) - cut)
@@ -54,6 +55,15 @@ def test_a_last_write_that_is_torn_anywhere_is_as_if_never_made(tmp_path, rest):
     assert entries_on(Segments(folder)) == entries(1, 3) + entries(4, 4, size=7)
 
 
+def test_the_marks_are_copied_only_after_their_write_is_synced(tmp_path, monkeypatch):
+    segments, seen = disk_with(folder := tmp_path / "data", entries(1, 1)), []
+    before = (folder / MARKS_FILE).read_bytes()
+    monkeypatch.setattr(os, "fdatasync", lambda _: seen.append((folder / MARKS_FILE).read_bytes()))
+    segments.write(entries(2, 2))
+    segments.inspect()
+    assert seen == [before, after := (folder / MARKS_FILE).read_bytes()] and after != before
+
+
 def test_no_flipped_bit_is_read_or_costs_more_than_its_own_write(tmp_path):
     disk_with(folder := tmp_path / "data", written := entries(1, 4))
     [path] = files_in(folder)
@@ -61,7 +71,7 @@ def test_no_flipped_bit_is_read_or_costs_more_than_its_own_write(tmp_path):
     for place in range(len(sound)):
         path.write_bytes(flip(sound, place))
         after, lost = Segments(folder), 1 + place // (len(sound) // 4)
-        assert (after.marks.last, after.holes) == ((3, ()) if lost == 4 else (4, ((lost, lost),)))
+        assert (after.marks.last, after.holes) == (4, ((lost, lost),))
         assert after.read(0) + after.read(lost) == [each for each in written if each.sequence != lost]
 
 
@@ -82,7 +92,7 @@ def test_a_file_that_is_harmed_in_use_leaves_a_hole_that_can_be_filled(tmp_path,
 
 @pytest.mark.parametrize("harm", HARMS)
 def test_harm_to_the_newest_file_of_a_stopped_node_is_a_hole_and_no_shorter_log(tmp_path, harm):
-    disk_with(folder := tmp_path / "data", entries(1, 7, 400_000)).inspect()
+    disk_with(folder := tmp_path / "data", entries(1, 7, 400_000))
     HARMS[harm](files_in(folder)[-1])
     assert Segments(folder).holes == ((7, 7),)
 
@@ -125,6 +135,7 @@ def test_another_stores_frames_are_not_read_even_inside_a_torn_entry(tmp_path):
     Segments(other).write(entries(7, 9))
     disk_with(folder := tmp_path / "data", [Stored(1, 0, "", files_in(other)[0].read_bytes())])
     change(files_in(folder)[0], lambda data: flip(data, 0))
+    (folder / MARKS_FILE).unlink()
     assert Segments(folder).marks == Marks()
 
 

@@ -2,7 +2,7 @@
 
 A file is a row of frames, each one synced write with a checksum. Every frame repeats the disk's marks, which say what
 the files should hold. So a torn last write is as if it had never been made, and any other absence is a hole.
-A file of its own has a recent copy of the marks, so that the loss of the newest segment is a hole too.
+A file of its own gets a copy of the marks after each write, so that the loss of the newest frames is a hole too.
 """
 
 import errno
@@ -99,6 +99,7 @@ class Segments:
         self._files: dict[Path, _File] = {}
         self._suspects: set[Path] = set()
         self._current: Path | None = None
+        self._is_copy_synced = True
         self.marks = self._scan(data_folder / MARKS_FILE, 0)[1]
         for path in reversed(paths := files_in(data_folder)):  # the newest first, since it knows of the trim
             self._files[path], marks = self._scan(path, self.marks.trimmed)
@@ -118,6 +119,7 @@ class Segments:
         is_trim = marks.trimmed > before.trimmed
         self._append(self._framed(frame), in_a_new_file=is_trim).add(frame, marks.trimmed)
         self.marks, self.room = marks, self.room + room
+        self.copy_marks(syncs=False)
         if is_trim:
             self._drop_trimmed()
         if is_trim or 0 < first <= before.last:
@@ -144,16 +146,18 @@ class Segments:
             self._count()
         if identity_of(self._folder) != self.identity:
             note_identity(self._folder, self.identity)
-        if self._scan(self._folder / MARKS_FILE, 0)[1] != self.marks:
+        if not self._is_copy_synced or self._scan(self._folder / MARKS_FILE, 0)[1] != self.marks:
             self.copy_marks()
 
-    def copy_marks(self) -> None:
-        """One synced write that takes no room. A copy that a power cut leaves old or torn only says less."""
+    def copy_marks(self, syncs: bool = True) -> None:
+        """One write that takes no room. A copy that a power cut leaves old or torn only says less."""
         (path := self._folder / MARKS_FILE).touch(0o600)
         with path.open("r+b") as file:
             file.write(self._framed(_Frame(self.marks, 0, 0, 0, msgspec.Raw(encode([])))))
             file.flush()
-            os.fdatasync(file.fileno())
+            if syncs:
+                os.fdatasync(file.fileno())
+        self._is_copy_synced = syncs
 
     def _framed(self, frame: _Frame) -> bytes:
         payload = encode(frame)
