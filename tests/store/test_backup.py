@@ -1,11 +1,15 @@
 """A backup of a store in use, restored into an empty one."""
 
 import asyncio
+import errno
 import os
+from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
 from fleettune.errors import UserError
+from fleettune.store import backup as backups
 from fleettune.store.backup import restore
 from tests.support.store import running_trio
 from tests.support.store_traffic import back_up, read_log, traffic_on
@@ -41,3 +45,22 @@ async def test_a_restored_store_has_the_same_numbers_times_and_blobs(tmp_path):
         assert await store.blobs.keys() == backup.blobs and await store.blobs.get(key) == version
         await store.log.append(b"a higher epoch")
         assert await store.log.last_sequence() == backup.last_sequence + 1
+
+
+@pytest.mark.parametrize("failing", ["log.bin", "blobs", "a-blob"])
+async def test_a_backup_whose_disk_fails_a_sync_is_not_finished(tmp_path, monkeypatch, failing):
+    def sync(descriptor):
+        if Path(f"/proc/self/fd/{descriptor}").readlink().name == failing:
+            raise OSError(errno.EIO, "the write was lost")
+
+    async def copy(draft):
+        draft.begin_log(1)
+        draft.wanted = {"a-blob"}
+        await draft.copy_blobs(draft.wanted)
+
+    store = AsyncMock(identity="store")
+    store.blobs.get.return_value, store.history.return_value = b"weights", set()
+    monkeypatch.setattr(os, "fsync", sync)
+    with pytest.raises(OSError, match="was lost"):
+        await backups.back_up(store, tmp_path, copy)
+    assert not list(tmp_path.iterdir())

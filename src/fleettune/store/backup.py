@@ -8,7 +8,7 @@ import os
 import shutil
 import struct
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
-from contextlib import aclosing, contextmanager
+from contextlib import aclosing, contextmanager, suppress
 from dataclasses import asdict, dataclass, field, replace
 from itertools import islice, zip_longest
 from pathlib import Path
@@ -85,7 +85,7 @@ async def back_up(store: Store, folder: Path, copy: Callable[[Draft], Awaitable[
         log_sha256 = await asyncio.to_thread(_sha256, folder / _LOG)
         source = store.identity, sorted(await store.history())
         backup = Backup(draft.last, draft.last_time, log_sha256, blobs, missing, draft.first, *source)
-        await asyncio.to_thread(os.sync)
+        await asyncio.to_thread(_sync, [*folder.rglob("*"), folder])
         replace_file(folder / _MANIFEST, json.dumps(asdict(backup), indent=1).encode(), _PRIVATE)
     return backup
 
@@ -95,7 +95,10 @@ def _claimed(folder: Path) -> Iterator[None]:
     """Takes a new or empty folder, or one that a killed backup has left, and empties it again if the block fails."""
     if (folder / _MANIFEST).exists():
         raise UserError(f"{folder} already holds a backup: choose another folder.")
+    new = [each for each in (folder, *folder.parents) if not each.exists()]
     folder.mkdir(0o700, parents=True, exist_ok=True)
+    with suppress(PermissionError):  # a folder may take files and yet not be readable
+        _sync(each.parent for each in new)
     if any(folder.iterdir()) and not (folder / _UNFINISHED).exists():
         raise UserError(f"{folder} holds other files: choose a new or empty folder.")
     with (folder / _UNFINISHED).open("ab") as mark:
@@ -205,6 +208,22 @@ def verified(folder: Path) -> Backup:
     if any(number != logged for number, logged in zip_longest(numbers, (each.sequence for each in entries_in(folder)))):
         raise UserError(f"{folder / _MANIFEST} is damaged: restore from another copy of the backup.")
     return backup
+
+
+def has_sound_blob(folder: Path, key: str) -> bool:
+    with suppress(OSError):
+        return _sha256(folder / _BLOBS / key) == key[-64:]
+    return False
+
+
+def _sync(paths: Iterable[Path]) -> None:
+    """One by one, since `os.sync` reports no error, and waits for every disk of the machine."""
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def _sha256(path: Path) -> str:

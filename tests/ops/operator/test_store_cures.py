@@ -118,3 +118,18 @@ async def test_a_backup_does_without_the_head_only_if_later_versions_prove_that_
         await store.blobs.delete(head)
         with nullcontext() if has_gone_back else pytest.raises(UserError, match="no store node supplies"):
             assert (await recovery.back_up(store, tmp_path / "backup")).lost_versions
+
+
+async def test_a_backup_with_one_damaged_file_still_mends_what_it_has_sound(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        weights = await write_version(store := await trio.connect(), Label("version-c1", 1), b"lower", b"upper")
+        await Night(SimpleNamespace(log=store.log, blobs=Mock(put=AsyncMock(return_value=weights)))).new_version()
+        await recovery.back_up(store, folder := tmp_path / "backup")
+        assert await scrub(None, store) == []
+        for path in (*tmp_path.rglob("version-*@*"), folder / "blobs" / lower_key(weights)):
+            path.write_bytes(b"damaged")
+        said = " ".join(await mend(None, store, [folder], gives_up=False))
+        assert f"{weights} is back" in said and f"{lower_key(weights)} is damaged" in said
+        assert await store.blobs.get(weights)
+        with pytest.raises(UserError, match="is damaged"):
+            await mend(None, store, [folder], gives_up=True)

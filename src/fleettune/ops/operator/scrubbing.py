@@ -37,15 +37,21 @@ async def scrub(_: Deployment, store: Store) -> list[str]:
 async def mend(deployment: Deployment, store: Store, backups: Sequence[Path], gives_up: bool) -> list[str]:
     """Puts back each lost blob that a backup has. If it `gives_up`, the ledger goes on without the others, as after a
     restore that lacked them. Returns what it did."""
-    kept = {key: folder for folder in backups for key in backup.verified(folder).blobs}
+    kept = {key for folder in backups for key in backup.manifest_in(folder).blobs}
     done, state = [], None
     for _ in range(2):  # the ledger may be readable only once a snapshot is back
         with suppress(BlobMissing):
             state = state or await snapshots.latest_state(store)
         wanted = await _derived_blobs(store, state or State()) | (needed_blobs(state) if state else set())
-        for key in await _lost_among(store, wanted & kept.keys()):
-            await store.blobs.put(key.rpartition(".")[0], backup.blob_in(kept[key], key))
-            done.append(f"{key} is back, from {kept.pop(key)}.")
+        for key in await _lost_among(store, wanted & kept):
+            kept.remove(key)
+            if source := next((folder for folder in backups if backup.has_sound_blob(folder, key)), None):
+                await store.blobs.put(key.rpartition(".")[0], backup.blob_in(source, key))
+                done.append(f"{key} is back, from {source}.")
+            elif gives_up:
+                raise UserError(f"The backup's {key} is damaged or unreadable: name another, or leave out --from.")
+            else:
+                done.append(f"The backup's {key} is damaged or unreadable: name another.")
     if not gives_up:
         return done
     if running := await recovery.running_servers(store):
