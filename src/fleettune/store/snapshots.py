@@ -73,7 +73,7 @@ async def starting_state(store: Store, prefer: Preference = newest_first) -> Sta
     for snapshot in prefer([each for each in kept if each.sequence >= extent.first - 1]):
         if snapshot is not None:
             if snapshot.sequence > extent.last:
-                await _check_log_reaches(store, snapshot)
+                await check_log_reaches(store, snapshot)
             try:
                 return decode(await store.blobs.get(snapshot.key))
             except (BlobMissing, msgspec.DecodeError) as error:
@@ -117,7 +117,7 @@ def decode(data: bytes) -> State:
     return msgspec.msgpack.decode(data, type=State)
 
 
-async def _check_log_reaches(store: Store, snapshot: Snapshot) -> None:
+async def check_log_reaches(store: Store, snapshot: Snapshot) -> None:
     """It asks again, since a leader that was being deposed may have given too early an end."""
     if (last := await store.log.last_sequence()) < snapshot.sequence:
         raise UserError(

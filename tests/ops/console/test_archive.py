@@ -11,7 +11,9 @@ import pytest
 
 from fleettune.errors import UserError
 from fleettune.ledger import records
+from fleettune.ledger.versioning import RULES
 from fleettune.ops.console.archive import archive
+from fleettune.store.labels import SNAPSHOT
 from fleettune.store.log import Entry, Extent
 
 
@@ -53,3 +55,10 @@ async def test_an_archive_whose_last_file_is_damaged_is_not_called_up_to_date(tm
         await archive(store_of(2), tmp_path)
     file.unlink()
     assert (await archive(store_of(2), tmp_path)).records == 2
+
+
+async def test_an_archive_of_a_log_that_has_gone_back_is_not_called_up_to_date(tmp_path):
+    await archive(store := store_of(2), tmp_path)
+    store.blobs.keys.side_effect = lambda kind: [f"{SNAPSHOT}.3.1.{RULES}.9.word.hash"] * (kind == SNAPSHOT)
+    with pytest.raises(UserError, match="has gone back from record 3 to 2"):
+        await archive(store, tmp_path)

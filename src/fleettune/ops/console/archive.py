@@ -19,7 +19,7 @@ from fleettune.ledger import records
 from fleettune.ledger.state import EPOCH, State
 from fleettune.ops.transcript.export import transcribe
 from fleettune.store.client import Store
-from fleettune.store.snapshots import Snapshot, oldest_first, starting_state
+from fleettune.store.snapshots import Snapshot, check_log_reaches, listed, oldest_first, starting_state
 from fleettune.wire.files import sync_folder_of
 
 _FILE_NAME = re.compile(r"ledger\.(\d+)\.after-(\d+)(?:\.of-([\w-]+))?\.jsonl\.gz")
@@ -50,6 +50,13 @@ def archived_files(folder: Path) -> list[ArchiveFile]:
 
 async def archive(store: Store, folder: Path) -> Archived:
     """Adds one file of all that the folder lacks. In the order of their names, its files make one `ledger.jsonl`."""
+    added = await _add(store, folder)
+    for newest in (await listed(store))[-1:]:  # only now, since the cure for a log that has gone back drops its records
+        await check_log_reaches(store, newest)
+    return added
+
+
+async def _add(store: Store, folder: Path) -> Archived:
     with _claimed(unfinished := folder / "unfinished") as raw:
         if files := archived_files(folder):
             await asyncio.to_thread(_check_is_whole, files[-1].path)
