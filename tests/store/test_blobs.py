@@ -15,6 +15,7 @@ import pytest
 
 from fleettune.errors import UserError
 from fleettune.store.blobs import calls, quorum
+from fleettune.store.blobs.bucket import Bucket
 from fleettune.store.blobs.folder import Folder
 from fleettune.store.blobs.node import check_blobs_place
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
@@ -254,3 +255,21 @@ async def test_an_upload_that_is_cut_off_leaves_nothing(tmp_path, settings):
         putting.cancel()
         await nodes.start(*NODES)
         assert await nodes.client().keys() == [] and not list(tmp_path.rglob("drafts/*/*"))
+
+
+@pytest.mark.parametrize("place", ["s3"])
+@pytest.mark.parametrize("variable", ["AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "AWS_SKIP_SIGNATURE"])
+async def test_another_programs_settings_in_the_environment_hide_no_blob(tmp_path, settings, monkeypatch, variable):
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        key = await nodes.client().put("half.1", b"kept")
+        await nodes.stop(*NODES)
+        monkeypatch.setenv(variable, "true")
+        await nodes.start(*NODES)
+        assert await nodes.client().get(key) == b"kept"
+
+
+@pytest.mark.parametrize("lines", ['access_key_id = "id\\n"', 'access_key_id = "id"\nsession_token = "a\\nb"'])
+def test_a_line_break_in_a_buckets_key_is_refused_with_the_files_name(tmp_path, lines):
+    (file := tmp_path / "s3.toml").write_text(f'secret_access_key = "secret"\n{lines}')
+    with pytest.raises(UserError, match=r"s3\.toml"):
+        Bucket.at("s3://bucket", "http://127.0.0.1:1", "region", file)

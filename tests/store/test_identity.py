@@ -1,6 +1,7 @@
 """A store that was emptied for a restore is another store, to an old disk and to a client that slept."""
 
 import asyncio
+import os
 import time
 from collections.abc import Iterable
 from dataclasses import replace
@@ -11,7 +12,7 @@ import pytest
 from fleettune.errors import UserError
 from fleettune.store.backup import restore
 from fleettune.store.generation import Generation
-from fleettune.store.identity import new_stamp
+from fleettune.store.identity import identity_of, join_store, new_stamp
 from fleettune.store.replica import Disk
 from fleettune.store.segments import Marks, Segments
 from fleettune.store.startup.gate import Gate
@@ -208,3 +209,10 @@ def test_a_restored_disk_does_not_give_way_to_running_peers_of_the_store_that_it
 def test_a_running_node_whose_peers_have_begun_another_store_stops():
     sleeper, *peers = (replace(disk(index, word), generation=Generation(1, 0)) for index, word in enumerate("122"))
     assert must_stop(sleeper, peers) and not must_stop(peers[0], [sleeper, peers[1]])
+
+
+def test_a_kill_while_a_disk_joins_a_store_leaves_that_identity_or_none(tmp_path, monkeypatch):
+    seen = set()
+    monkeypatch.setattr(os, "fsync", lambda _: seen.add(identity_of(tmp_path / "data")))
+    join_store(tmp_path / "data", stamp := new_stamp())
+    assert seen == {"", stamp}

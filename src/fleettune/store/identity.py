@@ -8,7 +8,7 @@ import secrets
 import time
 from pathlib import Path
 
-from fleettune.wire.files import replace_file, sync_folder_of
+from fleettune.wire.files import sync_folder_of
 
 _FILE_PREFIX = "store-"
 
@@ -33,7 +33,9 @@ def join_store(data_folder: Path, identity: str) -> Path | None:
 
 
 def note_identity(data_folder: Path, identity: str) -> None:
-    replace_file(data_folder / f"{_FILE_PREFIX}{identity}", b"")
+    """Makes the file under its final name, since a draft's name would pass for an identity."""
+    (path := data_folder / f"{_FILE_PREFIX}{identity}").touch()
+    sync_folder_of(path)
 
 
 def cluster_name(generation: int, identity: str) -> str:

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 from obstore.exceptions import BaseError
@@ -20,12 +20,14 @@ if TYPE_CHECKING:
 
 _PART_BYTES = 16 << 20
 _REREAD_CREDENTIALS = timedelta(minutes=6)  # the client asks again five minutes before they expire
+_Word = Annotated[str, msgspec.Meta(pattern=r"\A[ -~]*\Z")]
+"""It goes into a header, and the client panics at a line break there."""
 
 
 class _Credentials(msgspec.Struct, forbid_unknown_fields=True):
-    access_key_id: str
+    access_key_id: _Word
     secret_access_key: str
-    session_token: str | None = None
+    session_token: _Word | None = None
 
 
 @dataclass(frozen=True)
@@ -52,6 +54,8 @@ class Bucket:
                 bucket,
                 prefix=prefix or None,
                 region=region,
+                virtual_hosted_style_request=False,  # whatever the environment says: the endpoint has no bucket in it
+                skip_signature=False,
                 aws_endpoint_url_s3=endpoint or f"https://s3.{region}.amazonaws.com",
                 credential_provider=credentials,
                 client_options={"allow_http": endpoint.startswith("http://"), "timeout": timedelta(hours=1)},
