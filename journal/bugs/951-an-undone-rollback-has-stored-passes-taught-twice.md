@@ -6,6 +6,12 @@
 
 **Cause.** The next leg replaces the device's `taught`, so nobody remembers that those rows are in two stints.
 
-**Open.** No fix has been tried. The device would have to keep both legs for each such row, and the ledger both stints.
+**Fix.** A coordinator tells a device of its stored passes even while they are set aside, and the device notes those rows before it trains them anew. Each hello says which stints are set aside, and which have come back. An order is not for a row while any of its passes is in one that has come back.
 
-**Test.** `test_examples_that_were_trained_anew_are_not_set_aside_once_their_first_passes_are_back`, an expected failure.
+The count of examples that are set aside is unchanged. It is of acknowledged training that the head lacks, which is how `audit` checks it, so it includes these rows.
+
+**Test.** `test_examples_that_were_trained_anew_are_retrained_only_while_their_first_passes_are_set_aside`.
+
+**Cost.** Two tables in `examples.db`, and about 15 bytes in each hello for each such stint. The rows are not replayed, so the device's own layers lack them.
+
+**Still open**, by reading: a device that had trained only some of those rows anew when the rollback was undone trains the rest as new, so they are taught twice. The ledger has room for one replay a device.

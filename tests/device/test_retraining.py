@@ -1,6 +1,7 @@
 """`retrain` teaches only examples that are not in the adapter."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 
@@ -77,3 +78,18 @@ async def test_an_order_that_lapses_after_the_device_has_read_it_is_not_followed
             await asyncio.to_thread(servers.device("a", sums(20 + 20 * after), link).night, after)
             await servers.until(lambda: servers.ledger.state.reviewed)
         assert servers.ledger.state.devices["a"].position == 40
+
+
+@pytest.mark.parametrize("source", ["queue", "files"])
+def test_queue_counts_each_example_once_while_an_order_stands_lapses_and_is_followed(tmp_path, source):
+    def total():
+        return sum(machine.queue.counts().values(), Counter())
+
+    (machine := with_two_nights(tmp_path, source)).night(most_legs=0)
+    assert total() == {"saved": 9, "waiting": 3}
+    order = machine.ledger.retrains.pop()
+    assert (machine.night(), total()) == ([], {"saved": 12})
+    machine.ledger.retrains.append(order)
+    assert (machine.night(), total()) == ([11, 13, 15], {"saved": 12})
+    machine.ledger.retrains.append(order_for(machine, machine.ledger.night))
+    assert (machine.night(most_legs=0), total()) == ([], {"saved": 9, "waiting": 3})

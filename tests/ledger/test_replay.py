@@ -98,13 +98,3 @@ def test_a_leg_is_rejected_if_its_device_was_told_of_its_stored_passes_from_a_st
     with pytest.raises(AssertionError, match="may not know of all its passes"):
         night.assign("a", mark=stale)
     night.assign("a", mark=replay.mark_of(night.state.devices["a"]))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 951: nobody knows that the rows are in two stints")
-def test_examples_that_were_trained_anew_are_not_set_aside_once_their_first_passes_are_back():
-    night, leg = cut_off()
-    with_their_passes = (cluster := night.state.clusters["c1"]).head
-    lineage.begin(night.state, "c1", leg.version, "it was rolled back")
-    night.hand_in(night.assign("a"), 0, examples=16)
-    lineage.begin(night.state, "c1", with_their_passes, "it was rolled back")
-    assert cluster.set_aside == 0

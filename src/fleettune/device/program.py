@@ -21,6 +21,7 @@ from fleettune.device.examples.following import MOST_READINGS, follow
 from fleettune.device.examples.holding_again import hold_again
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.replacing import Replacer, Rule
+from fleettune.device.examples.set_aside import note_stints
 from fleettune.device.examples.sources import Source
 from fleettune.device.examples.spent import park_taught
 from fleettune.device.examples.tasks import waiting_tasks
@@ -238,6 +239,9 @@ class Device:
         if self._inbox:
             self._inbox.take()
         self._adopting.hear(hello := self._servers.hello())
+        if hello.stints:
+            with suppress(OSError):  # a full disk must not keep a rollback out
+                note_stints(self._disk.database, hello)
         return hello
 
     def _hear_of_round(self, round: int, spent: int) -> None:
@@ -280,6 +284,7 @@ class Device:
 
     def _read(self, hello: pb.HelloReply) -> Backlog:
         """Brings the database up to date with the inbox, the files and the operator's orders."""
+        note_stints(self._disk.database, hello)
         left_in_inbox = self._inbox.take() if self._inbox else 0
         followed = follow(self._disk.database, partial(self._sources, self._night), self._files)
         backlog = Backlog(followed, self._night, self._encoder, self._token_limit, self._replacer, hello.retrains)

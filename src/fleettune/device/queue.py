@@ -130,18 +130,24 @@ class Queue:
         return spool.count - length
 
     def counts(self) -> dict[str, Counter[str]]:
-        """How many examples are in each state, for each followed file and batch. "" has those with no batch."""
+        """How many examples are in each state, for each followed file and batch. "" has those with no batch.
+
+        One that `fleettune retrain` wants is under its order's name until it is saved again.
+        """
         counts = dict[str, Counter[str]]()
         with self._using(), self._database.reading() as db:
             for name, state, word, count in db.execute(
                 f"""SELECT coalesce(name, ''), state, CASE WHEN leg = -1 THEN 'saved_or_held_back'
                     WHEN {HAS_VANISHED} THEN 'vanished'
                     WHEN state = {Row.SKIPPED} AND kind != {Kind.FILE} AND rows.id NOT IN (SELECT row FROM texts)
-                    THEN 'erased' END, count(*) FROM queues CROSS JOIN rows ON queue = queues.id
-                WHERE (kind != {Kind.FILE} OR is_open) AND state != {Row.AWAY} OR {HAS_VANISHED}
+                    THEN 'erased' END, sum(state != {Row.SAVED} OR rows.id NOT IN (
+                        SELECT origin FROM rows WHERE origin AND state < {Row.DROPPED} AND state != {Row.AWAY}
+                    )) FROM queues CROSS JOIN rows ON queue = queues.id
+                WHERE ((kind != {Kind.FILE} OR is_open) AND state != {Row.AWAY} OR {HAS_VANISHED})
+                AND (kind != {Kind.RETRAINED} OR state < {Row.DROPPED})
                 GROUP BY 1, 2, 3 ORDER BY min(queue)"""
             ):
-                counts.setdefault(name, Counter())[word or _STATES[state]] += count
+                counts[name] = counts.get(name, Counter()) + Counter({word or _STATES[state]: count})
             for name, count in db.execute(
                 "SELECT coalesce(name, ''), count FROM forgotten LEFT JOIN queues ON id = queue "
                 "WHERE is_undone AND has_lapsed IS NOT 1"
@@ -276,7 +282,8 @@ class Queue:
     def _full(self) -> QueueFull:
         return QueueFull(
             f"Nothing was added, since the queue in {self._folder} would pass {self._most_bytes / 2**20:g} MB of "
-            "unsaved examples and names of batches: wait for a round, or raise that limit."
+            "unsaved examples, those kept for `fleettune retrain`, and names of batches: wait for a round, or raise "
+            "that limit."
         )
 
     @contextmanager

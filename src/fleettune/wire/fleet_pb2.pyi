@@ -959,6 +959,37 @@ class Retrain(_message.Message):
 Global___Retrain: _TypeAlias = Retrain  # noqa: Y015
 
 @_typing.final
+class Stint(_message.Message):
+    """A cluster's legs that a hold or a rollback has set aside."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    FIRST_LEG_FIELD_NUMBER: _builtins.int
+    LAST_LEG_FIELD_NUMBER: _builtins.int
+    IS_BACK_FIELD_NUMBER: _builtins.int
+    cluster: _builtins.str
+    first_leg: _builtins.int
+    last_leg: _builtins.int
+    is_back: _builtins.bool
+    """the operator has undone that, so their passes are in the adapter again"""
+    def __init__(
+        self,
+        *,
+        cluster: _builtins.str = ...,
+        first_leg: _builtins.int = ...,
+        last_leg: _builtins.int = ...,
+        is_back: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "first_leg", b"first_leg", "is_back", b"is_back", "last_leg", b"last_leg"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Stint: _TypeAlias = Stint  # noqa: Y015
+
+@_typing.final
 class ForerunnersRequest(_message.Message):
     """From a depot's device that has saved nothing under its name, and may have had another."""
 
@@ -1190,6 +1221,7 @@ class HelloReply(_message.Message):
     LEFT_OUT_FIELD_NUMBER: _builtins.int
     RETRAINS_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
+    STINTS_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     REVIEWED_FIELD_NUMBER: _builtins.int
     RELEASED_FIELD_NUMBER: _builtins.int
@@ -1257,6 +1289,10 @@ class HelloReply(_message.Message):
         """the latest orders that are for this device"""
 
     @_builtins.property
+    def stints(self) -> _containers.RepeatedCompositeFieldContainer[Global___Stint]:
+        """of recent rounds"""
+
+    @_builtins.property
     def released(self) -> _containers.ScalarMap[_builtins.str, _builtins.int]:
         """each cluster's version; empty from a round's close until it is reviewed"""
 
@@ -1294,6 +1330,7 @@ class HelloReply(_message.Message):
         left_out: _abc.Iterable[Global___Legs] | None = ...,
         retrains: _abc.Iterable[Global___Retrain] | None = ...,
         held_back: _builtins.int = ...,
+        stints: _abc.Iterable[Global___Stint] | None = ...,
         cluster: _builtins.str = ...,
         reviewed: _builtins.bool = ...,
         released: _abc.Mapping[_builtins.str, _builtins.int] | None = ...,
@@ -1311,7 +1348,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "has_centres", b"has_centres", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "has_centres", b"has_centres", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1484,20 +1521,24 @@ class Taught(_message.Message):
     LEG_FIELD_NUMBER: _builtins.int
     EXAMPLES_FIELD_NUMBER: _builtins.int
     IS_SET_ASIDE_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     examples: _builtins.int
     is_set_aside: _builtins.bool
-    """only under privacy.epsilon: they cannot be replayed, and may not be trained again"""
+    """they cannot be replayed. They are trained anew, but not under privacy.epsilon"""
+    cluster: _builtins.str
+    """if so"""
     def __init__(
         self,
         *,
         leg: _builtins.int = ...,
         examples: _builtins.int = ...,
         is_set_aside: _builtins.bool = ...,
+        cluster: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["examples", b"examples", "is_set_aside", b"is_set_aside", "leg", b"leg"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "examples", b"examples", "is_set_aside", b"is_set_aside", "leg", b"leg"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

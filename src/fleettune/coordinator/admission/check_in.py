@@ -105,6 +105,10 @@ class CheckInService:
                 )
                 for order, legs in retraining.standing(state, name)
             ],
+            stints=[
+                pb.Stint(cluster=cluster, first_leg=legs.start, last_leg=legs.stop - 1, is_back=not stint.why_set_aside)
+                for cluster, stint, legs in retraining.ever_set_aside(state)
+            ],
             replace=self._replace(),
             held_back=self._settings.held_back,
             is_private=state.is_private,
@@ -182,9 +186,12 @@ class CheckInService:
         if not await self._settle_legs(name, device):
             return call_again(0.0, "the last passes of its unfinished leg are being stored")
         due = replay.due(state, device)
-        told = device.taught if state.is_private and device.taught.unsaved else due
+        told = device.taught if device.taught.unsaved else due
+        taught = pb.Taught(leg=told.leg, examples=told.stored)
+        if told != due:
+            taught.is_set_aside, taught.cluster = True, told.cluster
         request.mark[:] = replay.mark_of(device)
-        if request.taught != (taught := pb.Taught(leg=told.leg, examples=told.stored, is_set_aside=told != due)):
+        if request.taught != taught:
             return pb.CheckInReply(taught=taught)
         if not request.replays:
             return None

@@ -24,6 +24,7 @@ from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import IS_CONFIRMED, hold, how_many
 from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.retention import retrain, tidy
+from fleettune.device.examples.set_aside import note_unsaved_passes
 from fleettune.device.examples.spent import park_batches, park_unseen
 from fleettune.device.examples.texts import Text, Texts
 from fleettune.device.examples.vanishing import HAS_VANISHED
@@ -232,7 +233,8 @@ class Backlog:
                 may_train = f"state = {Row.WAITING} AND NOT ({self._find_unknown_tasks(db)})"
                 waiting = f"SELECT cluster, count(*) FROM rows AS own WHERE {may_train} AND id <= {self._last}"
                 counts = dict(db.execute(f"{waiting} GROUP BY cluster ORDER BY ({_LATEST_WORK}), min(id)").fetchall())
-                taught, self._was_to_hold = saving.taught_rows(db, self.taught.leg, self.taught.examples)
+                replayable = 0 if self.taught.is_set_aside else self.taught.examples
+                taught, self._was_to_hold = saving.taught_rows(db, self.taught.leg, replayable)
             if not counts:
                 return counts, Window()
             self.cluster, self.is_replay = min(counts, key=lambda name: (name in spent, not name)), bool(taught)
@@ -276,6 +278,8 @@ class Backlog:
         )
         with self._database.writing() as db:
             self.permit.check()
+            if self.taught.is_set_aside:
+                note_unsaved_passes(db, self.taught)
             saving.commit_leg(db, leg)
             if not ticket.is_replay:
                 saving.note_rows(db, leg.number, start=position, rows=rows, held_back=leg.held_back)

@@ -1,0 +1,84 @@
+"""A device keeps the text that is set aside, and knows which of its examples are in the adapter after all."""
+
+import json
+
+import pytest
+
+from fleettune.device.examples.database import Database
+from fleettune.device.examples.set_aside import note_stints
+from fleettune.device.queue import Queue, QueueFull
+from fleettune.ledger import records
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from tests.device.test_retraining import order_for
+from tests.support.examples import Machine, numbered
+from tests.support.nights import night
+from tests.support.servers import running_servers, sums
+
+
+class Killed(BaseException):
+    pass
+
+
+class KilledAtItsHandIn:
+    def __init__(self, link):
+        self._link = link
+
+    def __getattr__(self, name):
+        return getattr(self._link, name)
+
+    def call(self, address, call, *rest, **more):
+        if call is calls.HAND_IN:
+            raise Killed
+        return self._link.call(address, call, *rest, **more)
+
+
+async def test_examples_that_were_trained_anew_are_retrained_only_while_their_first_passes_are_set_aside(tmp_path):
+    async def saved_in_a_night(examples: int) -> int:
+        await servers.open_round(["a"])
+        before = state.devices["a"].position
+        await night(servers.device("a", sums(examples)), after=state.round.number - 1)
+        await servers.until(lambda: state.reviewed)
+        return state.devices["a"].position - before
+
+    async def enact(record) -> None:
+        assert await servers.ledger.propose(record) is None
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        state = servers.ledger.state
+        assert await saved_in_a_night(8) == 8
+        first = state.clusters["c1"].head.number
+        await servers.open_round(["a"])
+        with pytest.raises(Killed):
+            await night(servers.device("a", sums(24), KilledAtItsHandIn(servers.link("a"))), after=1)
+        await servers.until(lambda: state.devices["a"].taught.unsaved)
+        await enact(records.CloseRound(2, "it would wait for the device"))
+        await servers.until(lambda: state.reviewed)
+        await enact(records.Rollback("c1", first))
+        second, stored = state.clusters["c1"].kept[2].number, state.devices["a"].taught.unsaved
+        assert await saved_in_a_night(32) == 24
+        await enact(records.Rollback("c1", second))
+        await enact(records.Retrain("c1", 3, []))
+        assert await saved_in_a_night(32) == 24 - stored
+        await enact(records.Rollback("c1", first))
+        assert await saved_in_a_night(32) == stored
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_a_full_queue_erases_no_text_that_is_set_aside_until_that_is_retrained(tmp_path, is_back):
+    def add(numbers):
+        Queue(machine.state, 1).add(each | {"id": json.dumps([0] * 10_000)} for each in numbered(numbers))
+
+    machine = Machine(tmp_path)
+    add(range(20)), machine.night()
+    order = order_for(machine, 1)
+    stint = pb.Stint(cluster="c1", first_leg=order.number, last_leg=order.last_leg, is_back=is_back)
+    note_stints(Database(machine.state), pb.HelloReply(stints=[stint]))
+    if not is_back:
+        with pytest.raises(QueueFull, match="kept for `fleettune retrain`"):
+            add(range(20, 40))
+        machine.ledger.retrains = [order]
+        assert machine.night() == list(range(20))
+    add(range(20, 40))
+    assert machine.night() == list(range(20, 40))
