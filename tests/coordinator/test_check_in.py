@@ -39,7 +39,9 @@ class Coordinator(Script):
             Planner(CONFIG, Recipe(), 192, Codec.INT8),
         )
         self._view = view = FleetView(ledger, Mock(), Mock(), Mock(), fingerprints=Mock())
-        self._service = CheckInService(view, planner, Settings(), self.queue, Mock(), LedgerCatchUp(ledger), (), Mock())
+        self._service = CheckInService(
+            view, planner, Settings(), self.queue, Mock(), LedgerCatchUp(ledger), tuple, Mock()
+        )
 
     async def call(self, name: str, **more):
         position, grouping = self.state.devices[name].position, self.state.grouping

@@ -24,6 +24,7 @@ async def test_a_device_that_is_paused_at_the_opening_is_shown_as_paused(tmp_pat
     async with running_servers(tmp_path) as servers:
         await servers.start_all()
         await servers.open_round(["a"])
+        await servers.ledger.propose(r.Outdated("a", True))  # and it has been upgraded since
         reason, state = "scanning parcels", servers.ledger.state
         training = asyncio.create_task(night(limited(servers, "a", 20, not_now=lambda: reason)[0]))
         try:

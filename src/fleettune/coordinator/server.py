@@ -21,6 +21,7 @@ from fleettune.coordinator.releases.holdings import HoldingsService
 from fleettune.coordinator.releases.markers import Markers
 from fleettune.coordinator.releases.measurements import MeasurementService
 from fleettune.coordinator.releases.reviews import review_nights
+from fleettune.coordinator.rounds.claim import Claim
 from fleettune.coordinator.rounds.ending import NightsEnd
 from fleettune.coordinator.rounds.leader import Leader
 from fleettune.coordinator.settings import Settings
@@ -59,7 +60,8 @@ async def run(context: Context, settings: Settings) -> None:
         settling = await Settling.on(store.bus)
         privacy = WantedPrivacy(context, coordinators)
         check_ins = CheckInService(view, planner, settings, queue, scheduler, catch_up, privacy.rules, settling)
-        leader = Leader(context.name, view, settings, privacy.allows_a_round)
+        leader = Leader(context.name, view, settings, privacy.allows_a_round, context.term)
+        claim = Claim(context.name, context.term, view)
         markers = Markers(context, split_servers)
         evaluation_sets = EvaluationSets(context, ledger.state, markers, settings.metrics)
 
@@ -83,6 +85,7 @@ async def run(context: Context, settings: Settings) -> None:
         holdings = HoldingsService(context, view, catch_up.enrolled)
 
         async def hello(name: str, request: pb.HelloRequest) -> pb.HelloReply:
+            claim.is_called = True
             has_waited = not (ledger.state.round.open or request.pause) and await nights_end.hold(name)
             reply = await check_ins.hello(name, request)
             if has_waited and not (reply.open or ledger.state.reviewed):
@@ -97,6 +100,7 @@ async def run(context: Context, settings: Settings) -> None:
             return reply
 
         async def check_in(name: str, request: pb.CheckInRequest) -> pb.CheckInReply:
+            claim.is_called = True
             reply = await check_ins.check_in(name, request)
             reply.commanded_in = latest_command(ledger.state)
             return reply
@@ -135,7 +139,7 @@ async def run(context: Context, settings: Settings) -> None:
             if joining
             else nullcontext(),
             serving(context.listen, context.credentials, handlers, LIMITS, reach.admit, may_be_proxied=is_proxied),
-            running(reach.watch(), view.keep_census(), nights_end.watch()),
+            running(reach.watch(), view.keep_census(), nights_end.watch(), claim.keep()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
             running(view.fingerprints.share(store.bus), view.centres.share(store.bus, ledger.state)),
             running(keep_clusters(view, settings, leader.leads)),

@@ -400,6 +400,13 @@ class ServerTerm(msgspec.Struct, frozen=True, array_like=True, order=True):
         return other > self and other.process > self.process
 
 
+class Coordinating(Record, frozen=True):
+    """Which machine has a coordinator's name, by that machine's part of a `ServerTerm`."""
+
+    coordinator: str
+    machine: int
+
+
 class Takeover(Record, frozen=True):
     cluster: str
     aggregator: str
@@ -480,7 +487,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
-    | RollCall | Waiting | TwinCalled | Paused | SetEpochs | NightSettings
+    | RollCall | Waiting | TwinCalled | Paused | Coordinating | SetEpochs | NightSettings
     | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
     | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
 )  # fmt: skip

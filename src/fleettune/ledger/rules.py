@@ -81,6 +81,9 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             if device := state.devices.get(record.device):
                 device.why_paused = record.why
             return None
+        case r.Coordinating():
+            state.coordinators[record.coordinator] = record.machine
+            return None
         case r.OpenRound():
             return _open_round(state, record, envelope.nonce)
         case r.CloseRound():
@@ -356,6 +359,7 @@ def _restore(state: State, record: r.Restored) -> Verdict:
         enrollment.replace_key(state, state.devices.setdefault(name, Device()), enrollment.UNKNOWN_KEY)
     for device in state.devices.values():
         twins.forget(device)
+    state.coordinators = {}  # the backup may have been put back on other machines
     recovery.do_without(state, set(record.missing))
     for each in record.rollbacks:
         releases.apply(state, each)

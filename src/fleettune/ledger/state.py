@@ -332,6 +332,11 @@ class State(Struct):
     """The one name of each key that has ever joined, by the key's hash."""
     left_out: list[Legs] = []
     """What was set aside, and is in no cluster's stints now. No restore or rebase has it trained again."""
+    coordinators: dict[str, int] = {}
+    """The machine that has each one's name."""
+
+    def has_replaced(self, coordinator: str, term: ServerTerm) -> bool:
+        return term.machine < self.coordinators.get(coordinator, 0)
 
     @property
     def number(self) -> int:

@@ -53,7 +53,9 @@ class Night(Script):
         context = Mock(recipe=Recipe(), token_limit=192)
         context.name, context.seal.sign = "k", lambda ticket: pb.Sealed(body=ticket.SerializeToString())
         self._scheduler, planner = Scheduler(context, view, queue), Planner(CONFIG, Recipe(), 192, Codec.INT8)
-        self._service = CheckInService(view, planner, Settings(), queue, self._scheduler, LedgerCatchUp(self), (), None)
+        self._service = CheckInService(
+            view, planner, Settings(), queue, self._scheduler, LedgerCatchUp(self), tuple, None
+        )
 
     def now(self) -> float:
         return time.monotonic() - self._began

@@ -13,7 +13,7 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.records import CloseRound, OpenRound, Tick
+from fleettune.ledger.records import CloseRound, OpenRound, ServerTerm, Tick
 from fleettune.store.errors import StoreUnavailable
 
 log = logging.getLogger(__name__)
@@ -25,8 +25,15 @@ QUIET_TICK_S = 15.0
 class Leader:
     """Opens and closes rounds, and keeps the ledger's clock going, while this coordinator is the leader."""
 
-    def __init__(self, name: str, view: FleetView, settings: Settings, may_open: Callable[[], bool]) -> None:
-        self._name = name
+    def __init__(
+        self,
+        name: str,
+        view: FleetView,
+        settings: Settings,
+        may_open: Callable[[], bool],
+        term: ServerTerm | None = None,
+    ) -> None:
+        self._name, self._term = name, term or ServerTerm()
         self._view = view
         self._ledger = view.ledger
         self._settings = settings
@@ -50,7 +57,9 @@ class Leader:
                     await ledger.propose(Tick())
 
     def leads(self) -> bool:
-        return [member.name for member in self._view.coordinators.serving()[:1]] == [self._name]
+        has_replaced = self._ledger.state.has_replaced
+        names = [each.name for each in self._view.coordinators.serving() if not has_replaced(each.name, each.term)]
+        return names[:1] == [self._name] and not has_replaced(self._name, self._term)
 
     async def _close(self) -> None:
         """Decides again on a ledger that is known to be current, since closing cannot be undone."""

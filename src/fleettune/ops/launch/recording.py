@@ -66,5 +66,5 @@ async def report_nights(context: Context, deployment: Deployment, server: Server
 async def _looks(context: Context) -> AsyncIterator[Ledger]:
     while True:
         await asyncio.sleep(_LOOK_S)
-        if context.vitals.ledger:
-            yield context.vitals.ledger
+        if (ledger := context.vitals.ledger) and not ledger.state.has_replaced(context.name, context.term):
+            yield ledger
