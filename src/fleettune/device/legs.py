@@ -81,10 +81,11 @@ class Legs:
             return
         self._failed_legs = 0
         pending = PendingUpdate(night, ticket.cluster, position, list(reply.aggregators), request)
-        self._repertoire.add(ticket.cluster, examples[: pending.receipt.examples])
         pending.request.bookmark = self._disk.bookmark_for(pending)
         self._disk.put_pending(pending)
         self.deliver()
+        if self._disk.position > position:
+            self._repertoire.add(ticket.cluster, examples[: pending.receipt.examples])
 
     def stand_by(self, request: pb.CheckInRequest, base: BaseModel) -> None:
         """Once the device has finished, rehearses whenever its clusters' other devices need company.
@@ -99,7 +100,11 @@ class Legs:
         """While the device waits for company or for founders, rehearses for those whose wait is earlier."""
         if self._repertoire.kept.keys() - {"" if own.is_surely_stray else own.cluster}:
             request = pb.CheckInRequest(round=own.round, kind=own.kind, memory_bytes=own.memory_bytes)
-            self._rehearse_while_needed(request, base)
+            try:
+                self._rehearse_while_needed(request, base)
+            except Refused as refusal:
+                if refusal.reason != Reason.TOO_SMALL:  # its own examples may be shorter, and still fit
+                    raise
 
     def _rehearse_while_needed(self, request: pb.CheckInRequest, base: BaseModel) -> None:
         if self._repertoire.kept:
