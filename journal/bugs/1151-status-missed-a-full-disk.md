@@ -11,3 +11,5 @@
 **Test.** `test_a_full_disk_of_blobs_is_named_and_no_larger_quota_is_advised`, `test_a_store_node_is_down_only_if_it_is_silent_when_status_prints`.
 
 **Cost.** Where a firewall keeps the operator from the nodes' monitors, `status` always has one warning more.
+
+**Beside it.** A node outside the first group counted its blobs under a name of its own, so its metric read 0. It now counts those of the store that clients last named: `test_a_node_outside_the_first_group_reports_the_bytes_that_it_holds`.

@@ -14,10 +14,10 @@ from unittest.mock import Mock
 import pytest
 
 from fleettune.errors import UserError
-from fleettune.store.blobs import calls, quorum
+from fleettune.store.blobs import calls, claim, quorum
 from fleettune.store.blobs.bucket import Bucket
 from fleettune.store.blobs.folder import Folder
-from fleettune.store.blobs.node import check_blobs_place
+from fleettune.store.blobs.node import blobs_health, check_blobs_place
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.identity import join_store
 from fleettune.store.layout import Address
@@ -273,3 +273,55 @@ def test_a_line_break_in_a_buckets_key_is_refused_with_the_files_name(tmp_path, 
     (file := tmp_path / "s3.toml").write_text(f'secret_access_key = "secret"\n{lines}')
     with pytest.raises(UserError, match=r"s3\.toml"):
         Bucket.at("s3://bucket", "http://127.0.0.1:1", "region", file)
+
+
+@pytest.mark.parametrize("place", ["s3"])
+async def test_a_clone_of_all_three_disks_only_reads_the_bucket_and_one_old_disk_rejoins(
+    tmp_path, settings, s3, monkeypatch
+):
+    async def deletes(index):
+        peer = calls.Peer(nodes.nodes[index].address, calls.tls_for(nodes.nodes[index].credentials_folder))
+        reply = await peer.call(calls.Request("delete", settings["blobs"], names=[f"{STORE}/{key}"]))
+        peer.hang_up()
+        return reply.status is calls.Status.OK
+
+    def claims():
+        return [each["path"] for each in s3.client.list(f"{settings['blobs'].split('/', 3)[3]}/claims").collect()]
+
+    monkeypatch.setattr(claim, "RENEW_S", 0.2)
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        key = await nodes.client().put("half.1", b"the original's")
+        for node in nodes.nodes:
+            join_store(node.data_folder, STORE)
+        await until(lambda: len(claims()) == len(NODES))
+        cloned = {path: path.read_bytes() for path in (node.data_folder / "claim" for node in nodes.nodes)}
+        await until(
+            lambda: all(bytes(s3.client.get(each).bytes()) not in b"".join(cloned.values()) for each in claims())
+        )
+
+        await nodes.stop(*NODES)
+        for path, words in cloned.items():
+            path.write_bytes(words)
+        await nodes.start(*NODES)
+        assert not any([await deletes(index) for index in NODES])
+        assert "another copy" in (await blobs_health(nodes.nodes[0], 60)).text
+        assert await nodes.client().get(key) == b"the original's"
+        with monkeypatch.context() as briefly, pytest.raises(StoreUnavailable, match="another copy"):
+            briefly.setattr(quorum, "PATIENCE_S", 0)
+            await nodes.client().put("half.2", b"the clone's")
+
+        s3.client.delete(claims())  # the manual's cure
+        assert all([await deletes(index) for index in NODES])
+        await until(lambda: len(claims()) == len(NODES))
+        await nodes.stop(*NODES)
+        (nodes.nodes[0].data_folder / "claim").write_bytes(b"old")
+        await nodes.start(*NODES)
+        assert all([await deletes(index) for index in reversed(NODES)])
+
+
+async def test_a_node_outside_the_first_group_reports_the_bytes_that_it_holds(tmp_path):
+    async with running_blob_nodes(tmp_path, group=1) as nodes:
+        for node in nodes.nodes:
+            join_store(node.data_folder, "a-stamp-of-its-own")
+        await nodes.client().put("half.1", bytes(100))
+        assert max([(await blobs_health(node, 60)).used for node in nodes.nodes]) == 100

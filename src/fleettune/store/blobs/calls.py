@@ -53,7 +53,9 @@ _IDLE_CONNECTIONS = 16
 class Request(msgspec.Struct, frozen=True):
     """A blob's name is STORE/KEY. On replicas, a copy of it is named STORE/KEY@ID."""
 
-    verb: Literal["report", "upgrading", "place", "health", "put", "has", "get", "check", "list", "deleted", "delete"]
+    verb: Literal[
+        "report", "upgrading", "claim", "place", "health", "put", "has", "get", "check", "list", "deleted", "delete"
+    ]
     place: str = ""
     """Where the caller believes the blobs to be. A node that keeps them elsewhere refuses."""
     name: str = ""

@@ -6,16 +6,17 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Coroutine, Iterable
 from contextlib import aclosing, asynccontextmanager, closing, suppress
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Any, NoReturn, Protocol
 
 import msgspec
 
 from fleettune.errors import UserError
 from fleettune.store.blobs import calls
 from fleettune.store.blobs.calls import FOLDER, NODES, OWED, Peer, Reply, Request, Status
+from fleettune.store.blobs.claim import ClaimedBucket
 from fleettune.store.blobs.folder import Folder, holds_blobs
 from fleettune.store.blobs.quorum import PATIENCE_S
 from fleettune.store.blobs.replica import Replica, has_hash
@@ -67,6 +68,7 @@ class BlobNode:
         self._folder = folder
         self._place, self._shelf, self._quota = place, shelf, int(_SHARE_OF_QUOTA * max_bytes)
         self._replica = shelf if isinstance(shelf, Replica) else None
+        self._bucket = shelf if isinstance(shelf, ClaimedBucket) else None
         self._usage: dict[str, _Usage] = {}
         self._arriving: Counter[str] = Counter()
         self._puts = 0
@@ -146,6 +148,8 @@ class BlobNode:
             return Reply(text=msgspec.json.encode(self.report()).decode()), None
         if request.verb == "upgrading":
             return Reply(text=self.upgrading_from), None
+        if request.verb == "claim":
+            return Reply(Status.OK if self._bucket and self._bucket.is_held else Status.UNSURE), None
         if request.verb == "place":
             if self.upgrading_from and request.name != calls.THE_UPGRADE:
                 raise OSError(calls.UPGRADING)
@@ -202,6 +206,8 @@ class BlobNode:
             replica.check_can_read(start)
         sizes = await self._shelf.sizes(start)
         trouble = "" if not replica else _UNSURE if not replica.is_sure else _BEHIND if replica.is_behind else ""
+        if self._bucket:
+            trouble = self._bucket.refusal
         if self._folder and await self._folder.is_full():  # it may be on another disk than the node's own folder
             trouble = f"{IS_FULL}: free space under {self._folder.root}" + (trouble and f" ({trouble})")
         return Reply(text=trouble, quota=self._quota, used=sum(size for size in sizes.values() if size != OWED))
@@ -238,22 +244,31 @@ class BlobNode:
 @asynccontextmanager
 async def running_blob_node(node: StoreNode) -> AsyncIterator[BlobNode]:
     """Call `check_blobs_place` first."""
-    if node.blobs != NODES:
-        shelf = await _shared_shelf(node)
-        _note_place(node)
-        yield BlobNode(node.blobs, shelf, node.max_bytes, shelf if isinstance(shelf, Folder) else None)
-        return
-    tls = calls.tls_for(node.credentials_folder)
-    folder, peers = Folder(node.folder / BLOBS_FOLDER, node.name), [Peer(address, tls) for address in node.peers]
-    with suppress(OSError):  # the node reports a disk that takes no writes, and waits
-        folder.create()
-    await (replica := Replica(folder, peers, lambda: _is_vouched(node))).load()
+    peers = [Peer(address, calls.tls_for(node.credentials_folder)) for address in node.peers]
+    shelf: Shelf
+    folder: Folder | None = None
+    duties: list[Callable[[], Coroutine[Any, Any, NoReturn]]] = []
+    if node.blobs == FOLDER:
+        shelf = folder = await _shared_folder(node)
+    elif node.blobs == NODES:
+        folder = Folder(node.folder / BLOBS_FOLDER, node.name)
+        with suppress(OSError):  # the node reports a disk that takes no writes, and waits
+            folder.create()
+        await (replica := Replica(folder, peers, lambda: _is_vouched(node))).load()
+        shelf, duties = replica, [replica.keep_repairing]
+    else:
+        from fleettune.store.blobs.bucket import Bucket
+
+        bucket = Bucket.at(node.blobs, node.s3_endpoint, node.s3_region, node.s3_credentials_file)
+        claimed = ClaimedBucket(bucket, node, peers)
+        shelf, duties = claimed, [claimed.keep_renewing]
     _note_place(node)
     try:
         async with asyncio.TaskGroup() as tasks:
-            repairing = tasks.create_task(replica.keep_repairing())
-            yield BlobNode(NODES, replica, node.max_bytes, folder)
-            repairing.cancel()
+            running = [tasks.create_task(duty()) for duty in duties]
+            yield BlobNode(node.blobs, shelf, node.max_bytes, folder)
+            for task in running:
+                task.cancel()
     finally:
         for peer in peers:
             peer.hang_up()
@@ -290,19 +305,15 @@ def check_blobs_place(node: StoreNode) -> None:
         )
 
 
-async def _shared_shelf(node: StoreNode) -> Shelf:
-    if node.blobs == FOLDER:
-        folder = Folder(node.shared_blobs_folder, node.name)
-        while not folder.is_marked:
-            try:
-                folder.create()
-            except OSError as error:
-                logger.error("%s: the disk takes no writes (%s); mend %s", node.name, error.strerror, folder.root)
-                await asyncio.sleep(_RECOUNT_S)
-        return folder
-    from fleettune.store.blobs.bucket import Bucket
-
-    return Bucket.at(node.blobs, node.s3_endpoint, node.s3_region, node.s3_credentials_file)
+async def _shared_folder(node: StoreNode) -> Folder:
+    folder = Folder(node.shared_blobs_folder, node.name)
+    while not folder.is_marked:
+        try:
+            folder.create()
+        except OSError as error:
+            logger.error("%s: the disk takes no writes (%s); mend %s", node.name, error.strerror, folder.root)
+            await asyncio.sleep(_RECOUNT_S)
+    return folder
 
 
 def _is_vouched(node: StoreNode) -> bool:

@@ -103,7 +103,7 @@ class Replica:
         except OSError:  # it may be sound, so it is not noted as owed
             if (data := await self._from_a_peer(copy)) is None:
                 raise
-            await self.put(copy, size := len(data), _whole(data))
+            await self.put(copy, size := len(data), whole(data))
         if size == OWED and self._size_of(copy) != OWED:
             logger.error("The copy %s is damaged or gone, and will be fetched from a peer.", copy)
         self._note(copy, size)
@@ -193,14 +193,14 @@ class Replica:
         for copy in copies:
             if not (self.has(copy) or copy in self._arriving) and (data := await self._from_a_peer(copy)) is not None:
                 try:
-                    await self.put(copy, len(data), _whole(data))
+                    await self.put(copy, len(data), whole(data))
                 except OSError:  # its disk is full, or takes no writes, which its probe reports
                     return
 
     async def _from_a_peer(self, copy: str) -> bytes | None:
         for peer in sorted(self._peers, key=lambda peer: peer.troubled_at):
             reply = await peer.call(Request("get", NODES, name := copy.partition("@")[0]))
-            if reply.status is Status.OK and await has_hash(name, _whole(reply.data)):
+            if reply.status is Status.OK and await has_hash(name, whole(reply.data)):
                 return reply.data
             if reply.status is Status.OK:
                 await peer.call(Request("check", NODES, name))
@@ -236,7 +236,7 @@ async def has_hash(name: str, pieces: AsyncGenerator[bytes, None]) -> bool:
     return digest.hexdigest() == name[-64:]
 
 
-async def _whole(data: bytes) -> AsyncGenerator[bytes, None]:
+async def whole(data: bytes) -> AsyncGenerator[bytes, None]:
     yield data
 
 
