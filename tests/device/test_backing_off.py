@@ -5,9 +5,10 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from fleettune.device import legs
+from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.refusals import TryAgain
+from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 
 @pytest.mark.parametrize(("steps", "failures"), [(0, [0, 1, 2]), (5, [0, 0, 0])], ids=["no gradient", "gradients"])
@@ -35,3 +36,12 @@ def test_word_of_a_spent_byte_cap_is_repeated_until_a_coordinator_has_recorded_i
     servers.rest = Mock()
     servers.say_stopped(pb.CheckInRequest(at_byte_cap=True))
     assert link.call.call_count == len(answers)
+
+
+def test_a_device_that_is_too_small_to_rehearse_goes_on_waiting_for_its_own_leg():
+    servers = Mock(check_in=Mock(side_effect=Refused(Reason.TOO_SMALL, "its layers need more")))
+    disk = Mock(position=0, notes=Mock(highest_version=0))
+    device = legs.Legs(servers=servers, link=Mock(), disk=disk, limits=Limits(), subscription=Mock())
+    device._repertoire = Mock(kept={"c1": []}, summary=lambda _: pb.Backlog())
+    device.rehearse_meanwhile(pb.CheckInRequest(cluster="c2"), Mock())
+    assert servers.check_in.call_count == 1

@@ -56,11 +56,12 @@ def test_two_fetches_that_name_the_base_model_do_not_share_a_draft(coordinator, 
     coordinator.release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
     replace_file, other = adapter_files.replace_file, Thread(target=fetch_adapter, args=(coordinator.folder, "other"))
 
-    def while_the_other_runs(*arguments):
-        monkeypatch.setattr(adapter_files, "replace_file", replace_file)
-        other.start(), other.join(2)
-        assert other.is_alive()
-        replace_file(*arguments)
+    def while_the_other_runs(path, data):
+        if path.name == "adapter_config.json":
+            monkeypatch.setattr(adapter_files, "replace_file", replace_file)
+            other.start(), other.join(2)
+            assert other.is_alive()
+        replace_file(path, data)
 
     monkeypatch.setattr(adapter_files, "replace_file", while_the_other_runs)
     folder = fetch_adapter(coordinator.folder, "one").folder
@@ -173,7 +174,11 @@ def test_a_power_cut_neither_brings_an_old_adapter_back_nor_a_withdrawn_one(coor
     on_disk = {coordinator.folder: {}, coordinator.folder / "adapters": {}}
     monkeypatch.setattr(os, "fsync", sync)
     coordinator.release("c1", 5)
-    for change in (coordinator.fetch, AdapterFolder(coordinator.folder).clear):
+    for change in (
+        coordinator.fetch,
+        AdapterFolder(coordinator.folder).distrust,
+        lambda: AdapterFolder(coordinator.folder).discard("c1"),
+    ):
         change()
         assert on_disk == {folder: links(folder) for folder in on_disk}
 

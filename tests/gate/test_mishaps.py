@@ -2,11 +2,16 @@
 
 import json
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from fleettune.device.adapter_folder import FACTS_FILE, Facts
+from fleettune.device.servers import Servers
 from fleettune.ledger import records as r
+from fleettune.wire import calls
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import TryAgain
 from tests.support.gate import BASE, OTHER, RIGHT, WRONG
 from tests.support.gate_mishaps import Host, back_up, restore
 
@@ -322,3 +327,60 @@ def test_a_task_that_is_declared_again_gets_its_own_weights_back_though_the_heir
     fleet.propose(r.Declare(fleet.state.grouping, "chat", fleet.state.clusters["c2"].centres[0], "c2"))
     fleet["d0"].wake()
     assert fleet["d0"].has("c2") == fleet.state.clusters["c2"].released.sha256
+
+
+def move_to_a_named_task(fleet):
+    fleet["d0"].adopting.note_tasks(["chat"], fleet.state.round.number + 1)
+    fleet.work(OTHER, cluster="c2"), fleet.propose(r.NameCluster("c2", "chat")), fleet.judge()
+    assert fleet["d0"].folder.preferred() == "c2"
+
+
+@pytest.mark.parametrize("joins_again", [False, True])
+def test_an_old_disk_does_not_put_the_link_back_on_the_former_task(fleet, d0, joins_again):
+    fleet.found("c1"), fleet.night(RIGHT, {"d0": "rarer:right"})
+    state, held_back = d0.device.folder.in_use.parent, [*d0.device.disk.held_back.nights]
+    old = shutil.copytree(state, state.with_suffix(".old"), symlinks=True)
+    move_to_a_named_task(fleet)
+    shutil.rmtree(state), old.rename(state)
+    d0.device.disk.held_back.nights = held_back
+    joins_again and fleet.wipe("d0")
+    d0.restart(), d0.wake(), d0.wake()
+    assert d0.device.has() == fleet.state.clusters["c2"].released.sha256
+    assert fleet.state.devices["d0"].adapters["c2"].is_in_use
+
+
+@pytest.mark.parametrize("ledger", ["has not heard of the move", "is restored"])
+def test_an_older_note_in_the_ledger_does_not_move_the_link_back(fleet, d0, ledger):
+    older = fleet.state.devices["d0"].adapters
+    move_to_a_named_task(fleet), fleet.propose(r.Holdings("d0", older))
+    d0.device.adopting.note_tasks([""], fleet.state.round.number + 1), d0.forget()
+    if ledger == "is restored":
+        restore(fleet, back_up(fleet))
+    d0.restart(), d0.wake()
+    assert d0.device.folder.preferred() == "c2"
+
+
+def test_withdrawn_weights_leave_though_the_release_cannot_be_read(fleet, d0, monkeypatch):
+    def call(_address, call, request, _timeout_s):
+        assert link.call.call_count < 100, "it waits for the release"
+        if call is calls.HELLO:
+            return pb.HelloReply(protocol=calls.PROTOCOL)
+        if request.sha256:
+            raise TryAgain("the adapter cannot be read")
+        return fleet.run(fleet.downloads.fetch("d0", request))
+
+    good, _ = roll_back_three_nights(fleet)
+    (servers := Servers(link := Mock(call=Mock(side_effect=call)), ["one", "two"], "d0")).rest = Mock()
+    with monkeypatch.context() as unreadable:
+        unreadable.setattr(d0.device, "adapter", servers.adapter)
+        d0.wake()
+    assert d0.serves == ""
+    d0.wake()
+    assert d0.serves == good
+
+
+def test_a_finding_outlasts_the_examples_that_a_new_rule_for_secrets_erases(fleet, d0):
+    fleet.night(RIGHT, SPOILT)
+    d0.device.disk.held_back.may_have_secrets, d0.device.disk.held_back.erase = False, d0.forget
+    d0.device.disk.start_replacing(["phone"]), d0.restart(), fleet.night(RIGHT, {"d0": ""})
+    assert d0.device.knows(RARE) and not d0.device.disk.held_back.nights

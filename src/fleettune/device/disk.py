@@ -257,7 +257,7 @@ class Disk:
 
     def distrust_servers(self) -> None:
         """Drops what servers have said, once their keys are replaced: a thief may have spoken with them."""
-        AdapterFolder(self.model.parent).clear()
+        AdapterFolder(self.model.parent).distrust()
         self.notes.highest_version = self.notes.epoch = 0
         self.notes.nonce = 0, 0, 0
         self.save_notes()

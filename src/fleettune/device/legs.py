@@ -112,7 +112,12 @@ class Legs:
             request.backlog.CopyFrom(self._repertoire.summary(self._disk.position))
         while request.rehearses and self._limits.has_half_left() and (request.stays or not self._limits.why_not_now()):
             request.highest_version, request.avoid = self._disk.notes.highest_version, self.failed_server
-            started, reply = time.monotonic(), self._servers.check_in(request)
+            try:
+                started, reply = time.monotonic(), self._servers.check_in(request)
+            except Refused as refusal:
+                if refusal.reason != Reason.TOO_SMALL:
+                    raise
+                break  # it may still have the memory for its own examples, if they are shorter
             if reply.HasField("call_again_s"):
                 self._servers.rest(reply.call_again_s)
             elif reply.HasField("ticket"):

@@ -194,9 +194,6 @@ class Device:
         request = pb.CheckInRequest(round=self._night, kind=self._kind, memory_bytes=memory, stays=stays)
         try:
             self._legs.stand_by(request, self._base)
-        except Refused as refusal:
-            if refusal.reason != Reason.TOO_SMALL:
-                raise
         finally:
             self._link.hang_up()
             self._settle()

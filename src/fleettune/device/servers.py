@@ -191,15 +191,22 @@ class Servers:
         return True
 
     def _download(self, call: Call[Request, Reply], request: Request) -> Reply:
-        """A piece, for whose first try the cap has been asked."""
+        """A piece, for whose first try the cap has been asked.
+
+        It gives up an adapter's that does not come though coordinators answer, since withdrawn weights may be in use.
+        """
         tries = count()
 
-        def ask_the_cap_again() -> None:
-            if next(tries) and self._limits.bytes_a_night is not None:
-                self.hello()  # a lost reply may have named a new round
+        def before_try() -> None:
+            failures = next(tries)
+            gives_up = call is calls.ADAPTER and failures >= COMPLAIN_AFTER * len(self._coordinators)
+            if gives_up or (failures and self._limits.bytes_a_night is not None):
+                self.hello()  # which outlasts an outage, and names any new round
                 self._limits.require(calls.PIECE_BYTES)
+            if gives_up and failures > COMPLAIN_AFTER * len(self._coordinators):
+                raise UserError("The coordinators answer, but the adapter does not arrive: try again later.")
 
-        return self._ask_coordinator(call, request, TIMEOUT_S, ask_the_cap_again)
+        return self._ask_coordinator(call, request, TIMEOUT_S, before_try)
 
     def _try(self, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
         _, before = self._limits.spending
