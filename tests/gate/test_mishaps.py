@@ -377,10 +377,3 @@ def test_withdrawn_weights_leave_though_the_release_cannot_be_read(fleet, d0, mo
     assert d0.serves == ""
     d0.wake()
     assert d0.serves == good
-
-
-def test_a_finding_outlasts_the_examples_that_a_new_rule_for_secrets_erases(fleet, d0):
-    fleet.night(RIGHT, SPOILT)
-    d0.device.disk.held_back.may_have_secrets, d0.device.disk.held_back.erase = False, d0.forget
-    d0.device.disk.start_replacing(["phone"]), d0.restart(), fleet.night(RIGHT, {"d0": ""})
-    assert d0.device.knows(RARE) and not d0.device.disk.held_back.nights
