@@ -1,5 +1,6 @@
 """An example enters one fingerprint or one vote, and neither if it names its task."""
 
+from copy import deepcopy
 from random import Random
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -23,6 +24,7 @@ CENTRES = pb.Centres(
     centres=[wire.encode_centre(SKETCHER.mean(Examples.of(each(40), ENCODER).some(0, 40))) for each in (sums, chats)],
     clusters=["c1", "c2"],
     labels={"chat": "c2"},
+    founded_at={"c1": 1.0, "c2": 2.0},
 )
 
 
@@ -41,11 +43,11 @@ def spent(monkeypatch):
     return entered
 
 
-def check_in(folder, pairs, task="", era=0):
+def check_in(folder, pairs, task="", centres=CENTRES):
     """The examples' clusters, and the fingerprint, from a device that has just started."""
     (disk := Disk(folder, bytes(32))).prepare()
-    placing = Placing(Mock(), Mock(), BaseModel(SMALL_MODEL), disk, Mock(), pb.HelloReply(era=era))
-    placing.centres, examples, tasks = CENTRES, Examples.of(pairs, ENCODER), [task] * len(pairs)
+    placing = Placing(Mock(), Mock(), BaseModel(SMALL_MODEL), disk, Mock(), pb.HelloReply())
+    placing.centres, examples, tasks = centres, Examples.of(pairs, ENCODER), [task] * len(pairs)
     clusters = placing.clusters_of(examples, tasks)
     placing.read(backlog := SimpleNamespace(cluster=clusters[0], examples=examples, tasks=tasks))
     placing.describe(request := pb.CheckInRequest(), backlog, 0)
@@ -78,4 +80,7 @@ def test_votes_are_remembered_as_long_as_fingerprints(tmp_path):
 @pytest.mark.parametrize("count", [10, 40])
 def test_a_cluster_that_was_chosen_before_a_restore_is_not_taken_for_its_namesake(tmp_path, spent, count):
     check_in(tmp_path, chats(count))
-    assert check_in(tmp_path, chats(10), era=7)[0] == {""} and len(spent) == count
+    restored = deepcopy(CENTRES)
+    for refounded, chosen in ("c1", "c2"), ("c2", ""):
+        restored.founded_at[refounded] = 9.0
+        assert check_in(tmp_path, chats(10), centres=restored)[0] == {chosen} and len(spent) == count

@@ -23,7 +23,15 @@ def centres_message(state: State) -> pb.Centres:
     heirs = {each.label: state.heir(name) for name, each in state.clusters.items() if each.label}
     labels = {label: name for label, name in heirs.items() if name in state.centres}
     released = [name for name in state.centres if state.clusters[name].released.weights]
-    return pb.Centres(grouping=state.grouping, centres=centres, clusters=names, labels=labels, released=released)
+    founded_at = {name: state.clusters[name].founded_at for name in state.centres}
+    return pb.Centres(
+        grouping=state.grouping,
+        centres=centres,
+        clusters=names,
+        labels=labels,
+        released=released,
+        founded_at=founded_at,
+    )
 
 
 def centres_for(request: pb.CheckInRequest, state: State, cache: CentreCache) -> pb.CheckInReply | None:

@@ -23,6 +23,9 @@ REMEMBERED = 1 << 15
 FORMAT = 1
 DICE: Random = SystemRandom()
 
+Foundings = Callable[[], Mapping[str, float]]
+"""When each present cluster was founded. After a restore or a rebase, a name may be another task's."""
+
 
 def winner(votes: Sequence[str], clusters: Sequence[str], dice: Random) -> str:
     """Report-noisy-max, with exponential noise."""
@@ -45,9 +48,11 @@ class _Stored:
 class Ballots:
     """What the latest examples have voted for. An example votes once, since fresh noise could be averaged away."""
 
-    def __init__(self, path: Path, era: int = 0, described: Callable[[], Container[int]] = tuple) -> None:
+    def __init__(
+        self, path: Path, founded_at: Foundings = dict, described: Callable[[], Container[int]] = tuple
+    ) -> None:
         """`described` gives the short hashes of the examples that have entered a fingerprint."""
-        self._path, self._era, self._described = path, era, described
+        self._path, self._founded_at, self._described = path, founded_at, described
 
     def voters(self) -> Container[int]:
         return self._read().results
@@ -86,14 +91,18 @@ class Ballots:
                 {int(key): name for key, name in dict(each).items()}
                 for each in (fields["results"], fields.get("placed", {}))
             )
+            gone = {
+                name for name, at in dict(fields.get("founded_at", {})).items() if self._founded_at().get(name) != at
+            }
         except (ValueError, TypeError, KeyError):
             raise damaged(self._path) from None
-        if fields.get("era", self._era) != self._era:  # a cluster's name may now be another task's
-            return _Stored(dict.fromkeys(results, ""))
-        return _Stored(results, placed)
+        return _Stored(
+            *({key: "" if name in gone else name for key, name in each.items()} for each in (results, placed))
+        )
 
     def _write(self, stored: _Stored) -> None:
-        replace_file(self._path, json.dumps({"format": FORMAT, "era": self._era, **vars(stored)}).encode(), mode=0o600)
+        fields = {"format": FORMAT, "founded_at": dict(self._founded_at()), **vars(stored)}
+        replace_file(self._path, json.dumps(fields).encode(), mode=0o600)
 
 
 def _latest(earlier: Mapping[int, str], news: Mapping[int, str]) -> dict[int, str]:
