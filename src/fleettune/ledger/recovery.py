@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from fleettune.ledger import stints
+from fleettune.ledger import replay, stints
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.state import Cluster, Saved, State, Version
 from fleettune.wire.refusals import Reason
@@ -25,9 +25,6 @@ def lost_updates(cluster: Cluster, missing: set[str]) -> list[Saved]:
 
 def do_without(state: State, missing: set[str]) -> None:
     for cluster in state.clusters.values():
-        for saved in sorted(lost_updates(cluster, missing), key=lambda saved: saved.number, reverse=True):
-            del cluster.pending[saved.number]
-            _give_up(state, cluster, saved)
         _keep_bare_weights(cluster, missing)
         for lost in (each for each in cluster.offers if each.weights in missing):
             cluster.note_former(lost)  # or devices would take it for another history's, and delete their sound copies
@@ -49,6 +46,9 @@ def do_without(state: State, missing: set[str]) -> None:
             older = max(sound, key=lambda each: each.number, default=Version(0, 0))
             stints.begin(state, cluster, older.weights, "the backup that was restored lacked its version")
             cluster.head = replace(older, number=state.number, generation=cluster.head.generation + 1)
+    updates = [saved for cluster in state.clusters.values() for saved in lost_updates(cluster, missing)]
+    for saved in sorted(updates, key=lambda saved: saved.number, reverse=True):
+        _give_up(state, saved)
 
 
 def _keep_bare_weights(cluster: Cluster, missing: set[str]) -> None:
@@ -75,12 +75,19 @@ def _is_sound(cluster: Cluster, version: Version) -> bool:
     return version == cluster.released or bool((review := cluster.review_of(version)) and review.has_passed)
 
 
-def _give_up(state: State, cluster: Cluster, saved: Saved) -> None:
-    """Drops an update. Its examples are trained again, unless later ones stand: none may be counted twice."""
+def _give_up(state: State, saved: Saved) -> None:
+    """Drops an update. Its examples are replayed if the head has their passes, and trained anew if not.
+
+    They stay saved where either would count some twice: later ones stand, or a later leg has taught the replica.
+    """
     assignment, examples = saved.leg.assignment, saved.update.work.examples
-    device = state.devices[assignment.device]
-    if device.position == assignment.position + examples:
+    device, cluster = state.devices[assignment.device], state.clusters[assignment.cluster]
+    del cluster.pending[saved.number]
+    stint, can_replay = cluster.stint_of(saved.leg.taught_by), device.taught.leg <= saved.number
+    if device.position == assignment.position + examples and (can_replay or (stint and stint.why_set_aside)):
         device.position = assignment.position
-    cluster.trained = max(0, cluster.trained - examples)
-    stints.count(cluster, saved.leg.taught_by, -examples)
+        cluster.trained = max(0, cluster.trained - examples)
+        stints.count(cluster, saved.leg.taught_by, -examples)
+        if can_replay:
+            replay.count_lost(device, examples)
     state.answers[saved.leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=_LOST)

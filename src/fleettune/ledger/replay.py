@@ -71,3 +71,7 @@ def count_stored(device: Device, cluster: str, steps: LegSteps) -> None:
 
 def count_saved(device: Device, examples: int) -> None:
     device.taught = replace(device.taught, unsaved=max(0, device.taught.unsaved - examples))
+
+
+def count_lost(device: Device, examples: int) -> None:
+    device.taught = replace(device.taught, unsaved=min(device.taught.stored, device.taught.unsaved + examples))

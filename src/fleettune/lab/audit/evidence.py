@@ -55,6 +55,8 @@ class Evidence:
         for stored in self.ledger.of(lines.ReplicaUpdate):
             for steps in stored.legs:
                 self.stored_steps[steps.leg].append((stored, steps))
+        self.lost = {name for line in self.ledger.of(lines.Restored) for name in line.lost}
+        self.unsaved = {name for line in self.ledger.of(lines.Restored) for name in line.unsaved}
         self.refusals = {line.update: line for line in self.ledger.of(lines.Refusal)}
         self.versions = {(line.cluster, line.version): line for line in self.ledger.of(lines.Version)}
         firsts = {line.blob: key for key, line in reversed(self.versions.items())}

@@ -12,9 +12,10 @@ import msgspec
 
 from fleettune.ledger import records, rules
 from fleettune.ledger.answers import Answer
+from fleettune.ledger.recovery import lost_updates
 from fleettune.ledger.review import Review
 from fleettune.ledger.roll_call import Roll
-from fleettune.ledger.state import Leg, State, Version
+from fleettune.ledger.state import Leg, Saved, State, Version
 from fleettune.ops.transcript import lines
 from fleettune.store.client import Store
 from fleettune.store.snapshots import oldest_first, starting_state
@@ -84,6 +85,8 @@ def judge(
     released = {} if isinstance(record, _OF_A_LEG) else {name: each.offers for name, each in state.clusters.items()}
     earlier = state.answers.get(record.leg) if isinstance(record, records.Update | records.Refusal) else None
     number_before = state.number
+    missing = set(record.missing) if isinstance(record, records.Restored) else None
+    lost = [saved for each in state.clusters.values() for saved in lost_updates(each, missing)] if missing else []
     verdict = rules.apply(state, sequence, store_time, envelope)
     place = _Place(sequence=sequence, t=store_time, night=state.round.number)
     if isinstance(verdict, rules.Rejected):
@@ -101,8 +104,13 @@ def judge(
     if isinstance(record, records.Restored):
         versions = chain(_renumbered_releases(state, released, starts, place), versions)
     releases = () if isinstance(record, _OF_A_LEG) else _releases(state, released, place)
-    restored = [lines.Restored(number_before, record.epoch, **place)] if isinstance(record, records.Restored) else []
+    restored = [_restored(state, number_before, lost, place)] if isinstance(record, records.Restored) else []
     return verdict, [*restored, *_happenings(state, heads, record, place), *versions, *releases]
+
+
+def _restored(state: State, after: int, lost: list[Saved], place: _Place) -> lines.Restored:
+    unsaved = [x.leg.update_id for x in lost if state.devices[x.device].position <= x.leg.assignment.position]
+    return lines.Restored(after, state.epoch, lost=[x.leg.update_id for x in lost], unsaved=unsaved, **place)
 
 
 def _renumbered_releases(

@@ -35,6 +35,10 @@ class Restored(Line):
 
     after: int
     epoch: int
+    lost: list[str] = []
+    """The saved updates that were given up, since their files were lost."""
+    unsaved: list[str] = []
+    """Those of them whose examples their devices are to hand in again."""
 
 
 class Revoked(Line):

@@ -33,7 +33,8 @@ def _replays(evidence: Evidence) -> Findings:
         stored = sum(steps.examples for _, steps in evidence.stored_steps.get(leg.leg, []))
         if stored and not leg.is_replay:
             unsaved[leg.device] = Counter({leg.cluster: stored})
-        if leg.device in unsaved and (update := evidence.updates.get(f"u{leg.leg}")):
+        update = evidence.updates.get(f"u{leg.leg}")
+        if leg.device in unsaved and update and update.update not in evidence.unsaved:
             unsaved[leg.device][leg.cluster] -= update.examples
             if leg.is_replay and unsaved[leg.device][leg.cluster] < 0:
                 yield Breach(f"{update.update} saved examples that no replica was taught", [leg, update], leg.device)

@@ -22,7 +22,9 @@ def check_run(evidence: Evidence) -> Findings:
             yield Breach(f"{update.update} was saved more than once", [update, last])
     for name, update in evidence.all_updates.items():
         versions = evidence.merged_in.get(name, [])
-        if not versions and evidence.may_be_merged_unseen(update):
+        if not versions and name in evidence.lost:
+            yield Breach(f"{name} was saved, and is in 0 versions: its file was lost", [update])
+        elif not versions and evidence.may_be_merged_unseen(update):
             yield Unchecked("saved updates whose version is yet to come, or is in records that are not at hand")
         elif len(versions) != 1:
             yield Breach(f"{name} was saved, and is in {len(versions)} versions", [update, *versions])
@@ -34,7 +36,7 @@ def check_run(evidence: Evidence) -> Findings:
         if name not in evidence.all_updates:
             yield Breach(f"{name} is in a version but was never saved", [*versions])
     for updates in evidence.updates_of.values():
-        yield from _overlaps(updates)
+        yield from _overlaps([each for each in updates if each.update not in evidence.unsaved])
     yield Checked("saved updates", len(evidence.updates))
     yield from server_halves.check_run(evidence)
     yield from tallies.check_run(evidence)

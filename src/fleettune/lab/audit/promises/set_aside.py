@@ -15,7 +15,11 @@ def check_run(evidence: Evidence) -> Findings:
     merges: dict[str, lines.Version] = {}
     heads: dict[str, str] = {}
     examples = Counter[tuple[str, str]]()
+    given_up = {name: Counter[tuple[str, str]]() for name in evidence.unsaved}
     for line in evidence.ledger.lines:
+        if isinstance(line, lines.Restored):
+            for name in line.unsaved:
+                examples.subtract(given_up[name])
         if isinstance(line, lines.ReplicaUpdate):
             for each in (each for each in line.legs if each.pull):
                 if not ((leg := evidence.legs.get(each.leg)) and leg.is_rehearsal):
@@ -26,6 +30,8 @@ def check_run(evidence: Evidence) -> Findings:
             for stored, steps in evidence.stored_steps.get(number, []):
                 for home in evidence.merged_in.get(stored.update, [])[:1]:
                     examples[line.cluster, home.blob] += min(rest, steps.examples)
+                    if line.update in given_up:
+                        given_up[line.update][line.cluster, home.blob] += min(rest, steps.examples)
                 rest -= min(rest, steps.examples)
         if not isinstance(line, lines.Version):
             continue
