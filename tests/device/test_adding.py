@@ -116,7 +116,7 @@ def test_erased_examples_that_an_order_wants_are_trained_once_their_batch_is_add
     machine.queue.add(numbered(range(20, 24)), batch="third")
     machine.night()
     forget_examples(machine.state)
-    order.round, machine.ledger.retrains = 3, [order]
+    order.round, order.last_leg, machine.ledger.retrains = 3, max(machine.ledger.answered), [order]
     assert (machine.night(), machine.counts) == ([], {"erased": 2})
     assert (machine.queue.add(numbered(range(20, 24)), batch="third"), machine.night()) == (2, [21, 23])
 

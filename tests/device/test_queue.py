@@ -249,7 +249,7 @@ def with_two_nights(tmp_path, source: str) -> Machine:
     for night, numbers in enumerate((range(6), range(10, 16))):
         machine.queue.add(numbered(numbers)) if source == "queue" else machine.write(f"{night}.jsonl", numbers)
         machine.night()
-    machine.ledger.retrains.append(pb.Retrain(number=1, last_leg=2**60, cluster="c1", round=2))
+    machine.ledger.retrains.append(pb.Retrain(number=1, last_leg=max(machine.ledger.answered), cluster="c1", round=2))
     return machine
 
 

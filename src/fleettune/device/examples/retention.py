@@ -184,23 +184,30 @@ def _list_wanted(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
 
 
 def _add_again(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
-    if one(db, f"SELECT 1 FROM queues WHERE name = ? AND kind = {Kind.RETRAINED}", name):
+    """Copies each of the order's rows once. A replay may save more of them after the order was first heard."""
+    queues = f"FROM queues WHERE name = ? AND kind = {Kind.RETRAINED}"
+    copies = f"FROM rows WHERE queue IN (SELECT id {queues})"
+    made = one(db, f"SELECT sum(length) {queues}", name)
+    if made and made != one(db, f"SELECT count(copy_of) {copies}", name):  # it no longer knows which rows were copied
         return
     is_ordered = "cluster = ? AND round >= ? AND leg BETWEEN ? AND ?"
     values = order.cluster, order.round, order.number, order.last_leg
     saved = db.execute(
         "SELECT task, rows.id, digest, coalesce(origin, rows.id) FROM rows JOIN queues ON queues.id = queue "
-        f"WHERE state = {Row.SAVED} AND {is_ordered} ORDER BY 1, 2",
-        values,
+        f"WHERE state = {Row.SAVED} AND {is_ordered} AND rows.id NOT IN (SELECT copy_of {copies}) ORDER BY 1, 2",
+        [*values, name],
     ).fetchall()
     for task, rows in groupby(saved, key=lambda row: row[0]):
-        queue = inserted(db, f"INSERT INTO queues (kind, name, task) VALUES ({Kind.RETRAINED}, ?, ?)", name, task)
-        chain = hashed(name, task)
-        for seq, (_, row, digest, origin) in enumerate(rows):
+        if known := db.execute(f"SELECT id, length, chain {queues} AND task = ? AND length", [name, task]).fetchone():
+            queue, length, chain = known
+        else:
+            queue = inserted(db, f"INSERT INTO queues (kind, name, task) VALUES ({Kind.RETRAINED}, ?, ?)", name, task)
+            length, chain = 0, hashed(name, task)
+        for seq, (_, row, digest, origin) in enumerate(rows, length):
             new = "INSERT INTO rows (queue, seq, digest, chain, origin, cluster, copy_of) VALUES (?, ?, ?, ?, ?, ?, ?)"
             copy = inserted(db, new, queue, seq, digest, chain := chained(chain, digest), origin, order.cluster, row)
             db.execute("INSERT INTO texts SELECT ?, json FROM texts WHERE row = ?", [copy, row])
         db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [seq + 1, chain, queue])
-    if count := one(db, f"SELECT sum(count) FROM forgotten_legs WHERE {is_ordered}", *values):
+    if made is None and (count := one(db, f"SELECT sum(count) FROM forgotten_legs WHERE {is_ordered}", *values)):
         queue = inserted(db, f"INSERT INTO queues (kind, name) VALUES ({Kind.RETRAINED}, ?)", name)
         db.execute("INSERT INTO forgotten (queue, count, is_undone) VALUES (?, ?, 1)", [queue, count])
