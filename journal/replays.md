@@ -37,7 +37,8 @@ Validity was first tied to the head's lineage. Any revocation begins a new one a
 - With 10 kills the counts were as exact, but `audit` called promise 3 broken: replayed passes had been published while an earlier step stood open. They move no weights, so it now leaves them out of that order.
 - A replay of a device's only leg held nothing back, and left those rows waiting while it said that nothing was left. The promise check found it. A leg's held-back rows are now kept with its others.
 
-## What no design can tell
+## A lost disk
 
-If the disk that chose a leg's rows is lost, put back from before that leg, or overtaken by a clone, nothing says which rows they were: servers may not know examples, and the bookmark is of saved ones.
-The leg's stored passes are then trained again, at most one leg's. Sending the rows' hashes with each ticket would cover followed files, for a second bookmark in every assignment. It was not built.
+If the disk that chose a leg's rows is lost, put back from before that leg, or overtaken by a clone, no disk says which rows they were: servers may not know examples, and the bookmark is of saved ones.
+The leg's stored passes were therefore trained again. Since [bug 1107](bugs/1107-a-lost-disks-leg-was-taught-twice.md), each check-in has an encrypted note of the next rows' hashes, which the ledger keeps and gives back.
+An old disk whose file is shorter than the noted run still cannot hash it. To replay its lines unproved could leave them out of the replica, so it trains them.

@@ -98,7 +98,17 @@ async def test_no_example_is_in_the_replica_twice_or_lost_after_a_kill_in_mid_le
         assert again.progress == {"examples": (EXAMPLES, EXAMPLES)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost disk knew which rows the leg had")
+@pytest.mark.parametrize("file", ["the same", "replaced"])
+async def test_a_disk_that_takes_a_lost_ones_place_in_mid_leg_replays_only_the_very_same_lines(tmp_path, file):
+    async with running_servers(tmp_path) as servers:
+        leg = await killed_in_mid_leg(servers)
+        shutil.rmtree(tmp_path / "a")
+        await night(servers.device("a", sums(EXAMPLES, seed=0 if file == "the same" else 1000)))
+        device, gone = servers.ledger.state.devices["a"], (file == "replaced") * 3 * leg.assignment.plan.batch
+        await servers.until(lambda: device.position == EXAMPLES)
+        assert device.pull == EXAMPLES + gone
+
+
 async def test_no_example_is_in_the_replica_twice_after_a_disk_is_lost_in_mid_leg(tmp_path):
     async with running_servers(tmp_path) as servers:
         leg = await killed_in_mid_leg(servers)

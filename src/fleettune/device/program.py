@@ -20,6 +20,7 @@ from fleettune.device.examples.erasing import Erased
 from fleettune.device.examples.following import MOST_READINGS, follow
 from fleettune.device.examples.holding_again import hold_again
 from fleettune.device.examples.inbox import Inbox
+from fleettune.device.examples.leg_notes import LegNotes
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.set_aside import note_stints
 from fleettune.device.examples.sources import Source
@@ -78,7 +79,8 @@ class Device:
         """
         self._limits = limits or Limits()
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
-        self._disk = Disk(folder, credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name))
+        self._disk = Disk(folder, key := credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name))
+        self._leg_notes = LegNotes(self._disk.database, key)
         self._disk.prepare()
         self._notes = self._disk.notes
         self._given_base, self._download = base, Download(self._servers, self._disk.model)
@@ -300,6 +302,7 @@ class Device:
     def _select(self, backlog: Backlog, spent: set[str]) -> None:
         """Loads the next examples to train."""
         self._placing.release()
+        self._leg_notes.recall(backlog.taught)
         backlog.select(self._adopting.most_held_back, spent)
         if self._disk.is_private and (backlog.taught.is_set_aside or not backlog.is_replay):
             with self._disk.database.writing() as db:
@@ -413,6 +416,7 @@ class Device:
 
     def _describe(self, backlog: Backlog, spent: set[str]) -> pb.CheckInRequest:
         position, others = self._disk.position, backlog.waiting.keys() - {backlog.cluster}
+        is_private = self._disk.is_private
         request = pb.CheckInRequest(
             round=self._night,
             kind=self._kind,
@@ -425,7 +429,8 @@ class Device:
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
             for_other_clusters=sum(backlog.waiting[name] for name in others if name),
             can_put_off=bool(others - spent),
-            taught=backlog.taught if self._disk.is_private or backlog.has_an_unfinished_leg() else None,
+            taught=backlog.taught if is_private or backlog.taught.leg or backlog.has_an_unfinished_leg() else None,
+            rows=b"" if is_private else self._leg_notes.of(backlog.rows_from(position)),
             replays=backlog.is_replay and backlog.total > position,
         )
         if backlog.unknown_tasks:  # which may have been declared since

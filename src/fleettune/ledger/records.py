@@ -273,6 +273,8 @@ class Assignment(Record, frozen=True):
     """The leg that its device said it had just lost."""
     nonce: int = 0
     """That of the state folder which asked: see `twins.py`."""
+    rows: bytes = b""
+    """Its device's encrypted note of which examples it has: see `replay.py`."""
 
     @property
     def replica_weight(self) -> float:

@@ -3,6 +3,7 @@
 A pass is in the replica before its device can know, so a leg that is cut off leaves stored examples that no update
 counts. The ledger knows how many of the leg's first examples those are, and the device which. It *replays* them: a leg
 that trains its own layers and is handed in as any other, but whose passes add nothing to the replica.
+In case its disk is lost, the device leaves an encrypted note of each leg's examples with the ledger.
 """
 
 from msgspec.structs import replace
@@ -40,6 +41,13 @@ def forget_stints_before(state: State, night: int) -> None:
 def note_assignment(device: Device, leg: Leg) -> None:
     if leg.assignment.is_replay:
         leg.replayed = 0 if device.taught.is_lasting else device.taught.leg
+    elif not leg.assignment.is_rehearsal:
+        device.chosen = (leg.number, leg.assignment.position, rows) if (rows := leg.assignment.rows) else None
+
+
+def may_be_due(device: Device) -> bool:
+    """Also if its latest leg has saved nothing, since that one's passes may yet be stored."""
+    return bool(device.taught.unsaved or (device.chosen and device.chosen[1] == device.position))
 
 
 def mark_of(device: Device) -> list[int]:
@@ -66,6 +74,7 @@ def count_stored(device: Device, cluster: str, steps: LegSteps) -> None:
         weight=steps.pull / steps.examples,
         stored=before.stored + steps.examples,
         unsaved=before.unsaved + steps.examples,
+        rows=device.chosen[2] if device.chosen and device.chosen[0] == steps.leg else before.rows,
     )
 
 

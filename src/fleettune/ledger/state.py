@@ -139,6 +139,8 @@ class Taught(Struct, frozen=True, array_like=True, gc=False):
     """How many of those no update has counted."""
     is_lasting: bool = False
     """Whether its stint was still behind the head when the ledger forgot it."""
+    rows: bytes = b""
+    """As in its assignment."""
 
 
 class Twin(Struct, frozen=True, array_like=True, gc=False):
@@ -224,6 +226,8 @@ class Device(Struct, gc=False):
     """The last that it was given, ended or not."""
     why_paused: str = ""
     """Its application's reason. A paused device makes no calls, so this stands, over any rounds, until it does."""
+    chosen: tuple[int, int, bytes] | None = None
+    """The number, position and `rows` of its latest leg that may move a replica."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]

@@ -1389,6 +1389,7 @@ class CheckInRequest(_message.Message):
     TAUGHT_FIELD_NUMBER: _builtins.int
     MARK_FIELD_NUMBER: _builtins.int
     REPLAYS_FIELD_NUMBER: _builtins.int
+    ROWS_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     fingerprint: _builtins.bytes
     """of the examples that it is training, with noise"""
@@ -1436,6 +1437,8 @@ class CheckInRequest(_message.Message):
     """until the round closes; otherwise only while others of those clusters are at work"""
     replays: _builtins.bool
     """its next examples are among those"""
+    rows: _builtins.bytes
+    """an encrypted note of which its next examples are, for a disk that takes its place"""
     @_builtins.property
     def backlog(self) -> Global___Backlog: ...
     @_builtins.property
@@ -1456,7 +1459,7 @@ class CheckInRequest(_message.Message):
 
     @_builtins.property
     def taught(self) -> Global___Taught:
-        """as it last heard; only from a device that has the rows of a leg which it did not finish"""
+        """as it last heard; only from a device that has the rows of a leg which it did not finish, or was told"""
 
     @_builtins.property
     def mark(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
@@ -1496,10 +1499,11 @@ class CheckInRequest(_message.Message):
         taught: Global___Taught | None = ...,
         mark: _abc.Iterable[_builtins.int] | None = ...,
         replays: _builtins.bool = ...,
+        rows: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -1522,12 +1526,15 @@ class Taught(_message.Message):
     EXAMPLES_FIELD_NUMBER: _builtins.int
     IS_SET_ASIDE_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
+    ROWS_FIELD_NUMBER: _builtins.int
     leg: _builtins.int
     examples: _builtins.int
     is_set_aside: _builtins.bool
     """they cannot be replayed. They are trained anew, but not under privacy.epsilon"""
     cluster: _builtins.str
     """if so"""
+    rows: _builtins.bytes
+    """as in the check-in that began it"""
     def __init__(
         self,
         *,
@@ -1535,10 +1542,11 @@ class Taught(_message.Message):
         examples: _builtins.int = ...,
         is_set_aside: _builtins.bool = ...,
         cluster: _builtins.str = ...,
+        rows: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "examples", b"examples", "is_set_aside", b"is_set_aside", "leg", b"leg"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "examples", b"examples", "is_set_aside", b"is_set_aside", "leg", b"leg", "rows", b"rows"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -148,6 +148,7 @@ class Scheduler:
             most_rehearsals=most_rehearsals if request.rehearses else None,
             mark=[*request.mark] or None,
             lost_leg=request.lost_leg,
+            rows=request.rows,
             nonce=request.nonce,
         )
         if state.is_private:

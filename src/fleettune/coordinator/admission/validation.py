@@ -6,6 +6,7 @@ from fleettune.wire.calls import is_a_kind
 from fleettune.wire.refusals import Reason, Refused
 
 MAX_EXAMPLES = 10**7
+MAX_ROWS_BYTES = 400
 LONGEST_LABEL = 64
 BAD_LABEL = "a label is too long, or cannot be printed"
 
@@ -29,6 +30,8 @@ def validate_check_in(request: pb.CheckInRequest, token_limit: int) -> None:
         request.fingerprint
     ):
         raise Refused(Reason.MALFORMED, "this is not a fingerprint")
+    if len(request.rows) > MAX_ROWS_BYTES:
+        raise Refused(Reason.MALFORMED, "its note of its next examples is too long")
     if request.replays and not (has_examples and request.taught.examples and not request.rehearses):
         raise Refused(Reason.MALFORMED, "it has nothing to replay")
     if has_examples and not 1 <= backlog.mean_answer <= backlog.mean_positions < max(token_limit, backlog.longest):

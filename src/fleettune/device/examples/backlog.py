@@ -253,9 +253,12 @@ class Backlog:
         self.unknown_tasks = dict(db.execute(f"SELECT task, count(*) FROM {theirs} GROUP BY task").fetchall())
         return is_unknown
 
+    def rows_from(self, position: int) -> Sequence[int]:
+        return self._window.rows[position - self.first :]
+
     def is_spent(self, position: int) -> bool:
         """Whether `select` is due: the examples in memory are trained, or another process has withdrawn some."""
-        rest = self._window.rows[position - self.first :]
+        rest = self.rows_from(position)
         if not rest:
             return position < self.total or self.is_replay
         with self._database.reading() as db:

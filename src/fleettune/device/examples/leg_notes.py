@@ -1,0 +1,56 @@
+"""The encrypted note of a leg's rows that the ledger keeps, so that another disk can replay it if it is cut off."""
+
+import json
+import sqlite3
+import struct
+from collections.abc import Sequence
+from contextlib import suppress
+from itertools import groupby, islice
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+
+from fleettune.device.examples.database import CHAIN_BYTES, Database, Row, one
+from fleettune.device.examples.saving import note_rows, queues_with
+from fleettune.wire import fleet_pb2 as pb
+
+MOST_RUNS = 32
+_RUN = struct.Struct(f">IH{CHAIN_BYTES}s")
+"""Of neighbouring rows: the last one's number, how many there are, and the last one's chain."""
+_PURPOSE = [b"fleettune leg"]
+
+
+class LegNotes:
+    def __init__(self, database: Database, key: bytes) -> None:
+        self._database, self._key = database, key
+
+    def of(self, rows: Sequence[int]) -> bytes:
+        with self._database.reading() as db:
+            found = db.execute(
+                "SELECT seq, chain, queue, seq - key FROM json_each(?) CROSS JOIN rows ON rows.id = value ORDER BY key",
+                [json.dumps([*rows])],
+            ).fetchall()
+        plain = b""
+        for _, run in islice(groupby(found, key=lambda row: row[2:]), MOST_RUNS):
+            *earlier, (last, chain, _, _) = run
+            plain += _RUN.pack(last, len(earlier) + 1, chain.to_bytes(CHAIN_BYTES))
+        return plain and AESSIV(self._key).encrypt(plain, _PURPOSE)
+
+    def recall(self, taught: pb.Taught) -> None:
+        """Notes which rows another disk's leg has taught, as far as their hashes prove it."""
+        if not taught.rows:
+            return
+        with suppress(InvalidTag, ValueError, struct.error), self._database.writing() as db:
+            if not one(db, "SELECT 1 FROM legs WHERE number = ?", taught.leg):
+                runs = _RUN.iter_unpack(AESSIV(self._key).decrypt(taught.rows, _PURPOSE))
+                rows = [row for run in runs for row in _rows_of(db, *run)][: taught.examples]
+                note_rows(db, taught.leg, start=one(db, "SELECT position FROM device"), rows=rows, held_back=[])
+
+
+def _rows_of(db: sqlite3.Connection, last: int, count: int, chain: bytes) -> list[int]:
+    """Each waits in at most one of a file's copies. 0 stands for one that does not."""
+    places, found = range(last + 1 - count, last + 1), dict[int, int]()
+    waiting = f"SELECT seq, id FROM rows WHERE queue = ? AND seq BETWEEN ? AND ? AND +state = {Row.WAITING}"
+    for queue, _, _ in queues_with(db, last, int.from_bytes(chain)):
+        found.update(db.execute(waiting, [queue, places.start, last]))
+    return [found.get(seq, 0) for seq in places]
