@@ -8,9 +8,10 @@
 
 **Fix.** The ledger records which machine has each coordinator's name (`coordinator/rounds/claim.py`). An earlier one does not lead, record a night's settings or run `on_night`, and the others leave it out when they choose a leader.
 It has the name back as before, if other servers reach it as it starts, or once a device reaches it while no successor is heard.
+It gives lent machines no settings. One that wakes from a freeze has an old copy of the ledger, so a leader reads to the log's end, and asks again whether it leads, before it opens, closes or gives a verdict.
 
 **Test.** `tests/coordinator/test_replaced.py`.
 
 **Cost.** A record `Coordinating`, once for each machine and at each start on several machines, and a field of the state.
 
-**Left.** It still offers its old settings to lent machines that start while it runs. That was read, not run.
+**Left.** A restore or `scrub --give-up` forgets the machines, so an old one that is left on can lead until its successor starts. That was read, not run.

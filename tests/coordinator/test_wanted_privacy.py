@@ -76,7 +76,7 @@ async def test_the_leader_opens_a_due_round_only_once_privacy_allows(monkeypatch
     monkeypatch.setattr(Leader, "leads", lambda _: True)
     answers, ledger = (
         [True, False, False],
-        Mock(state=State(), now=lambda: 0.0, propose=AsyncMock(side_effect=EOFError)),
+        Mock(state=State(), now=lambda: 0.0, latest=AsyncMock(), propose=AsyncMock(side_effect=EOFError)),
     )
     settings = Settings(opens_at=(datetime.datetime.now() - datetime.timedelta(minutes=1)).time())
     with pytest.raises(EOFError):

@@ -313,7 +313,7 @@ def test_the_verdict_comes_within_the_window_though_no_device_votes(new_fleet, o
     fleet.work(RIGHT)
     fleet.now = fleet.state.round.ends_at - 30
     ledger = Mock(state=fleet.state, now=lambda: fleet.now, changed=lambda *_: asyncio.sleep(0))
-    ledger.propose = AsyncMock(side_effect=fleet.propose)
+    ledger.propose, ledger.latest = AsyncMock(side_effect=fleet.propose), AsyncMock()
     context, sets = Mock(needs_approval=False, token_limit=64), Mock(judge=AsyncMock(return_value=of_set))
 
     async def let_the_window_end() -> None:

@@ -45,6 +45,9 @@ async def review_nights(
                         needs_approval=context.needs_approval,
                         token_limit=context.token_limit,
                     )
+                    await ledger.latest()
+                    if not leads():  # it was replaced while it was frozen
+                        return
                     log.info("version %d of %s is %s: %s", verdict.version, name, verdict.outcome, verdict.why)
                     await ledger.propose(Reviewed(verdict))
                 await ledger.changed(state.sequence, LOOK_EVERY_S)

@@ -50,6 +50,9 @@ class Leader:
                 if timing.why_close(state, self._view.census, now, self._settings):
                     await self._close()
                 elif (window_s := timing.window_to_open(state, self._settings, now, local)) and self._may_open():
+                    await ledger.latest()
+                    if not self.leads():  # it was replaced while it was frozen
+                        continue
                     await ledger.propose(
                         OpenRound(state.round.number + 1, window_s, timing.due_at(self._settings, local))
                     )
@@ -66,7 +69,7 @@ class Leader:
         ledger, state = self._ledger, self._ledger.state
         await ledger.propose(Tick())
         census = self._view.census = FleetCensus.of(state, self._view.census)
-        if why := timing.why_close(state, census, ledger.now(), self._settings):
+        if self.leads() and (why := timing.why_close(state, census, ledger.now(), self._settings)):
             log.info("closing round %d: %s", state.round.number, why)
             await ledger.propose(CloseRound(state.round.number, why))
             await ledger.save_snapshot()

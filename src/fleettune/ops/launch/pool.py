@@ -49,12 +49,13 @@ def unpack_secret(secret: bytes, folder: Path) -> None:
         replace_file(folder / name, data, 0o600)
 
 
-async def publish_settings(bus: Bus, deployment: Deployment) -> NoReturn:
+async def publish_settings(bus: Bus, deployment: Deployment, is_current: Callable[[], bool]) -> NoReturn:
     """Gives the pool's settings to every node, since a new machine may know of only one."""
     local = {"authority", "keys", "data", *(["model"] if deployment.model == SMALL_MODEL else [])}
     settings = deployment.model_dump_json(exclude=local, exclude_none=True).encode()
     while True:
-        await bus.publish(_SUBJECT, settings, copies=NODES_PER_GROUP)
+        if is_current():
+            await bus.publish(_SUBJECT, settings, copies=NODES_PER_GROUP)
         await asyncio.sleep(BEAT_S)
 
 

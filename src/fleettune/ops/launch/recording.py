@@ -63,8 +63,13 @@ async def report_nights(context: Context, deployment: Deployment, server: Server
             await asyncio.sleep(_RETRY_S)
 
 
+def has_its_name(context: Context) -> bool:
+    """False for a replaced machine's coordinator, and until the ledger can say."""
+    return (ledger := context.vitals.ledger) is not None and not ledger.state.has_replaced(context.name, context.term)
+
+
 async def _looks(context: Context) -> AsyncIterator[Ledger]:
     while True:
         await asyncio.sleep(_LOOK_S)
-        if (ledger := context.vitals.ledger) and not ledger.state.has_replaced(context.name, context.term):
+        if (ledger := context.vitals.ledger) and has_its_name(context):
             yield ledger

@@ -24,7 +24,7 @@ from fleettune.ops.launch.logs import log_to_stderr
 from fleettune.ops.launch.monitor import Monitor
 from fleettune.ops.launch.name_check import call_names, callers, is_reached
 from fleettune.ops.launch.pool import publish_settings
-from fleettune.ops.launch.recording import record_settings, report_nights
+from fleettune.ops.launch.recording import has_its_name, record_settings, report_nights
 from fleettune.ops.launch.vitals import examine_server, examine_store_node
 from fleettune.ops.status.questions import answer_questions
 from fleettune.store.client import Store
@@ -147,7 +147,7 @@ def _coordinators_duties(context: Context, deployment: Deployment, server: Serve
     share = deployment.coordinator.close_at_share
     reports = deployment.on_night and server == deployment.of_role("coordinator")[0]
     return [
-        publish_settings(context.store.bus, deployment),
+        publish_settings(context.store.bus, deployment, partial(has_its_name, context)),
         answer_questions(context, share),
         record_settings(context, deployment),
         *([report_nights(context, deployment, server)] if reports else []),
