@@ -63,6 +63,7 @@ TINY = {
     "data.device_memory": Tiny("--model={model} --tokens=60 --examples=4"),
     "data.long_queue": Tiny("100"),
     "quality.fp8": Tiny("{model} {inputs}/workload --fp8"),
+    "quality.held_back": Tiny("{out} --nights=2 --examples=20 --unseen=8 --draws=1", "DEVICES = 1"),
     "quality.honest_nights": Tiny("{out} --nights=1 --devices=3 --examples=30"),
     "quality.labelling": Tiny("{out} --devices=2", "EXAMPLES = 20", WORDNET),
     "quality.morning": Tiny(f"{{out}} {FLEET}"),

@@ -14,4 +14,4 @@ The count of examples that are set aside is unchanged. It is of acknowledged tra
 
 **Cost.** Two tables in `examples.db`, and about 15 bytes in each hello for each such stint. The rows are not replayed, so the device's own layers lack them.
 
-**Still open**, by reading: a device that had trained only some of those rows anew when the rollback was undone trains the rest as new, so they are taught twice. The ledger has room for one replay a device.
+**Still open.** A device that had trained only some of those rows anew when the rollback was undone trains the rest as new, so they are taught twice. The ledger has room for one replay a device. `test_examples_that_still_wait_are_not_trained_anew_once_their_first_passes_are_back` is an expected failure.

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from fleettune.device.examples.database import Database
-from fleettune.device.examples.set_aside import note_stints
+from fleettune.device.examples.set_aside import note_stints, note_unsaved_passes
 from fleettune.device.queue import Queue, QueueFull
 from fleettune.ledger import records
 from fleettune.wire import calls
@@ -82,3 +82,15 @@ def test_a_full_queue_erases_no_text_that_is_set_aside_until_that_is_retrained(t
         assert machine.night() == list(range(20))
     add(range(20, 40))
     assert machine.night() == list(range(20, 40))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 951: a device has only one replay")
+def test_examples_that_still_wait_are_not_trained_anew_once_their_first_passes_are_back(tmp_path):
+    (machine := Machine(tmp_path, leg_size=2)).queue.add(numbered(range(4)))
+    machine.night(most_legs=1, killed="in mid-leg")
+    with (database := Database(machine.state)).writing() as db:
+        (leg,) = db.execute("SELECT number FROM legs").fetchone()
+        note_unsaved_passes(db, pb.Taught(leg=leg, examples=4, cluster="c1", is_set_aside=True))
+    machine.night(most_legs=1)
+    note_stints(database, pb.HelloReply(stints=[pb.Stint(cluster="c1", first_leg=leg, last_leg=leg, is_back=True)]))
+    assert machine.night() == []
