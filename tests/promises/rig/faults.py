@@ -111,7 +111,8 @@ def cut_port(fleet: Fleet, blow: Blow) -> dict:
 
 
 def cut_depot(fleet: Fleet, blow: Blow) -> dict:
-    depot, (inward, outward) = blow.dice.choice(DEPOTS), _ways(blow.dice)
+    in_use = [each for each in DEPOTS if each in map(fleet.depot_of, fleet.names)]
+    depot, (inward, outward) = blow.dice.choice(in_use), _ways(blow.dice)
     fleet.lan.drop(depot, blow.seconds, inward * "ip protocol tcp", outward * "ip protocol tcp")
     return {"on": [name for name in fleet.names if fleet.depot_of(name) == depot]}
 
