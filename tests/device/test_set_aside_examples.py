@@ -94,3 +94,23 @@ def test_examples_that_still_wait_are_not_trained_anew_once_their_first_passes_a
     machine.night(most_legs=1)
     note_stints(database, pb.HelloReply(stints=[pb.Stint(cluster="c1", first_leg=leg, last_leg=leg, is_back=True)]))
     assert machine.night() == []
+
+
+@pytest.mark.parametrize("command", ["restore", "rebase"])
+@pytest.mark.parametrize("turns", [1, 2, 3, 4], ids=["held", "retrained", "held again", "retrained again"])
+def test_a_new_era_trains_a_held_night_only_if_it_had_been_retrained_for_good(tmp_path, command, turns):
+    machine = Machine(tmp_path)
+    machine.write("monday.jsonl", [1, 2])
+    backup = machine.ledger.backup()
+    machine.night(), machine.write("tuesday.jsonl", [3, 4]), machine.night()
+    for turn in range(turns):
+        order = order_for(machine, machine.ledger.night)
+        if turn % 2:
+            machine.ledger.retrains.append(order)
+            assert machine.night() == [3, 4]
+        else:
+            stint = pb.Stint(cluster="c1", first_leg=order.number, last_leg=order.last_leg)
+            note_stints(Database(machine.state), pb.HelloReply(stints=[stint]))
+    machine.ledger.restore(backup) if command == "restore" else machine.ledger.rebase()
+    note_stints(Database(machine.state), pb.HelloReply(era=machine.ledger.era))
+    assert (machine.night(), machine.counts["unsure"]) == (([1, 2], 2) if turns % 2 else ([1, 2, 3, 4], 0))

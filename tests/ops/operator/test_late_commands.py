@@ -289,3 +289,11 @@ def test_a_lost_release_is_not_replaced_by_a_version_that_was_only_on_trial(outc
     assert fleet.cluster.trial
     fleet.propose(r.Restored(1, missing=[released_night(fleet).weights]))
     assert fleet.cluster.released.weights == monday.weights
+
+
+def test_a_rollback_whose_command_was_killed_has_noted_the_legs_that_it_set_aside(tmp_path):
+    fleet, deployment = Fleet(), SimpleNamespace(authority=tmp_path)
+    backup, _ = deepcopy(fleet.state), released_night(fleet)
+    command = r.Envelope(r.Rollback("c1", fleet.good.number), 1, None)
+    rollbacks.note(deployment, "c1", fleet.good.weights).add_in_advance(fleet.state, command)
+    assert len(rollbacks.set_aside_since(deployment, backup)) == 1

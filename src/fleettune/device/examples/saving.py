@@ -9,12 +9,11 @@ from typing import NamedTuple
 
 from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
 from fleettune.device.examples.database import AMONG, FORGOTTEN, Files, Kind, Row, hashed, one
-from fleettune.wire import fleet_pb2 as pb
 
 KEPT_LEGS = 32
 """The latest ones. A replica may have the first rows of any that is unfinished, or that a restore makes so again."""
 IS_UNFINISHED = "stop > (SELECT position FROM device)"
-_UNSAVED = "round = NULL, leg = NULL, position = NULL, since = NULL"
+UNSAVED = "round = NULL, leg = NULL, position = NULL, since = NULL"
 GAPS = Row.SKIPPED, Row.REWRITTEN, Row.PARKED
 """A span runs across these, and counts them."""
 IS_LEFT_OUT = f"(+state = {Row.DROPPED} AND position IS NULL)"
@@ -127,7 +126,7 @@ def rewind(db: sqlite3.Connection, position: int, to: Row = Row.WAITING) -> None
     sought = Bookmark.from_bytes(one(db, "SELECT sought FROM device"))
     if max([sought.forgotten_through, *(span.position for span in sought.spans)]) > position:
         since, sought = 0, Bookmark()
-    db.execute(f"UPDATE rows SET state = {to}, {_UNSAVED} WHERE {undone}")
+    db.execute(f"UPDATE rows SET state = {to}, {UNSAVED} WHERE {undone}")
     db.execute("UPDATE queues SET settled_at = NULL WHERE settled_at > ?", [position])
     db.execute("UPDATE forgotten SET is_undone = 1, position = NULL WHERE position > ?", [position])
     db.execute("DELETE FROM forgotten_legs WHERE position > ?", [position])
@@ -140,15 +139,6 @@ def rewind(db: sqlite3.Connection, position: int, to: Row = Row.WAITING) -> None
     db.execute(
         "UPDATE device SET position = min(position, coalesce(?, position)), bookmark = NULL, sought = ?",
         [since, sought.to_bytes()],
-    )
-
-
-def park_left_out(db: sqlite3.Connection, position: int, left_out: Iterable[pb.Legs]) -> None:
-    """Call before `rewind`, which would have rows trained again that a rollback or a hold has set aside."""
-    db.executemany(
-        f"UPDATE rows SET state = {Row.PARKED}, {_UNSAVED} WHERE state > {Row.COPY} AND position > ? "
-        "AND cluster = ? AND leg >= ? AND leg < ?",
-        [(position, legs.cluster, legs.start, legs.stop) for legs in left_out],
     )
 
 

@@ -5,27 +5,48 @@ cut-off leg taught, and that were trained anew since its stint was set aside. Th
 """
 
 import sqlite3
+from collections.abc import Iterable
 
 from fleettune.device.examples.database import Database, Row
-from fleettune.device.examples.saving import taught_rows
+from fleettune.device.examples.saving import UNSAVED, taught_rows
 from fleettune.wire import fleet_pb2 as pb
 
-AWAITS_RETRAINING = f"""(rows.state = {Row.SAVED} AND EXISTS (
+_IS_SET_ASIDE = """EXISTS (
     SELECT 1 FROM stints WHERE stints.cluster = rows.cluster AND rows.leg BETWEEN first_leg AND last_leg AND NOT is_back
-) AND rows.id NOT IN (SELECT copy_of FROM rows WHERE copy_of AND +state != {Row.DROPPED}))"""
+)"""
+AWAITS_RETRAINING = f"""(rows.state = {Row.SAVED} AND {_IS_SET_ASIDE}
+    AND rows.id NOT IN (SELECT copy_of FROM rows WHERE copy_of AND +state != {Row.DROPPED}))"""
+_NOTE = "INSERT OR REPLACE INTO stints VALUES (?, ?, ?, ?, ?)"
 WITH_PASSES_BACK = """SELECT row FROM unsaved_passes JOIN stints USING (cluster)
     WHERE leg BETWEEN first_leg AND last_leg AND is_back"""
 
 
 def note_stints(database: Database, hello: pb.HelloReply) -> None:
-    """What it had heard before a restore no longer holds."""
     heard = {(each.cluster, each.first_leg, each.last_leg, each.is_back, hello.era) for each in hello.stints}
     with database.reading() as db:
         known = db.execute("SELECT * FROM stints").fetchall()
-    if heard.difference(known) or any(era != hello.era for *_, era in known):
+    if heard.difference(known):
         with database.writing() as db:
-            db.execute("DELETE FROM stints WHERE era != ?", [hello.era])
-            db.executemany("INSERT OR REPLACE INTO stints VALUES (?, ?, ?, ?, ?)", heard)
+            db.executemany(_NOTE, heard)
+
+
+def park_undone(db: sqlite3.Connection, position: int, era: int, left_out: Iterable[pb.Legs]) -> None:
+    """Call before a new era rewinds the rows to that position, which would have those that are set aside trained again.
+
+    It spares a row that the operator has had retrained, unless that is set aside too. Earlier eras' stints then go.
+    """
+    db.executemany(_NOTE, [(legs.cluster, legs.start, legs.stop - 1, False, None) for legs in left_out])
+    db.execute(
+        f"""WITH RECURSIVE retrained (id) AS (
+            SELECT copy_of FROM rows WHERE copy_of AND state != {Row.DROPPED} AND NOT {_IS_SET_ASIDE}
+            UNION SELECT copy_of FROM rows JOIN retrained USING (id) WHERE copy_of
+        ), undone AS (SELECT id FROM rows WHERE state > {Row.COPY} AND position > {position})
+        UPDATE rows SET state = {Row.PARKED}, {UNSAVED} WHERE id IN (
+            SELECT id FROM rows WHERE id IN undone AND coalesce(copy_of, 0) NOT IN undone AND {_IS_SET_ASIDE}
+            EXCEPT SELECT id FROM retrained
+        )"""
+    )
+    db.execute("DELETE FROM stints WHERE era IS NOT ?", [era])
 
 
 def note_unsaved_passes(db: sqlite3.Connection, taught: pb.Taught) -> None:

@@ -35,13 +35,15 @@ class Note(NamedTuple):
     def add_in_advance(self, state: State, command: Envelope) -> None:
         after = deepcopy(state)
         if rules.apply(after, state.sequence + 1, state.store_time, command) is None:
-            note = [command.nonce, after.epoch, after.time, after.number, *self.facts(after)]
-            with suppress(OSError):  # `add` says so, and the command is not held up
-                replace_file(self._advance(command.nonce), json.dumps(note).encode())
+            for each in filter(None, (self.details, self)):
+                note = [command.nonce, after.epoch, after.time, after.number, *each.facts(after)]
+                with suppress(OSError):  # `add` says so, and the command is not held up
+                    replace_file(each._advance(command.nonce), json.dumps(note).encode())
 
     def drop_advance(self, nonce: int) -> None:
-        with suppress(OSError):
-            erase_file(self._advance(nonce))
+        for each in filter(None, (self, self.details)):
+            with suppress(OSError):
+                erase_file(each._advance(nonce))
 
     def _advance(self, nonce: int) -> Path:
         return self.path.with_suffix(f".{nonce}{_ADVANCE}")
