@@ -6,6 +6,7 @@ from dataclasses import replace
 from unittest.mock import Mock
 
 import numpy as np
+from safetensors.numpy import load, save
 
 from fleettune.device.adapter import Adapters
 from fleettune.device.adapter_folder import AdapterFolder
@@ -31,3 +32,5 @@ def test_a_release_is_fetched_and_unpacked_in_a_fraction_of_its_size(tmp_path):
     assert peak < len(packed) / 2
     released = unpack(packed, config, range(24), 128, VERSION_CODEC).items()
     np.testing.assert_equal(import_peft(folder, config), {key: [*map(np.float16, each)] for key, each in released})
+    written = (folder / "adapter_model.safetensors").read_bytes()
+    assert hashlib.sha256(written).digest() == hashlib.sha256(save(load(written), {"format": "pt"})).digest()

@@ -36,17 +36,19 @@ def export_peft(
 ) -> None:
     """With `base`, as `base_settings` takes it, `AutoPeftModelForCausalLM` loads the folder.
 
-    It writes a module at a time. The safetensors library would need all of them in memory.
+    It writes the same bytes as the safetensors library, but a module at a time, where that needs all in memory.
     """
     rank, value_bytes, shapes = len(adapter[0, "q"].a_RI), np.dtype(dtype).itemsize, {}
-    for layer, held in (modules := list(product(range(config.layers), config.modules.values()))):
+    modules = list(product(range(config.layers), config.modules.values()))
+    modules.sort(key=lambda each: config.place(each[0], each[1][0])[0])
+    for layer, held in modules:
         name, _, height = config.place(layer, held[0])
         shapes[f"base_model.model.{name}.lora_A.weight"] = rank * len(held), config.shape(held[0])[1]
         shapes[f"base_model.model.{name}.lora_B.weight"] = height, rank * len(held)
     (folder := Path(folder)).mkdir(parents=True, exist_ok=True)
     with (folder / "adapter_model.safetensors").open("wb") as file:
         index = ((name, f"F{8 * value_bytes}", shape, prod(shape) * value_bytes) for name, shape in shapes.items())
-        file.write(header_of(index, format="pt"))
+        file.write(header_of(index, is_compact=True, format="pt"))
         for layer, held in modules:
             b_OR = np.zeros((config.place(layer, held[0])[2], rank * len(held)), dtype)
             for each, columns_OR in zip(held, np.hsplit(b_OR, len(held)), strict=True):

@@ -100,13 +100,15 @@ def widen(stored: np.ndarray) -> Floats:
     return np.require(stored, np.float32, ["C", "A"])
 
 
-def header_of(tensors: Iterable[tuple[str, str, tuple[int, ...], int]], **metadata: str) -> bytes:
+def header_of(
+    tensors: Iterable[tuple[str, str, tuple[int, ...], int]], is_compact: bool = False, **metadata: str
+) -> bytes:
     """What a safetensors file has before tensors of these names, types, shapes and bytes."""
     index, filled = dict[str, object](__metadata__=metadata) if metadata else {}, 0
     for name, dtype, shape, size in tensors:
         index[name] = {"dtype": dtype, "shape": shape, "data_offsets": [filled, filled + size]}
         filled += size
-    text = json.dumps(index).encode()
+    text = json.dumps(index, separators=(",", ":") if is_compact else None).encode()
     text += b" " * (-len(text) % 8)
     return len(text).to_bytes(8, "little") + text
 
