@@ -68,7 +68,7 @@ def test_a_night_that_is_better_in_every_figure_shown_is_released():
     assert found.outcome == "released", found.why
 
 
-def test_the_loss_that_is_shown_decides_however_it_is_spread_over_examples_and_their_lengths():
+def test_the_figures_that_are_shown_decide_however_loss_is_spread_over_examples_and_their_lengths():
     random, outcomes = np.random.default_rng(0), set()
     for _ in range(300):
         tokens_E = random.integers(1, 20, 200)
@@ -76,9 +76,22 @@ def test_the_loss_that_is_shown_decides_however_it_is_spread_over_examples_and_t
         both = (tokens_E * random.gamma(each, random.uniform(0.3, 0.6) / each, 200) for each in spreads)
         found = verdict(*(Results(losses_E, tokens_E, [], False) for losses_E in both))
         new, before = (tokens_E.mean() * each.loss for each in (found.scores.new, found.scores.released))
-        assert np.log1p(new) - np.log1p(before) <= 0.03 if found.outcome == "released" else new > before
+        if found.outcome != "released":
+            assert new > before and "% worse" in found.why
+        elif np.log1p(new) - np.log1p(before) > 0.03:
+            percent, way = found.why.partition("its examples vote it ")[2].split("% ")
+            assert way == "better" or float(percent) <= 3.05
         outcomes.add(found.outcome)
     assert outcomes == {"released", "unmeasured", "held"}
+
+
+def test_a_few_wrong_labels_in_the_set_do_not_stop_a_version_that_grows_surer_of_the_right_ones():
+    def results(on_right: float, on_wrong: float) -> Results:
+        return replace(labelled([194], each=200), losses_E=np.repeat([on_right, on_wrong], [194, 6]))
+
+    found = verdict(results(0.001, 14), results(0.01, 8))
+    assert found.scores.new.loss > 1.5 * found.scores.released.loss
+    assert found.outcome == "released" and "its examples vote it 0.67% worse" in found.why
 
 
 def test_a_night_that_is_not_released_is_told_by_which_figure():

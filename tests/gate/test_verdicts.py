@@ -317,7 +317,7 @@ def test_the_verdict_comes_within_the_window_though_no_device_votes(new_fleet, o
     context, sets = Mock(needs_approval=False, token_limit=64), Mock(judge=AsyncMock(return_value=of_set))
 
     async def let_the_window_end() -> None:
-        async with running(review_nights(context, ledger, Settings(), sets, lambda: True)):
+        async with running(review_nights(context, ledger, Settings(), sets, lambda: True, lambda: 0.0)):
             while fleet.now < fleet.state.round.ends_at:
                 fleet.now += 0.125
                 await asyncio.sleep(0)
@@ -326,11 +326,14 @@ def test_the_verdict_comes_within_the_window_though_no_device_votes(new_fleet, o
     assert [(each.outcome, each.token_limit) for each in fleet.c1.reviews] == [(outcome, 64)]
 
 
-def test_devices_have_time_to_vote_after_an_outage_that_outlasts_the_window():
-    def enough(now: float, needs_votes: bool = True) -> bool:
-        return judging.has_heard_enough(Measuring([], [], ["x"]), 1100, now, 900, 1000, needs_votes)
+@pytest.mark.parametrize(("began_at", "troubled_at"), [(1100, 0), (990, 1100)])
+def test_devices_have_time_to_vote_after_an_outage_that_outlasts_the_window(began_at, troubled_at):
+    def enough(now: float, voted: int = 0, troubled_at: float | None = troubled_at) -> bool:
+        measuring = Measuring([], [], ["x"] * (5 - voted), [(1101, None)] * voted)
+        return judging.has_heard_enough(measuring, began_at, now, 900, 1000, troubled_at)
 
-    assert not enough(1209) and enough(1210) and enough(1100, needs_votes=False)
+    assert not enough(1112, voted=3) and enough(1210, voted=3)
+    assert not enough(1209) and enough(1210) and enough(1100, troubled_at=None)
 
 
 def test_the_loss_shown_is_the_mean_of_all_the_examples_and_devices_are_told_the_usual_one(new_fleet):

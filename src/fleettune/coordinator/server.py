@@ -143,7 +143,8 @@ async def run(context: Context, settings: Settings) -> None:
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
             running(view.fingerprints.share(store.bus), view.centres.share(store.bus, ledger.state)),
             running(keep_clusters(view, settings, leader.leads)),
-            running(markers.run(), review_nights(context, ledger, settings, evaluation_sets, leader.leads)),
+            running(markers.run()),
+            running(review_nights(context, ledger, settings, evaluation_sets, leader.leads, lambda: view.troubled_at)),
         ):
             await context.stopping.wait()
             await beat(store, describe())

@@ -53,6 +53,11 @@ def rises_of_the_mean(new_E: np.ndarray, before_E: np.ndarray) -> np.ndarray:
     return np.asarray(slope * (new_E - before_E))
 
 
+def vote_in_words(mean: float) -> str:
+    """Of a mean rise in `badness`."""
+    return f"{abs(np.expm1(mean)):.2%} {'worse' if mean > 0 else 'better'}"
+
+
 def consensus(values: Sequence[np.ndarray]) -> float:
     """Of each device's mean."""
     return float(_votes(values).mean())

@@ -19,7 +19,7 @@ from fleettune.ledger.state import State
 from fleettune.ledger.version import Version
 from fleettune.model.marking import Mark, grouped
 from fleettune.model.tokens import Encoder
-from fleettune.model.votes import Rise, badness, rise, rises_of_the_mean
+from fleettune.model.votes import Rise, badness, rise, rises_of_the_mean, vote_in_words
 from fleettune.store.context import Context
 
 KEPT_RESULTS = 128
@@ -149,15 +149,19 @@ def by_results(
     best, tokens = [scores.released, *(each.new for each in earlier)], float(new.tokens_E.mean())
     least, exact = min(each.loss for each in best), [each.exact_match or 0.0 for each in best]
     slipped = float(badness(tokens * scores.released.loss) - badness(tokens * least))
-    # The loss that is shown decides. Its tolerance is that of an answer of the set's mean length.
+    # The mean's tolerance is that of an answer of the set's mean length. A few wrong labels can raise it by themselves.
     new_E, before_E = (tokens * each.losses_E / each.tokens_E for each in (new, released))
-    in_loss = rise([rises_of_the_mean(new_E, before_E)], used=slipped)
+    in_mean = rise([rises_of_the_mean(new_E, before_E)], used=slipped)
+    in_loss = min(in_mean, rise([votes_E := badness(new.losses_E) - badness(released.losses_E)], used=slipped))
+    figures = why(released is base)
+    if in_mean != Rise.NONE:
+        figures += f"; its examples vote it {vote_in_words(float(votes_E.mean()))}"
     in_matches = fall(released.matches, new.matches, max(exact) - exact[0])
     worst, figure, at_best = in_loss, "loss", f"{least:.3f}"
     if in_matches > in_loss:
         worst, figure, at_best = in_matches, "accuracy" if new.is_labelling else "exact match", f"{max(exact):.1%}"
     if worst == Rise.CLEAR:
-        return Verdict("held", f"its {figure} is clearly worse, and {why(released is base)}", scores)
+        return Verdict("held", f"its {figure} is clearly worse, and {figures}", scores)
     if worst == Rise.UNCLEAR:
-        return Verdict("unmeasured", f"{why(released is base)}{UNCLEAR}: the best {figure} was {at_best}", scores)
-    return Verdict("released", why(released is base), scores)
+        return Verdict("unmeasured", f"{figures}{UNCLEAR}: the best {figure} was {at_best}", scores)
+    return Verdict("released", figures, scores)

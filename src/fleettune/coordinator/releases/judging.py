@@ -15,7 +15,7 @@ from fleettune.ledger.release_records import Measurement
 from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.review import UNIT, Loss, Review
 from fleettune.ledger.state import Cluster, State
-from fleettune.model.votes import CLIPPED, Rise, Tally, badness, consensus, ruined_night, tally
+from fleettune.model.votes import CLIPPED, Rise, Tally, badness, consensus, ruined_night, tally, vote_in_words
 
 LEAST_HEARD, ALWAYS_ENOUGH = 0.25, 8
 """The share of the drawn devices that must vote, of those that are switched off or shut out too; or else so many."""
@@ -60,19 +60,22 @@ class Poll(NamedTuple):
 
 
 def has_heard_enough(
-    measuring: Measuring, began_at: float, now: float, longest_s: float, ends_at: float, needs_votes: bool = True
+    measuring: Measuring, began_at: float, now: float, longest_s: float, ends_at: float, troubled_at: float | None = 0.0
 ) -> bool:
     """Waits for half of the panel, since fewer may mean an outage, and then twice as long again, within the window.
 
-    If the servers have left devices no time in it for votes that are needed, they get as long as the servers were late.
+    Time counts from `troubled_at`, when the servers last could not serve. If that leaves devices none in the window,
+    they get as long as the servers were late. Give None where the votes do not decide.
     """
     if not measuring.awaited or now >= began_at + longest_s:
         return True
-    if not measuring.has_quorum:
-        least_s = STRAGGLERS_S + max(0.0, began_at - ends_at) if needs_votes else 0.0
-        return now >= max(ends_at - 1, began_at + least_s)
-    half_at, _ = measuring.reports[(len(measuring.awaited) + len(measuring.reports) - 1) // 2]
-    return now >= min(half_at + 2 * (half_at - began_at) + STRAGGLERS_S, ends_at - 1)
+    able_at, last_at = max(began_at, troubled_at or 0.0), ends_at - 1
+    if troubled_at is not None:
+        last_at = max(last_at, able_at + STRAGGLERS_S + max(0.0, able_at - ends_at))
+    if measuring.has_quorum:
+        half_at, _ = measuring.reports[(len(measuring.awaited) + len(measuring.reports) - 1) // 2]
+        last_at = min(last_at, able_at + 3 * max(0.0, half_at - began_at) + STRAGGLERS_S)
+    return now >= last_at
 
 
 def review(
@@ -135,10 +138,6 @@ def _polls(cluster: Cluster, night: int) -> dict[str, Poll]:
     return polls | {"tonight": tonight, "earlier": earlier}
 
 
-def _vote_in_words(mean: float) -> str:
-    return f"the devices vote it {abs(math.expm1(mean)):.2%} {'worse' if mean > 0 else 'better'}"
-
-
 def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> Verdict:
     is_first, drift = not cluster.baseline.number, next((each.drift for each in cluster.trusted_reviews), 0.0)
 
@@ -149,11 +148,14 @@ def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> V
 
     def voted(poll: Poll, examples: str, votes: Tally) -> dict[Rise, str]:
         allowed = f", where {math.expm1(votes.allowed):.2%} is allowed" * (votes.mean > 0)
-        return {votes.rise: f"{on(poll, examples)}; {_vote_in_words(votes.mean)}{allowed}"}
+        return {votes.rise: f"{on(poll, examples)}; the devices vote it {vote_in_words(votes.mean)}{allowed}"}
 
     over_base = [badness(each.losses[: len(each.base_losses)]) - badness(each.base_losses) for each in tonight.reports]
     if over_base and consensus(over_base) > 0:
-        return Verdict("held", f"on tonight's examples {_vote_in_words(consensus(over_base))} than the base model")
+        return Verdict(
+            "held",
+            f"on tonight's examples the devices vote it {vote_in_words(consensus(over_base))} than the base model",
+        )
     found = dict[Rise, str]()
     if both.reports:
         found |= voted(both, "held-back examples", tally(both.rises()))

@@ -20,7 +20,12 @@ LOOK_EVERY_S = 0.25
 
 
 async def review_nights(
-    context: Context, ledger: Ledger, settings: Settings, evaluation_sets: EvaluationSets, leads: Callable[[], bool]
+    context: Context,
+    ledger: Ledger,
+    settings: Settings,
+    evaluation_sets: EvaluationSets,
+    leads: Callable[[], bool],
+    troubled_at: Callable[[], float],
 ) -> NoReturn:
     state = ledger.state
     longest_s = settings.measure_s if settings.held_back else 0.0
@@ -35,7 +40,12 @@ async def review_nights(
             by_set = await evaluation_sets.judge(name)
             while state.clusters.get(name) is cluster and cluster.measuring and subject() == judged and leads():
                 if judging.has_heard_enough(
-                    cluster.measuring, began_at, ledger.now(), longest_s, state.round.ends_at, needs_votes=not by_set
+                    cluster.measuring,
+                    began_at,
+                    ledger.now(),
+                    longest_s,
+                    state.round.ends_at,
+                    None if by_set else troubled_at(),
                 ):
                     verdict = judging.review(
                         state,
