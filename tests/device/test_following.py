@@ -294,11 +294,12 @@ def test_lines_that_differ_only_in_their_system_are_each_trained(tmp_path, files
 
 @pytest.mark.parametrize("files", ["append", "replace"])
 @pytest.mark.parametrize("has_broken_lines", [True, False])
-def test_a_new_day_of_repeating_lines_is_not_taken_for_the_last_one_mended(tmp_path, files, has_broken_lines):
+@pytest.mark.parametrize("chatter", [[b"ok"], [b"ok"] * 10], ids=len)
+def test_a_new_day_of_repeating_lines_is_not_taken_for_the_last_one_mended(tmp_path, files, has_broken_lines, chatter):
     machine, draw = Machine(tmp_path, files=files), random.Random(0)
     sunday, monday = ([0, *draw.choices(range(4), k=count)] for count in (9, 99))
-    write(machine, *(each for line in sunday for each in (line, b"ok")), name="sunday.jsonl")
+    write(machine, *(each for line in sunday for each in (line, *chatter)), name="sunday.jsonl")
     machine.night()
     (machine.data / "sunday.jsonl").unlink()
-    write(machine, *(each for line in monday for each in (line, b"ok")[: 1 + has_broken_lines]), name="monday.jsonl")
+    write(machine, *(each for line in monday for each in (line, *chatter * has_broken_lines)), name="monday.jsonl")
     assert (len(machine.night()), machine.counts["unsure"]) == ((100, 0) if has_broken_lines else (90, 10))

@@ -56,22 +56,28 @@ def realign(db: sqlite3.Connection, present: Mapping[int, Source], files: Files)
 def _may_fit_by_chance(db: sqlite3.Connection, former: int, queue: int, lines: np.ndarray, seqs: np.ndarray) -> bool:
     """Where lines repeat, any long file has those of a short one in their order.
 
-    So a file is in doubt if more lines have come between them than broken ones have gone. If it has more broken ones
-    there than before, it is no mend. Otherwise only the user knows, and the lines that fit trained ones are parked.
+    So a file is in doubt if more lines have come between them than broken ones have gone, or under another path, any.
+    If it has more holes there than before, it is no mend. Otherwise the lines that fit trained ones are parked.
     """
     last = seqs.max(initial=NO_ROW)
     between = lines["digest"][(lines["seq"] != NO_ROW) & (lines["seq"] <= last)]
-    holes = np.frombuffer(one(db, "SELECT holes FROM queues WHERE id = ?", queue), np.uint32)
-    gone = one(db, "SELECT broken FROM queues WHERE id = ?", former) - np.count_nonzero(holes <= last)
+    (broken_then, holes_then), (broken, holes) = _broken_in(db, former), _broken_in(db, queue)
+    has_its_path = one(db, "SELECT count(DISTINCT name) = 1 FROM queues WHERE id IN (?, ?)", former, queue)
+    gone = broken_then - broken if has_its_path else 0
     if len(between) - np.count_nonzero(seqs != NO_ROW) <= max(0, gone) or len(np.unique(between)) == len(between):
         return False
     db.executemany(
         f"""UPDATE rows SET state = {Row.PARKED}, position = its.position FROM rows AS its
         WHERE its.queue = {former} AND its.seq = ? AND +its.state > {Row.SKIPPED}
         AND rows.queue = {queue} AND rows.seq = ? AND +rows.state <= {Row.SKIPPED}""",
-        enumerate(map(int, seqs)) if gone >= 0 else (),
+        enumerate(map(int, seqs)) if np.count_nonzero(holes <= last) <= len(holes_then) else (),
     )
     return True
+
+
+def _broken_in(db: sqlite3.Connection, queue: int) -> tuple[int, np.ndarray]:
+    count, holes = db.execute("SELECT broken, holes FROM queues WHERE id = ?", [queue]).fetchone()
+    return count, np.frombuffer(holes, np.uint32)
 
 
 def _rows(db: sqlite3.Connection, queue: int) -> np.ndarray:
