@@ -180,3 +180,12 @@ def test_a_round_does_not_close_on_a_clone_that_has_fallen_silent():
     script.write(r.TwinCalled("a", 1, nonce=1, left=900))
     script.state.time += HERE_S
     assert why_close(script, script.state.time) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 474: a device at its cap may sleep through a round")
+def test_a_round_does_not_wait_all_night_for_a_device_that_rests_at_its_byte_cap():
+    script = Script("a", "capped")
+    script.write(r.BacklogReport("capped", 1, "scanner", 100, None, Reason.BYTE_CAP))
+    script.write(r.CloseRound(1, "")), script.write(r.OpenRound(2, 4 * HOUR_S))
+    script.write(r.BacklogReport("a", 2, "scanner", 0, None))
+    assert why_close(script, 3 * HOUR_S)

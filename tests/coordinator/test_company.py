@@ -25,6 +25,7 @@ from fleettune.coordinator.rounds.company import HERE_IN_A_LEG_S, SUMMONS_S, Adm
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
+from fleettune.ledger.company import may_rehearse
 from fleettune.model.codec import Codec
 from fleettune.model.recipe import Recipe
 from fleettune.ops.status.stages import awaited
@@ -487,3 +488,13 @@ def test_devices_that_wait_for_founders_are_awaited_only_once_a_cluster_is_found
     assert night.admit("d0") == Admission(1)
     night.write(r.Regroup(night.state.grouping, {}, [r.NewCluster(b"3", None)], ""))
     assert night.company.members == 6
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 1123: under privacy.epsilon nobody may rehearse")
+def test_a_clusters_last_two_devices_find_company_under_differential_privacy(monkeypatch):
+    (night := Night(6)).finish(*night.names[2:])
+    night.call("d0", "d1")
+    monkeypatch.setattr(type(night.state), "is_private", True)
+    if may_rehearse(night.state, night.state.clusters["c1"]):
+        night.rehearse("d2")
+    assert night.admit("d0", SUMMONS_S)
