@@ -78,3 +78,18 @@ def test_a_device_says_its_pause_until_it_is_heard_and_then_nothing_until_it_goe
     own.sleep = waits.append
     Servers(Mock(call=answer), ["a:1"], "van", own).catalogue()
     assert said == [*["metered link"] * 3, "", "Catalogue"]
+
+
+async def test_a_pause_outlasts_a_rebase():
+    await hello(coordinator := Coordinator(a=0), pause="battery low")
+    coordinator.write(r.CloseRound(1, "")), coordinator.write(r.Rebase(r.Terms("another model", 32, 1)))
+    assert stage_of(coordinator.state, coordinator.state.devices["a"], 0) == "paused"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1066: a pause is said once, and a restore loses it")
+def test_a_long_pause_is_said_again_for_a_ledger_that_was_restored_meanwhile():
+    waits, link = [], Mock()
+    own = limits.Limits(not_now=lambda: len(waits) < limits.DAY_S / limits.ASK_EVERY_S and "in use")
+    own.sleep = waits.append
+    Servers(link, ["a:1"], "van", own)._pause_if_told()
+    assert link.call.call_count > 1

@@ -41,7 +41,9 @@ def rebase(state: State, record: Rebase) -> str | None:
 
 
 def _afresh(device: Device) -> Device:
-    return Device(revoked=device.revoked, highest_version=device.highest_version, keys=device.keys)
+    return Device(
+        revoked=device.revoked, highest_version=device.highest_version, keys=device.keys, why_paused=device.why_paused
+    )
 
 
 def _in_its_place(device: Device, era: int) -> Device:
