@@ -248,8 +248,9 @@ def test_strangers_reach_only_the_join_port_and_write_nothing(site, tmp_path):
         for secret in (os.urandom(16), token.secret):
             with pytest.raises(Refused, match=r"bad_token|malformed"):
                 link.call(join_address, calls.JOIN, pb.JoinRequest(secret=secret, public_key=os.urandom(91)), 30)
+    with pytest.raises(Refused, match="too large"):
+        link.call(join_address, calls.JOIN, pb.JoinRequest(secret=bytes(10_000)), 30)
     for address, call, request in [
-        (join_address, calls.JOIN, pb.JoinRequest(secret=bytes(10_000))),
         (join_address, calls.HELLO, pb.HelloRequest()),
         (server.address, calls.HELLO, pb.HelloRequest()),
     ]:
