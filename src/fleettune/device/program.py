@@ -33,6 +33,7 @@ from fleettune.device.placing_by_name import PlacingByName
 from fleettune.device.servers import Servers
 from fleettune.errors import UserError
 from fleettune.model.base import BaseModel
+from fleettune.model.fields import Fields
 from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
 from fleettune.model.tokens import Encoder
@@ -69,6 +70,7 @@ class Device:
         files: Files = "append",
         inbox: Inbox | None = None,
         on_release: OnRelease | None = None,
+        fields: Fields | None = None,
     ) -> None:
         """It trains its queue, and what is new in the `sources` of a round. `memory_bytes` is what training may use.
 
@@ -84,7 +86,7 @@ class Device:
         self._disk.prepare()
         self._notes = self._disk.notes
         self._given_base, self._download = base, Download(self._servers, self._disk.model)
-        self._sources, self._files, self._inbox = sources, files, inbox
+        self._sources, self._files, self._inbox, self._fields = sources, files, inbox, fields
         self._most_memory = self._memory_bytes = memory_bytes
         self._limits.resume(*self._notes.spending)
         self._limits.save_count, self._limits.spent_by_fetch = self._save_notes, AdapterFolder(folder).spent_by_fetch
@@ -286,7 +288,9 @@ class Device:
         note_stints(self._disk.database, hello)
         left_in_inbox = self._inbox.take() if self._inbox else 0
         followed = follow(self._disk.database, partial(self._sources, self._night), self._files)
-        backlog = Backlog(followed, self._night, self._encoder, self._token_limit, self._replacer, hello.retrains)
+        backlog = Backlog(
+            followed, self._night, self._encoder, self._token_limit, self._replacer, hello.retrains, self._fields
+        )
         backlog.counts["unread"] += left_in_inbox
         return backlog
 

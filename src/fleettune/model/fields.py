@@ -108,6 +108,14 @@ class Fields:
         before = record.before if isinstance(record, Reread) else record
         return Reread(ours, self.in_0_2.apply(before)) if self.in_0_2 else ours
 
+    def passing_over(self, example: Example) -> Example:
+        """Without the tools and reasoning that are passed over, though it was queued before they were."""
+        if "messages" not in example:
+            return example
+        turns = _turns_without(self._ignored.intersection(REASONING_FIELDS), example["messages"])
+        options = example["options"] | dict.fromkeys(self._ignored & {"tools"})
+        return example | {"messages": turns, "options": options}
+
     def _beside_the_prompt(self, fields: Mapping[str, Any] | list[Any], above: str = "") -> Iterator[tuple[str, Any]]:
         """What else the opened fields hold, under names with dots."""
         for name, value in enumerate(fields) if isinstance(fields, list) else fields.items():

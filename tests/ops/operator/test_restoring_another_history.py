@@ -69,8 +69,10 @@ def test_a_state_folder_from_before_a_restore_trains_nothing_that_was_saved_afte
         assert night() == 0
 
 
-@pytest.mark.parametrize("command", ["restore", "rebase"])
-def test_a_night_that_was_rolled_back_waits_for_the_devices_user_while_the_others_are_trained_again(tmp_path, command):
+@pytest.mark.parametrize(("backup", "trained_again"), [("sunday", 40), ("monday", 0), (None, 40)])
+def test_a_night_that_was_rolled_back_waits_for_the_devices_user_while_the_others_are_trained_again(
+    tmp_path, backup, trained_again
+):
     with running_site(tmp_path) as site:
         night = partial(examples_of_a_night, site)
         site.write("van/monday.jsonl", 40)
@@ -78,11 +80,12 @@ def test_a_night_that_was_rolled_back_waits_for_the_devices_user_while_the_other
         site.run("backup", "sunday")
         assert night() == 40
         monday = site.json("versions")[-1]["version"]
+        site.run("backup", "monday")
         site.write("van/tuesday.jsonl", 24)
         assert night() == 24
         site.run("rollback", "c1", monday)
 
-        restore(site, "sunday") if command == "restore" else rebase(site, "before")
-        assert night() == 40
+        restore(site, backup) if backup else rebase(site, "before")
+        assert night() == trained_again
         site.run("queue", "train", "--state", next(tmp_path.rglob("examples.db")).parent)
         assert night() == 24

@@ -29,6 +29,7 @@ from fleettune.device.examples.spent import park_batches, park_unseen
 from fleettune.device.examples.texts import Text, Texts
 from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.model.batch import Tokens
+from fleettune.model.fields import Fields
 from fleettune.model.tokens import Encoded, Encoder, Unusable
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.fingerprint import TELLING
@@ -90,7 +91,9 @@ class Backlog:
         token_limit: int,
         replacer: Replacer | None = None,
         retrains: Sequence[pb.Retrain] = (),
+        fields: Fields | None = None,
     ) -> None:
+        self._fields = fields or Fields()
         self._database = database = followed.database
         self.permit = Permit(database)
         """For all of its examples."""
@@ -376,7 +379,7 @@ class Backlog:
             return str(text.example or _ERASED)
         try:
             example = self._replacer.replace(text.example, text.chain) if self._replacer else text.example
-            return encoder.encode_or_explain(example)
+            return encoder.encode_or_explain(self._fields.passing_over(example))
         except Unusable as why:
             return str(why)
 
