@@ -298,23 +298,6 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 321 | [Late thieves outweighed the rehearsal](321-late-thieves-outweighed-the-rehearsal.md) | mended |
 | 322 | [Rehearsal kept out the work that it was for](322-rehearsal-kept-out-the-work-it-was-for.md) | mended |
 | 323 | [Tasks in different orders deadlocked](323-tasks-in-different-orders-deadlocked.md) | mended |
-| 380 | [A node with an empty disk said that it had caught up before it knew of a restore](380-a-rejoined-disk-lacked-a-restores-note.md) | mended |
-| 381 | [One damaged entry stopped the store, after a crash as a generation began](381-one-damaged-entry-stopped-the-store.md) | mended |
-| 382 | [A crash in a store's first moments needed an operator](382-a-crash-in-the-first-boot-needed-an-operator.md) | mended |
-| 383 | [Running nodes whose files were deleted in turn lost the whole ledger](383-emptied-running-nodes-lost-the-ledger.md) | mended |
-| 384 | [An upgrade to a mistyped bucket was stuck](384-an-upgrade-to-a-mistyped-bucket-was-stuck.md) | mended |
-| 385 | [A bad sector, a stray file or a moment without file handles was misread among the blobs](385-errors-of-the-blobs-folder-were-misread.md) | mended |
-| 386 | [A restore's mark came back, and stopped the store for good](386-a-restores-mark-came-back.md) | mended |
-| 400 | [A replaced key reached its successor's leg](400-a-replaced-key-reached-its-successors-leg.md) | mended |
-| 401 | [A replay held nothing back](401-a-replay-held-nothing-back.md) | mended |
-| 402 | [A restore has stored passes taught again](402-a-restore-has-stored-passes-taught-again.md) | mended |
-| 403 | [An old disk revives a stolen key](403-an-old-disk-revives-a-stolen-key.md) | mended |
-| 404 | [A twin closes the round on the other](404-a-twin-closes-the-round-on-the-other.md) | mended |
-| 405 | [A replay saved an untaught example](405-a-replay-saved-an-untaught-example.md) | mended |
-| 430 | [A rekey called an honest update forged](430-a-rekey-called-an-honest-update-forged.md) | mended |
-| 387 | [A copy of a deployment deleted the original's blobs from their bucket](387-a-copy-of-a-deployment-swept-the-originals-bucket.md) | mended |
-| 388 | [A lost blob stalled a night in silence, and only a restore got past it](388-a-lost-blob-stalled-a-night-in-silence.md) | mended |
-| 389 | [Two upgrading machines deleted each other's probe](389-two-upgrading-machines-deleted-each-others-probe.md) | mended |
 | 340 | [A night that ruined one depot's work was taken for noise](340-a-depots-ruin-was-taken-for-noise.md) | mended above a fifth of the voters |
 | 341 | [Following the advice of `status` released a held night](341-advice-released-a-held-night.md) | mended |
 | 342 | [A fleet with under five examples a device never had a night measured](342-tiny-devices-never-measured.md) | mended |
@@ -323,38 +306,55 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 362 | [Strays waited all night for a census that nobody ended](362-a-census-was-never-ended.md) | mended |
 | 363 | [A task that was retired into another kept its old adapter](363-a-retired-name-kept-its-old-adapter.md) | mended |
 | 364 | [A prompt close left a device in its earlier task](364-the-close-left-a-device-in-its-earlier-task.md) | mended |
-| 420 | [A device's second labelling task trained in its first one's cluster](420-two-labelling-tasks-shared-a-cluster.md) | mended but for 0.5% of draws |
-| 421 | [Another task in the middle of a queue trained with its neighbours](421-a-task-in-mid-queue-was-missed.md) | mended |
-| 422 | [A task with dozens of labels joined one with short free answers](422-labels-joined-short-free-answers.md) | mended |
 | 365 | [A task that turned up during a census was joined to the one being founded](365-a-late-stray-joined-two-tasks.md) | mended |
-| 480 | [A full GPU ended the whole worker](480-a-full-gpu-ended-the-worker.md) | mended |
-| 460 | [The emulator closed a night on a device that was still training](460-the-emulator-closed-a-night-on-a-working-device.md) | mended |
-| 461 | [A worker that was starting held up every cluster with a leg there](461-a-starting-worker-held-up-its-clusters.md) | mended |
+| 380 | [A node with an empty disk said that it had caught up before it knew of a restore](380-a-rejoined-disk-lacked-a-restores-note.md) | mended |
+| 381 | [One damaged entry stopped the store, after a crash as a generation began](381-one-damaged-entry-stopped-the-store.md) | mended |
+| 382 | [A crash in a store's first moments needed an operator](382-a-crash-in-the-first-boot-needed-an-operator.md) | mended |
+| 383 | [Running nodes whose files were deleted in turn lost the whole ledger](383-emptied-running-nodes-lost-the-ledger.md) | mended |
+| 384 | [An upgrade to a mistyped bucket was stuck](384-an-upgrade-to-a-mistyped-bucket-was-stuck.md) | mended |
+| 385 | [A bad sector, a stray file or a moment without file handles was misread among the blobs](385-errors-of-the-blobs-folder-were-misread.md) | mended |
+| 386 | [A restore's mark came back, and stopped the store for good](386-a-restores-mark-came-back.md) | mended |
+| 387 | [A copy of a deployment deleted the original's blobs from their bucket](387-a-copy-of-a-deployment-swept-the-originals-bucket.md) | mended |
+| 388 | [A lost blob stalled a night in silence, and only a restore got past it](388-a-lost-blob-stalled-a-night-in-silence.md) | mended |
+| 389 | [Two upgrading machines deleted each other's probe](389-two-upgrading-machines-deleted-each-others-probe.md) | mended |
+| 400 | [A replaced key reached its successor's leg](400-a-replaced-key-reached-its-successors-leg.md) | mended |
+| 401 | [A replay held nothing back](401-a-replay-held-nothing-back.md) | mended |
+| 402 | [A restore has stored passes taught again](402-a-restore-has-stored-passes-taught-again.md) | mended |
+| 403 | [An old disk revives a stolen key](403-an-old-disk-revives-a-stolen-key.md) | mended |
+| 404 | [A twin closes the round on the other](404-a-twin-closes-the-round-on-the-other.md) | open in part |
+| 405 | [A replay saved an untaught example](405-a-replay-saved-an-untaught-example.md) | mended |
 | 410 | [A late thief drew out the rehearsal until it overfitted](410-a-late-thief-drew-out-the-rehearsal.md) | mended |
 | 411 | [A night with an emulated thief failed its audit](411-a-thiefs-night-failed-its-audit.md) | mended |
 | 412 | [Latecomers use up the reserve, though other devices could rehearse](412-latecomers-use-up-the-reserve.md) | open |
-| 481 | [A GPU's engine had 15 s to begin, and calls waited for it](481-a-gpu-that-was-beginning.md) | mended |
-| 473 | [Each new replica put off the merge of acknowledged updates](473-each-new-replica-put-off-the-merge.md) | mended |
-| 520 | [A late job could write into another step's sum](520-a-late-job-could-write-into-another-steps-sum.md) | mended |
+| 420 | [A device's second labelling task trained in its first one's cluster](420-two-labelling-tasks-shared-a-cluster.md) | mended but for 0.5% of draws |
+| 421 | [Another task in the middle of a queue trained with its neighbours](421-a-task-in-mid-queue-was-missed.md) | mended |
+| 422 | [A task with dozens of labels joined one with short free answers](422-labels-joined-short-free-answers.md) | mended |
+| 430 | [A rekey called an honest update forged](430-a-rekey-called-an-honest-update-forged.md) | mended |
 | 440 | [llama.cpp cut a conversation into other tokens than were trained](440-llama-cpp-cut-conversations-otherwise.md) | mended |
 | 441 | [`plan` said that three scanners could afford privacy](441-plan-added-devices-that-nobody-had.md) | mended |
 | 442 | [A release hook was never run, or held up a stop](442-a-release-hook-never-ran-or-held-up-a-stop.md) | mended |
+| 450 | [An example under `privacy.epsilon` was trained twice](450-a-protected-example-was-trained-twice.md) | mended |
+| 451 | [Nights without noise that nobody chose](451-nights-without-noise-that-nobody-chose.md) | mended |
+| 460 | [The emulator closed a night on a device that was still training](460-the-emulator-closed-a-night-on-a-working-device.md) | mended |
+| 461 | [A worker that was starting held up every cluster with a leg there](461-a-starting-worker-held-up-its-clusters.md) | mended |
 | 470 | [A split server took itself for its paused worker](470-a-split-server-took-itself-for-its-worker.md) | mended |
 | 471 | [A leg that is cut off before an upgrade is taught again](471-a-leg-cut-off-before-an-upgrade-is-taught-again.md) | mended |
 | 472 | [A device was sent to an unreachable machine's split servers in turn](472-a-device-tried-a-hidden-machines-servers-in-turn.md) | mended |
-| 450 | [An example under `privacy.epsilon` was trained twice](450-a-protected-example-was-trained-twice.md) | mended |
-| 451 | [Nights without noise that nobody chose](451-nights-without-noise-that-nobody-chose.md) | mended |
-| 474 | [A device at its byte cap forgot the next opening after a failed call](474-a-capped-device-forgot-the-opening.md) | mended for scheduled rounds |
+| 473 | [Each new replica put off the merge of acknowledged updates](473-each-new-replica-put-off-the-merge.md) | mended |
+| 474 | [A device at its byte cap forgot the next opening after a failed call](474-a-capped-device-forgot-the-opening.md) | open |
 | 475 | [Examples that recur are taken for another task](475-recurring-examples-are-taken-for-another-task.md) | mended for copies; a limit for near-copies |
+| 480 | [A full GPU ended the whole worker](480-a-full-gpu-ended-the-worker.md) | mended |
+| 481 | [A GPU's engine had 15 s to begin, and calls waited for it](481-a-gpu-that-was-beginning.md) | mended |
+| 520 | [A late job could write into another step's sum](520-a-late-job-could-write-into-another-steps-sum.md) | mended |
 | 530 | [All sentences looked alike on SmolLM2](530-all-sentences-looked-alike.md) | mended, but for upgraded deployments |
-| 580 | [A restore made a device erase the examples that it needed again](580-a-restore-made-a-device-erase-its-examples.md) | mended |
-| 581 | [`up` ends if the blobs' disk is missing as it starts](581-up-ends-if-the-blobs-disk-is-missing.md) | mended |
-| 582 | [A device waits five minutes for company that cannot come](582-a-device-waits-for-company-that-cannot-come.md) | open |
-| 583 | [One lost call held a round open](583-one-lost-call-held-a-round-open.md) | mended if any coordinator answers |
-| 584 | [The census is repeated while twins are strays](584-stray-twins-repeat-the-census.md) | open |
-| 610 | [A trial misses a device's other task](610-a-trial-misses-a-devices-other-task.md) | mended |
 | 560 | [Aggregators jam when legs end faster than they are taken in](560-aggregators-jam.md) | mended |
 | 561 | [Devices that waited for a slot were refused as latecomers](561-waiting-devices-were-taken-for-latecomers.md) | mended |
+| 580 | [A restore made a device erase the examples that it needed again](580-a-restore-made-a-device-erase-its-examples.md) | mended |
+| 581 | [`up` ends if the blobs' disk is missing as it starts](581-up-ends-if-the-blobs-disk-is-missing.md) | mended |
+| 582 | [A device waited five minutes for company that could not come](582-a-device-waits-for-company-that-cannot-come.md) | mended |
+| 583 | [One lost call held a round open](583-one-lost-call-held-a-round-open.md) | mended if any coordinator answers |
+| 584 | [The census was repeated while twins were strays](584-stray-twins-repeat-the-census.md) | mended |
+| 610 | [A trial misses a device's other task](610-a-trial-misses-a-devices-other-task.md) | mended |
 | 700 | [After a worker dies, acknowledged passes are named in a version and are in no step](700-named-passes-are-in-no-step.md) | mended |
 | 701 | [The death of a split server that passes orders on puts others' passes in a step twice](701-a-relays-death-doubles-passes.md) | mended |
 | 702 | [The death of a split server that passes orders on hangs its cluster](702-a-relays-death-hangs-the-cluster.md) | mended |
@@ -370,7 +370,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 715 | [An expired token worked after an outage](715-an-expired-token-worked-after-an-outage.md) | mended |
 | 716 | [Nothing ran on conda's Python](716-nothing-ran-on-condas-python.md) | mended |
 | 717 | [The image had no root certificates](717-the-image-had-no-root-certificates.md) | mended |
-| 718 | [With one split server, `restart` cuts every leg](718-restart-with-one-split-server.md) | open |
+| 718 | [With one split server, `restart` cut every leg](718-restart-with-one-split-server.md) | mended |
 | 719 | [A host given as an IPv6 address never came up, and `[::1]` listened on every address](719-an-ipv6-host-never-came-up.md) | mended |
 | 720 | [After a restore, earlier nights' reports were overwritten](720-a-restore-overwrote-reports.md) | mended |
 | 721 | [A clone ignored a token for its own name](721-a-clone-ignored-a-token-for-its-own-name.md) | mended |
@@ -400,13 +400,13 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 761 | [A lapsed `retrain` order came back at a later rollback](761-a-lapsed-retrain-order-comes-back.md) | mended |
 | 762 | [After going back from a rebase, no night was judged](762-going-back-from-a-rebase-ends-verdicts.md) | mended |
 | 763 | [A trial reached none of a task's devices if they had a second](763-a-trial-misses-a-second-task.md) | mended |
-| 764 | [A night that is better in every figure shown is held](764-better-night-is-held.md) | open |
+| 764 | [A night that is better in every figure shown is held](764-better-night-is-held.md) | mended |
 | 765 | [ROUGE-L and F1 dropped vowel signs](765-rouge-dropped-vowel-signs.md) | mended |
 | 766 | [The base model was counted right though it wrote on](766-the-base-model-was-right-though-it-wrote-on.md) | mended |
 | 767 | [A slow metric froze the coordinator after each restart](767-a-slow-metric-froze-the-coordinator.md) | mended |
 | 768 | [llama.cpp ran Phi-3.5 with other RoPE factors](768-llama-cpp-ran-phi-3-5-with-other-rope-factors.md) | mended |
 | 769 | [The export lacked an added chat template, and `ask` left `tools` undefined](769-the-export-lacked-the-chat-template.md) | mended |
-| 770 | [The verdict outlasts the window by up to 15 minutes](770-verdict-outlasts-the-window.md) | open |
+| 770 | [The verdict outlasts the window by up to 15 minutes](770-verdict-outlasts-the-window.md) | mended |
 | 771 | [`task --from` released an adapter that had no weights](771-an-adapter-with-no-weights-was-released.md) | mended |
 | 772 | [An empty reasoning block was marked as part of the answer](772-an-empty-reasoning-block-was-part-of-the-answer.md) | mended |
 | 773 | [`export-base` dropped the template for tools](773-export-base-dropped-the-template-for-tools.md) | mended |
@@ -417,40 +417,40 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 784 | [Dropped lines were never trained again](784-dropped-lines-were-never-trained-again.md) | mended |
 | 785 | [A TSV's rows merged at a quote, and a quoted cell lost its indentation](785-table-rows-merged-and-cells-lost-indentation.md) | mended |
 | 786 | [Fields were dropped unasked, and `"train": 0` was trained](786-fields-were-dropped-unasked.md) | mended |
-| 787 | [A conversation loses its tools and reasoning, and its end token is doubled](787-a-conversation-loses-its-tools-and-reasoning.md) | open |
-| 788 | [Followed lines are acknowledged twice](788-followed-lines-are-acknowledged-twice.md) | open |
+| 787 | [A conversation loses its tools and reasoning, and its end token is doubled](787-a-conversation-loses-its-tools-and-reasoning.md) | mended |
+| 788 | [Followed lines are acknowledged twice](788-followed-lines-are-acknowledged-twice.md) | mended |
 | 789 | [Erasing needed as much room as the text](789-erasing-needed-as-much-room-as-the-text.md) | mended |
 | 790 | [An emptied queue was made anew](790-an-emptied-queue-was-made-anew.md) | mended |
 | 791 | [`queue train` was undone each night](791-queue-train-was-undone-each-night.md) | mended |
 | 792 | [`add` failed on SQLite 3.34, and after a fork](792-add-failed-on-old-sqlite-and-after-a-fork.md) | mended |
-| 793 | [After `copytruncate`, a whole file is unreadable](793-copytruncate-makes-a-file-unreadable.md) | open |
+| 793 | [After `copytruncate`, a whole file is unreadable](793-copytruncate-makes-a-file-unreadable.md) | mended |
 | 794 | [The advice to name the answer failed, and so did `messages=` on a CSV](794-the-advice-of-field-failed.md) | mended |
-| 795 | [A release, or a JSON array, passes `--memory-mb`](795-a-release-or-an-array-passes-the-memory-limit.md) | open |
-| 796 | [Retries pass the byte cap](796-retries-pass-the-byte-cap.md) | open |
+| 795 | [A release, or a JSON array, passes `--memory-mb`](795-a-release-or-an-array-passes-the-memory-limit.md) | mended |
+| 796 | [Retries pass the byte cap](796-retries-pass-the-byte-cap.md) | mended |
 | 800 | [Forgotten examples were trained, and written back](800-forgotten-examples-were-trained.md) | mended |
 | 801 | [`fetch` sent secrets under `privacy.replace`](801-fetch-sent-secrets-under-privacy-replace.md) | mended |
 | 802 | [`forget` left erased text in the database](802-forget-left-erased-text-in-the-database.md) | mended |
-| 803 | [A census writes single devices' fingerprints to the ledger](803-a-census-keeps-single-fingerprints.md) | open |
-| 804 | [An example enters a vote and a fingerprint](804-an-example-enters-a-vote-and-a-fingerprint.md) | open |
-| 805 | [Under ε, a wipe in mid-leg parks the next day's examples too](805-a-wipe-parks-the-next-days-examples.md) | open |
+| 803 | [A census wrote single devices' fingerprints to the ledger](803-a-census-keeps-single-fingerprints.md) | mended |
+| 804 | [An example entered a vote and a fingerprint](804-an-example-enters-a-vote-and-a-fingerprint.md) | mended |
+| 805 | [Under ε, a wipe in mid-leg parks the next day's examples too](805-a-wipe-parks-the-next-days-examples.md) | mended |
 | 806 | [Control characters in users' text reached the terminal](806-control-characters-reached-the-terminal.md) | mended |
 | 810 | [A backlog of updates jammed an aggregator](810-a-backlog-of-updates-jammed-an-aggregator.md) | mended |
 | 811 | [An outage of the split servers had the last devices refused as too late](811-an-outage-had-devices-refused-as-too-late.md) | mended |
 | 812 | [A rollback before any training ended rehearsal for the night](812-an-early-rollback-ended-rehearsal.md) | mended |
 | 813 | [A device never replayed after its own limit was raised](813-a-device-never-replayed-after-its-limit-was-raised.md) | mended |
 | 814 | [A device that lost a ticket was taken for its own clone](814-a-lost-ticket-was-taken-for-a-clones.md) | mended |
-| 815 | [Behind a TCP proxy on a slow link, a device never trains](815-an-unnamed-proxy-on-a-slow-link-stops-training.md) | open |
-| 816 | [Four finished clones lock out all others](816-four-finished-clones-lock-out-the-others.md) | open |
+| 815 | [Behind a TCP proxy on a slow link, a device never trains](815-an-unnamed-proxy-on-a-slow-link-stops-training.md) | mended |
+| 816 | [Four finished clones locked out all others](816-four-finished-clones-lock-out-the-others.md) | mended |
 | 817 | [A long `--kind` was never heard, and held every round open](817-a-long-kind-was-never-heard.md) | mended |
-| 818 | [A device that is paused at the opening is called absent](818-a-device-paused-at-the-opening-is-called-absent.md) | open |
-| 820 | [Examples that name an unknown task are trained in another](820-an-unknown-task-trains-in-another.md) | open |
+| 818 | [A device that was paused at the opening was called absent](818-a-device-paused-at-the-opening-is-called-absent.md) | mended |
+| 820 | [Examples that named an unknown task were trained in another](820-an-unknown-task-trains-in-another.md) | mended |
 | 830 | [`status` gave the figures of a replaced evaluation set](830-status-gave-a-replaced-sets-figures.md) | mended |
-| 831 | [The loss on three devices' held-back examples is one device's](831-held-back-loss-is-one-devices.md) | open |
+| 831 | [The loss on three devices' held-back examples is one device's](831-held-back-loss-is-one-devices.md) | mended |
 | 832 | [Lone texts had an exact match of 0](832-lone-texts-had-an-exact-match-of-0.md) | mended |
 | 833 | [`plan --like` gave a false reason for refusing a deployment's report](833-plan-refused-a-deployments-report.md) | mended |
-| 834 | [`status --device`, `queue` and three messages say what is not so](834-status-queue-and-three-messages-are-wrong.md) | open |
+| 834 | [`status --device`, `queue` and three messages say what is not so](834-status-queue-and-three-messages-are-wrong.md) | mended |
 | 900 | [Devices stuck to a proxy that reached no server](900-devices-stuck-to-a-proxy-that-reached-no-server.md) | mended |
-| 901 | [The death of a proxy's machine cuts the legs that go through it](901-a-proxys-death-cuts-its-legs.md) | open |
+| 901 | [The death of a proxy's machine cuts the legs that go through it](901-a-proxys-death-cuts-its-legs.md) | mended |
 | 902 | [A device of another release held every round open](902-an-outdated-device-held-every-round-open.md) | mended |
 | 903 | [A coordinator that lags has a restarted device teach its stored passes twice](903-a-lagging-coordinator-has-passes-taught-twice.md) | mended |
 | 904 | [A rollback past 14 rounds undercounts, and `retrain` then says that nothing was done](904-a-rollback-past-fourteen-rounds-miscounts.md) | mended |
@@ -460,13 +460,13 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 912 | [`fetch` gave version 0 for a task that has a release](912-fetch-gives-version-0-for-a-release.md) | mended |
 | 913 | [Devices that call only in rounds never got releases that were approved late](913-late-approvals-miss-devices.md) | mended |
 | 914 | [`ask --state` answered from damaged files](914-ask-answered-from-damaged-files.md) | mended |
-| 915 | [A device that is paused in mid-download spends its byte cap twice](915-cap-spent-twice-after-a-pause.md) | open |
+| 915 | [A device that is paused in mid-download spends its byte cap twice](915-cap-spent-twice-after-a-pause.md) | mended |
 | 916 | [On a real model, `ask` did not always print the likeliest answer](916-ask-was-not-the-likeliest-answer.md) | mended |
 | 917 | [Under a cap below one adapter's size, a device never got a release](917-a-small-cap-never-gets-a-release.md) | mended |
 | 918 | [A small queue was full for good](918-a-small-queue-was-full-for-good.md) | mended |
 | 919 | [After a rollback was undone, examples with outdated answers voted again](919-an-undone-rollback-revives-old-votes.md) | mended |
 | 920 | [The night in which a cluster was found could not be trained again](920-a-found-clusters-first-night-could-not-be-retrained.md) | mended |
-| 921 | [After a restore, a night that was rolled back is trained again](921-restore-trains-a-rolled-back-night-again.md) | open |
+| 921 | [After a restore, a night that was rolled back is trained again](921-restore-trains-a-rolled-back-night-again.md) | mended |
 | 922 | [Lowering `token_limit` ended all releases](922-a-lower-token-limit-ends-releases.md) | mended |
 | 923 | [After the restore of a backup that was three releases old, no night was released](923-an-old-backup-ends-verdicts.md) | mended |
 | 924 | [`retrain` taught what was in the weights](924-retrain-taught-what-was-in-the-weights.md) | mended |
@@ -484,11 +484,11 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 942 | [A blob's file that could not be opened was never mended](942-an-unreadable-copy-was-never-mended.md) | mended |
 | 943 | [Restoring a backup from mid-round still overwrote that night's report](943-a-mid-round-restore-overwrote-a-report.md) | mended |
 | 944 | [`archive` was up to date over an empty file](944-an-empty-archive-file-was-up-to-date.md) | mended |
-| 945 | [A log that has gone back within one night cannot be backed up at first](945-mid-night-log-cannot-be-backed-up.md) | open |
+| 945 | [A log that has gone back within one night cannot be backed up at first](945-mid-night-log-cannot-be-backed-up.md) | mended |
 | 946 | [The host `ip6-localhost` listened on every address](946-a-name-for-loopback-listened-everywhere.md) | mended |
 | 947 | [A restore lost forgotten rows in silence](947-restore-lost-forgotten-rows-in-silence.md) | mended |
 | 950 | [A replaced machine that comes back stops its sound successor](950-a-replaced-machine-stops-its-successor.md) | mended |
-| 951 | [After a rollback is undone, `retrain` teaches a cut-off leg's stored passes twice](951-an-undone-rollback-has-stored-passes-taught-twice.md) | open |
+| 951 | [After a rollback is undone, `retrain` teaches a cut-off leg's stored passes twice](951-an-undone-rollback-has-stored-passes-taught-twice.md) | open in part |
 | 952 | [A round closed at its opening on devices that had been upgraded](952-a-round-closed-before-upgraded-devices-called.md) | mended |
 | 953 | [A replaced machine that boots again stops its successor for good](953-replaced-machine-boots-again.md) | mended |
 | 960 | [The inbox deleted a file that two writers had opened](960-inbox-deleted-a-file-with-two-writers.md) | mended |
@@ -499,19 +499,82 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 966 | [A TSV's rows still merged, if one between the quotes had two quotes](966-a-tsvs-rows-still-merged.md) | mended |
 | 967 | [`fetch` ignored the device's own `--replace`](967-fetch-ignored-the-devices-own-rules.md) | mended |
 | 968 | [`forget` copied the waiting text to the temporary folder](968-forget-copied-the-queue-to-tmp.md) | mended |
-| 969 | [A small queue was still full for good (mended in part)](969-small-queue-was-still-full-for-good.md) | open |
+| 969 | [A small queue was still full for good](969-small-queue-was-still-full-for-good.md) | mended |
 | 970 | [A rollback to a higher number withdrew nothing](970-rollback-to-a-higher-number.md) | mended |
 | 971 | [`adapter` moved to another task after a rename and a restore, or a lost disk](971-link-moves-after-a-rename-or-a-lost-disk.md) | mended |
 | 972 | [A finding against withdrawn weights kept sound releases out](972-finding-against-withdrawn-weights.md) | mended |
 | 973 | [One flipped bit in `release.json` ended the device](973-flipped-bit-in-release-json.md) | mended |
-| 974 | [`rekey` made a device take a release that it had turned down](974-rekey-lets-in-a-release-that-was-turned-down.md) | open |
+| 974 | [`rekey` made a device take a release that it had turned down](974-rekey-lets-in-a-release-that-was-turned-down.md) | mended |
 | 980 | [After a rollback, going back to 0.2.0 ended in a traceback](980-going-back-after-a-rollback.md) | mended |
 | 981 | [After going back, two revocations became one name](981-two-revocations-one-name.md) | mended |
 | 982 | [`rebase` kept an incomplete backup, and deleted a version's only copy](982-rebase-kept-an-incomplete-backup.md) | mended |
 | 983 | [A restore still withdrew the backup's own release if a night had been held](983-a-held-night-counted-as-shared-work.md) | mended |
-| 984 | [`ask --state` answers from damaged settings files, and `fetch` mends none](984-ask-answers-from-damaged-settings.md) | open |
+| 984 | [`ask --state` answers from damaged settings files, and `fetch` mends none](984-ask-answers-from-damaged-settings.md) | mended |
 | 985 | [A metric with a pool of processes stalled the verdict](985-a-metric-with-a-pool.md) | mended |
-| 987 | [The promise check's V2 compares the releases of two tasks](987-v2-compares-releases-of-two-tasks.md) | open |
+| 987 | [The promise check's V2 compares the releases of two tasks](987-v2-compares-releases-of-two-tasks.md) | mended |
 | 988 | [In the promise check, a clock that was set back broke every call between servers](988-the-rigs-wrong-clock-broke-calls.md) | mended |
 | 989 | [An aggregator's backlog was missed for one heartbeat](989-a-backlog-was-missed-for-a-beat.md) | mended |
 | 990 | [A starved aggregator can still jam on a busy machine](990-a-starved-aggregator-can-still-jam.md) | open |
+| 991 | [A census ended without one of its strays, and their task had no cluster that night](991-a-census-ended-without-a-stray.md) | mended |
+| 992 | [`release` and `rollback` took a version that could not be read](992-a-lost-version-could-be-released.md) | mended |
+| 993 | [The hosts `127.1` and `ip6-localhost.` listened on every address](993-short-loopback-hosts-listened-everywhere.md) | mended |
+| 1000 | [A replaced machine's coordinator led by its old settings](1000-a-replaced-coordinator-led-by-its-old-settings.md) | mended |
+| 1001 | [A round closed on upgraded devices that were paused](1001-a-round-closed-on-upgraded-devices-that-were-paused.md) | mended |
+| 1020 | [A batch that came again slightly changed spoilt the one that waited](1020-a-changed-batch-spoilt-the-waiting-one.md) | mended |
+| 1021 | [Lines that `--skip-broken` left out were called saved](1021-lines-left-out-were-called-saved.md) | mended |
+| 1022 | [An old disk put `adapter` back on the former task](1022-old-disk-keeps-the-former-task.md) | open |
+| 1023 | [A device that was wiped at the upgrade still trained twice](1023-a-device-wiped-at-the-upgrade-still-trained-twice.md) | mended |
+| 1024 | [An inbox file that had grown was trained twice after a lost disk](1024-a-grown-inbox-file-was-trained-twice.md) | mended |
+| 1025 | [`retrain` passed over forgotten rows in silence](1025-retrain-passed-over-forgotten-rows.md) | mended |
+| 1026 | [A finding against weights that a restore had undone kept sound releases out](1026-finding-outlasts-a-restore.md) | mended |
+| 1027 | [`Trainer(replace=...)` did not reach `fetch` before the first `train`](1027-trainers-rules-did-not-reach-fetch.md) | mended |
+| 1028 | [`--field` dropped what lay beside a prompt in a list, and templates stored junk](1028-field-dropped-siblings-in-a-list.md) | mended |
+| 1029 | [A new day's log was taken for the last one, mended](1029-a-new-log-was-taken-for-the-last-one-mended.md) | mended |
+| 1040 | [A restore released a version that had been rolled back twice](1040-restore-released-a-version-withdrawn-twice.md) | mended |
+| 1041 | [A restore withdrew a held night that the operator had released](1041-restore-withdrew-an-overruled-night.md) | mended |
+| 1042 | [`scrub --give-up` released a held version that had been on trial](1042-give-up-released-a-trial.md) | mended |
+| 1043 | [After the upgrade shut an honest device out, every token for it was refused](1043-honest-device-could-not-be-enrolled.md) | mended |
+| 1044 | [The upgrade withdrew an imported adapter that nobody had rolled back](1044-upgrade-withdrew-an-import.md) | mended |
+| 1045 | [A second restore brought a replaced key back](1045-restore-brought-a-replaced-key-back.md) | mended |
+| 1046 | [The examples of an update that was given up are taught twice](1046-lost-update-is-taught-twice.md) | mended |
+| 1060 | [A rebase left out examples that had been retrained](1060-rebase-left-out-retrained-examples.md) | mended |
+| 1061 | [After a restore, a held night was trained again and released](1061-restore-released-a-held-night.md) | mended |
+| 1062 | [After an interrupted `rollback`, a restore trained that night again](1062-interrupted-rollback-noted-no-legs.md) | mended |
+| 1063 | [A few wrong labels in an evaluation set held sound nights](1063-wrong-labels-in-a-set-held-sound-nights.md) | mended |
+| 1064 | [After an outage past the window's end, the first half of the votes decided](1064-late-servers-heard-only-half-of-the-votes.md) | mended |
+| 1065 | [A split server's outage during the vote left a sound night unreleased](1065-an-outage-in-the-vote-left-a-night-unmeasured.md) | mended |
+| 1066 | [A rebase or a restore forgets a pause](1066-a-rebase-or-a-restore-forgets-a-pause.md) | open in part |
+| 1075 | [A chatty log still passed for a mend](1075-a-chatty-log-still-passed-for-a-mend.md) | mended |
+| 1078 | [Queued conversations with `tools` were skipped for good](1078-queued-tools-could-never-be-trained.md) | mended |
+| 1100 | [Mending a copy took its original out of the bookmark](1100-mending-a-copy-dropped-its-originals-span.md) | mended |
+| 1101 | [A kill had an open inbox file's first lines added twice](1101-a-kill-doubled-an-open-inbox-files-first-lines.md) | mended |
+| 1102 | [A restore lost forgotten followed lines in silence](1102-forgotten-followed-lines-were-lost-in-a-restore.md) | mended |
+| 1103 | [Three ways left secrets within reach on a device's disk](1103-three-ways-left-secrets-on-a-disk.md) | mended |
+| 1104 | [Following failed on a read-only root](1104-following-failed-with-no-temporary-folder.md) | mended |
+| 1105 | [A memory limit of cgroup v1 was ignored](1105-memory-limits-of-cgroup-v1-were-ignored.md) | mended |
+| 1106 | [Rehearsal used unsaved examples, and could end a night](1106-rehearsal-used-unsaved-examples.md) | mended |
+| 1107 | [A lost disk's unfinished leg was taught twice](1107-a-lost-disks-leg-was-taught-twice.md) | mended |
+| 1110 | [Under a disk quota, a release was downloaded again at every call](1110-release-is-downloaded-at-every-call-under-a-quota.md) | mended |
+| 1111 | [A request that was too large for its server was repeated for ever](1111-oversized-request-is-repeated-for-ever.md) | mended |
+| 1112 | [Withdrawn weights stayed in use while the rollback's target could not be read](1112-unreadable-release-keeps-withdrawn-weights-in-use.md) | mended |
+| 1113 | [A device that was too small to rehearse gave up its own examples for the night](1113-too-small-to-rehearse-ends-the-night.md) | mended |
+| 1120 | [A leg that was given up hid a device that waited in another cluster](1120-a-leg-given-up-hid-a-waiting-device.md) | mended |
+| 1121 | [Refusals that the round never heard of, and waits with no reason](1121-refusals-that-the-round-never-heard-of.md) | mended |
+| 1122 | [One upgraded device with nothing to train closed the round on the rest](1122-an-idle-upgraded-device-closed-the-round.md) | mended |
+| 1123 | [Under `privacy.epsilon` a cluster's last devices find no company](1123-the-last-devices-find-no-company-under-epsilon.md) | open |
+| 1140 | [An evaluation set with no usable example counted as none](1140-an-unusable-evaluation-set-counted-as-none.md) | mended |
+| 1141 | [`evaluation-set --remove` said that devices decide, where they do not vote](1141-removing-a-set-named-votes-that-do-not-exist.md) | mended |
+| 1142 | [Zero-width joiners split words in ROUGE-L and F1](1142-joiners-split-words.md) | mended |
+| 1143 | [A trial among a few devices reached most of those that came later](1143-a-small-trial-reached-most-later-devices.md) | mended |
+| 1144 | [`status` called a night ordered to be retrained after the order had lapsed](1144-status-called-a-lapsed-order-standing.md) | mended |
+| 1150 | [`status` called a sound server down](1150-status-called-a-sound-server-down.md) | mended |
+| 1151 | [`status` missed a full disk, or advised a larger quota for it](1151-status-missed-a-full-disk.md) | mended |
+| 1152 | [A store node that died after `data` was edited came back on empty folders](1152-a-node-came-back-on-empty-folders.md) | mended |
+| 1153 | [A draft's name passed for the store's identity](1153-a-draft-passed-for-the-stores-identity.md) | mended |
+| 1154 | [A backup did not notice that its disk had lost a write](1154-a-backup-missed-a-failed-sync.md) | mended |
+| 1155 | [`scrub --from` refused a whole backup for one damaged file](1155-scrub-refused-a-backup-with-one-bad-file.md) | mended |
+| 1156 | [`archive` and `audit` ended well on a log that had gone back](1156-archive-passed-a-log-that-had-gone-back.md) | mended |
+| 1157 | [The environment moved the bucket, and a line break in a key was accepted](1157-the-environment-moved-the-bucket.md) | mended |
+| 1158 | [Two disks could lose their last two seconds in silence](1158-two-disks-lost-their-last-entries-in-silence.md) | mended |
+| 1159 | [A clone of a whole machine swept the original's bucket](1159-a-clone-swept-the-originals-bucket.md) | mended |
+| 1160 | [`retrain` misses rows that a replay saved after the night was first ordered](1160-retrain-misses-a-later-replay.md) | mended |
