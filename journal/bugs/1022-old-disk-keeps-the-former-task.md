@@ -6,8 +6,6 @@
 
 **Cause.** A device heeded the ledger's note of its link only if it had no link, and then overwrote the note.
 
-**Fix.** A link that differs from the note may be an old disk's, or a move that the ledger has not heard of, or has lost in a restore. To tell them apart, a device counts its link's moves, and the note has the count. The higher one wins.
+**Open.** Commit `a28e639e` had a device count its link's moves, and follow the ledger's note if that had the higher count. It cured this, and was taken back, since clones share one note (bug 1088). An old disk, and a clone whose twin has moved on, have the same files and the same ledger. A machine's id would part only those clones that have their own. The link moves again once the application names the task for new examples.
 
-**Test.** `test_an_old_disk_does_not_put_the_link_back_on_the_former_task` and the test after it, in `tests/gate/test_mishaps.py`.
-
-**Cost.** A number in the hello, the holdings and the device's memo.
+**Test.** An expected failure, `test_an_old_disk_does_not_put_the_link_back_on_the_former_task` in `tests/gate/test_mishaps.py`.

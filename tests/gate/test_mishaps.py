@@ -12,7 +12,7 @@ from fleettune.ledger import records as r
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import TryAgain
-from tests.support.gate import BASE, OTHER, RIGHT, WRONG
+from tests.support.gate import BASE, OTHER, RIGHT, WRONG, Device
 from tests.support.gate_mishaps import Host, back_up, restore
 
 RARE, SPOILT = "rare:right", {"d0": "rare:wrong"}
@@ -335,6 +335,7 @@ def move_to_a_named_task(fleet):
     assert fleet["d0"].folder.preferred() == "c2"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1022")
 @pytest.mark.parametrize("joins_again", [False, True])
 def test_an_old_disk_does_not_put_the_link_back_on_the_former_task(fleet, d0, joins_again):
     fleet.found("c1"), fleet.night(RIGHT, {"d0": "rarer:right"})
@@ -347,6 +348,15 @@ def test_an_old_disk_does_not_put_the_link_back_on_the_former_task(fleet, d0, jo
     d0.restart(), d0.wake(), d0.wake()
     assert d0.device.has() == fleet.state.clusters["c2"].released.sha256
     assert fleet.state.devices["d0"].adapters["c2"].is_in_use
+
+
+def test_a_clones_move_to_another_task_does_not_move_the_originals_link(fleet, d0):
+    state = d0.device.folder.in_use.parent
+    fleet.devices["d0"] = Device(fleet, "d0", shutil.copytree(state, state.with_suffix(".clone"), symlinks=True))
+    move_to_a_named_task(fleet)
+    fleet.knowledge[fleet.state.clusters["c2"].released.sha256].pop("rare")
+    d0.wake()
+    assert d0.device.folder.preferred() == "c1"
 
 
 @pytest.mark.parametrize("ledger", ["has not heard of the move", "is restored"])

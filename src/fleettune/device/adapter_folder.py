@@ -39,7 +39,6 @@ GGUF_FILE, _GGUF_HASH_FILE = "adapter.gguf", "adapter.gguf.sha256"
 CLUSTER_NAME = re.compile("c[0-9]{1,9}")
 MOST_HOLDINGS = 32
 """So many fit in one request to a coordinator."""
-_MOST_MOVES = 2**32 - 1
 _FILES = {FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE}
 _DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link|wanted|doubted)")
 
@@ -178,7 +177,7 @@ class AdapterFolder:
         }
 
     def holdings(self, era: int) -> pb.HoldingsRequest:
-        request = pb.HoldingsRequest(era=era, moves=(memo := self.memo()).moves)
+        request, memo = pb.HoldingsRequest(era=era), self.memo()
         clusters = self._own().keys() | memo.findings.keys() | memo.unmeasured.keys()
         for cluster in sorted(clusters, key=lambda each: (each != self.preferred(), each))[:MOST_HOLDINGS]:
             unmeasured = memo.unmeasured.get(cluster)
@@ -216,30 +215,18 @@ class AdapterFolder:
     def prefer(self, cluster: str, least_version: int = 1) -> None:
         """Points `adapter` at this cluster's, if there is one."""
         if self.version_of(cluster) >= least_version and self.preferred() != cluster:
-            with self.changing_memo() as memo:
-                memo.moves = min(memo.moves + 1, _MOST_MOVES)
             with self.alone():
                 _point(self.in_use, Path(self.copies.name, cluster))
 
     def link_again(self, hello: pb.HelloReply) -> None:
-        """Points a lost `adapter`, or an old disk's, where the ledger has it, to await that cluster's release."""
-        is_behind = hello.moves > self.memo().moves
-        is_lost = not os.path.lexists(self.in_use)
-        is_astray = hello.in_use != hello.cluster if is_lost else is_behind and hello.in_use != self.preferred()
-        if is_astray and hello.in_use in hello.weights:
-            self._link_to_await(hello.in_use, declined=hello.cluster * (hello.cluster != hello.in_use))
-        if is_behind:
-            with self.changing_memo() as memo:
-                memo.moves = hello.moves
-
-    def _link_to_await(self, cluster: str, declined: str) -> None:
+        """Points a lost `adapter` where the ledger remembers that it had stayed, to await that cluster's release."""
+        if hello.in_use == hello.cluster or hello.in_use not in hello.weights or os.path.lexists(self.in_use):
+            return
         with self.changing_memo() as memo:
-            memo.declined = declined
-            if os.path.lexists(self.in_use):  # the link has moved on since these were named
-                memo.tasks = []
+            memo.declined = hello.cluster
         with self.alone():
-            if not os.path.lexists(link := self.link_of(cluster)):
-                _point(link, Path(self.place_for(pb.AdapterReply(cluster=cluster)).name))
+            if not os.path.lexists(link := self.link_of(hello.in_use)):
+                _point(link, Path(self.place_for(pb.AdapterReply(cluster=hello.in_use)).name))
             _point(self.in_use, Path(self.copies.name, link.name))
 
     def keep_only(self, clusters: Collection[str]) -> None:

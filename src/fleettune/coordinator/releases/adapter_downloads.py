@@ -50,7 +50,6 @@ class AdapterDownloads:
         hello.cluster, hello.reviewed = own.cluster or "", state.reviewed
         hello.serving.extend(own.adapters.keys() | own.pulls.keys())
         hello.commanded_in, hello.in_use = latest_command(state), _in_use(own)
-        hello.moves = own.adapters[hello.in_use].moves if hello.in_use else 0
         for name, cluster in state.clusters.items():
             if (version := state.clusters[state.serving(name)].offered_to(device)).number:
                 hello.weights[name] = short_hash(version.sha256)

@@ -31,8 +31,7 @@ class HoldingsService:
 
     async def report(self, name: str, request: pb.HoldingsRequest) -> pb.HoldingsReply:
         device, ledger = await self._enrolled(name), self._view.ledger
-        known = (each for each in request.holdings if each.cluster in ledger.state.clusters)
-        adapters = {each.cluster: _holding(each, request.moves) for each in known}
+        adapters = {each.cluster: _holding(each) for each in request.holdings if each.cluster in ledger.state.clusters}
         if request.era == ledger.state.era and adapters != device.adapters:
             if not self._limiter.take(name, ledger.now()):
                 raise TryAgain("this device's adapters change too often")
@@ -43,7 +42,7 @@ class HoldingsService:
         return pb.HoldingsReply()
 
 
-def _holding(said: pb.Holding, moves: int) -> Holding:
+def _holding(said: pb.Holding) -> Holding:
     if {len(said.sha256), len(said.offered_sha256)} - {0, 32}:
         raise Refused(Reason.MALFORMED, "an adapter is named by its SHA-256")
     return Holding(
@@ -55,5 +54,4 @@ def _holding(said: pb.Holding, moves: int) -> Holding:
         former_loss=bounded(said.former_loss),
         is_worse=said.is_worse,
         is_answered_badly=said.is_answered_badly,
-        moves=moves * said.is_in_use,
     )
