@@ -1,6 +1,6 @@
 # Centres without storing a fingerprint
 
-**The problem.** No server may store a fingerprint, and the ledger must have each cluster's centres. In a small fleet, and for a depot with its own labels, a centre is one device's fingerprint ([bug 803](bugs/README.md)).
+**The problem.** No server may store a fingerprint, and the ledger must have each cluster's centres. In a small fleet, and for a depot with its own labels, a centre is one device's fingerprint (bug 803).
 
 Proposed centres were easy: they live for seconds, so memory will do. For clusters' centres these were tried, with `python -m benchmarks.clusters.fleets --data FOLDER --devices 6,10 --first-seed 500`.
 The figures are means over its 13 undeclared fleets, both sizes and six seeds, on the third night.

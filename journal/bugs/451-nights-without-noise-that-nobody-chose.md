@@ -9,6 +9,6 @@ And with ε written in the file but no rebase, `fleettune open` trained without 
 
 **Not chosen.** Parking the examples when ε is unset: a fleet that finds itself too small for ε would have to free them on every device.
 
-**Limits.** Running servers do not read the file again, so they open scheduled nights on the old terms.
+**Limits.** Running servers still opened scheduled nights on the old terms, until bug 1131 was mended.
 
 **Test.** The two rebases of `tests/security/test_differential_privacy.py`.
