@@ -10,4 +10,4 @@
 
 **Test.** `test_init_replaces_every_known_kind_of_secret_unless_told_otherwise`.
 
-**Cost.** [Under 0.01 in held-out loss](../planted-secrets.md#the-default) on real text. A task whose answers are long numbers that are not in the prompt cannot be learnt until `phone` is taken out.
+**Cost.** [Measured](../planted-secrets.md) on real text. A task whose answers are long numbers that are not in the prompt cannot be learnt until `phone` is taken out.

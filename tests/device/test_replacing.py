@@ -9,10 +9,12 @@ from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.sources import Source
 from fleettune.errors import UserError
+from fleettune.ledger.records import LineCounts
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.shapes import parse_example
 from fleettune.model.tokens import Unusable
 from fleettune.ops.launch.deployment import Privacy
+from fleettune.ops.status.data_health import device_in_words
 from tests.support.checking import check, jsonl
 from tests.support.examples import acknowledge, backlog_of
 from tests.support.replacing import KEY, replaced
@@ -118,3 +120,9 @@ def test_check_says_which_secrets_are_there_and_whether_they_are_replaced(tmp_pa
     found = json.loads(check(tmp_path, "--replace", "email", "--json"))
     assert found["replaced"] == {"email": {"count": 1, "first": ["day.jsonl:2"]}}
     assert set(found["exposed"]) == {"phone", "card"} and "ann@" not in found["shown"]["day.jsonl:2"]
+
+
+def test_examples_whose_secrets_are_replaced_are_counted_for_the_operator(tmp_path):
+    lines = [("Ring 415 555 0134", "Yes"), ("Box 7 is wet", "Dry it")]
+    backlog = backlog_of(tmp_path, [Source("day", lambda: lines)], Replacer(["phone"], KEY))
+    assert "1 had secrets replaced" in device_in_words(LineCounts(**backlog.counts))[0]

@@ -10,13 +10,16 @@ import pytest
 from fleettune.device.disk import Disk
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.placing import Placing
+from fleettune.device.queue import Queue
 from fleettune.device.training import fingerprint, voting
 from fleettune.device.training.choosing import Chooser
+from fleettune.ledger import records
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
+from tests.device.test_placing import night, two_tasks
 from tests.support.fleets import ENCODER, SKETCHER
-from tests.support.placing import chats
+from tests.support.placing import chats, declare
 from tests.support.servers import sums
 
 CENTRES = pb.Centres(
@@ -49,7 +52,7 @@ def check_in(folder, pairs, task="", centres=CENTRES):
     placing = Placing(Mock(), Mock(), BaseModel(SMALL_MODEL), disk, Mock(), pb.HelloReply())
     placing.centres, examples, tasks = centres, Examples.of(pairs, ENCODER), [task] * len(pairs)
     clusters = placing.clusters_of(examples, tasks)
-    placing.read(backlog := SimpleNamespace(cluster=clusters[0], examples=examples, tasks=tasks))
+    placing.read(backlog := SimpleNamespace(cluster=clusters[0], examples=examples, tasks=tasks, held_back=()))
     placing.describe(request := pb.CheckInRequest(), backlog, 0)
     return set(clusters), request.fingerprint
 
@@ -84,3 +87,21 @@ def test_a_cluster_that_was_chosen_before_a_restore_is_not_taken_for_its_namesak
     for refounded, chosen in ("c1", "c2"), ("c2", ""):
         restored.founded_at[refounded] = 9.0
         assert check_in(tmp_path, chats(10), centres=restored)[0] == {chosen} and len(spent) == count
+
+
+@pytest.mark.parametrize("since", ["an upgrade", "a retirement"])
+async def test_a_few_examples_with_no_vote_follow_their_cluster_or_wait_and_never_join_the_last_one(tmp_path, since):
+    async def trained(pairs):
+        Queue(tmp_path / "a").add([{"prompt": prompt, "completion": answer} for prompt, answer in pairs])
+        return await night(servers, a=[])
+
+    async with two_tasks(tmp_path) as servers:
+        assert (await trained(sums(40)), await trained(chats(40))) == ({"c1": 40}, {"c2": 40})
+        if since == "an upgrade":
+            (tmp_path / "a/fingerprint.votes").unlink()  # 0.2.0 did not note where it placed an example
+            assert not await trained(sums(12)) and servers.ledger.state.devices["a"].excuse == "too_few_examples"
+            assert await trained(sums(12, seed=12)) == {"c1": 24}
+        else:
+            await declare(servers, "heir", sums(20))
+            await servers.ledger.propose(records.Retire("c1", "", "c3"))
+            assert await trained(sums(12)) == {"c3": 12}

@@ -15,6 +15,7 @@ from fleettune.device.training.choosing import Chooser
 from fleettune.device.training.evaluation import Known, losses_under
 from fleettune.device.training.fingerprint import Fingerprints
 from fleettune.device.training.gradient import Sketcher
+from fleettune.device.training.voting import FEWEST_VOTERS
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Tokens
 from fleettune.wire import fleet_pb2 as pb
@@ -77,7 +78,8 @@ class Placing:
         self._has_strays = not chooser.are_few and not all(clusters[index] for index in unnamed)
         if chooser.are_few:
             for at, name in zip(unnamed, self._ballots.placed([examples.digests[at] for at in unnamed]), strict=True):
-                clusters[at] = name if name and name in self.centres.clusters else clusters[at]
+                heir = clusters[at] if name is None else self.centres.heirs.get(name, name)
+                clusters[at] = heir if heir in self.centres.clusters else ""
         else:
             self._ballots.note_placed({examples.digests[index]: clusters[index] for index in unnamed})
         if (index := chooser.latest_work) is not None and (not latest or latest.key == self.key):
@@ -103,6 +105,8 @@ class Placing:
             request.cluster, request.is_surely_stray = self._cluster, False
         elif self._has_strays and first < len(examples) and self.chooser.are_few:
             request.is_stray = request.is_surely_stray = True  # they were enough to tell before some were held back
+        else:
+            request.has_no_votes = self.chooser.are_few and len(examples) + len(backlog.held_back) >= FEWEST_VOTERS
         request.home = self._latest.cluster if self._latest else ""
         if request.backlog.total == request.backlog.position:
             request.cluster = request.home or request.cluster

@@ -118,6 +118,7 @@ class LineCounts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     erased: int = 0
     vanished: int = 0
     unknown_task: int = 0
+    replaced: int = 0
 
 
 class Retrain(Record, frozen=True):

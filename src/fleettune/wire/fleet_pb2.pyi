@@ -1380,6 +1380,7 @@ class CheckInRequest(_message.Message):
     IS_STRAY_FIELD_NUMBER: _builtins.int
     HAS_WAITED_FIELD_NUMBER: _builtins.int
     IS_SURELY_STRAY_FIELD_NUMBER: _builtins.int
+    HAS_NO_VOTES_FIELD_NUMBER: _builtins.int
     FOR_OTHER_CLUSTERS_FIELD_NUMBER: _builtins.int
     CAN_PUT_OFF_FIELD_NUMBER: _builtins.int
     PAUSE_FIELD_NUMBER: _builtins.int
@@ -1424,6 +1425,8 @@ class CheckInRequest(_message.Message):
     """it has asked for that census before"""
     is_surely_stray: _builtins.bool
     """they are further from every cluster than chance explains, so it trains them in none"""
+    has_no_votes: _builtins.bool
+    """they are enough to vote, and may not again. Its last cluster may be another task's"""
     for_other_clusters: _builtins.int
     """how many of its later examples have chosen another cluster than `cluster`"""
     can_put_off: _builtins.bool
@@ -1490,6 +1493,7 @@ class CheckInRequest(_message.Message):
         is_stray: _builtins.bool = ...,
         has_waited: _builtins.bool = ...,
         is_surely_stray: _builtins.bool = ...,
+        has_no_votes: _builtins.bool = ...,
         for_other_clusters: _builtins.int = ...,
         can_put_off: _builtins.bool = ...,
         pause: _builtins.str = ...,
@@ -1503,7 +1507,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -1666,6 +1670,7 @@ class LineCounts(_message.Message):
     UNREAD_FIELD_NUMBER: _builtins.int
     REWRITTEN_FIELD_NUMBER: _builtins.int
     ERASED_FIELD_NUMBER: _builtins.int
+    REPLACED_FIELD_NUMBER: _builtins.int
     UNKNOWN_TASK_FIELD_NUMBER: _builtins.int
     VANISHED_FIELD_NUMBER: _builtins.int
     usable: _builtins.int
@@ -1687,6 +1692,8 @@ class LineCounts(_message.Message):
     """those of the unsure that equal saved lines of a rewritten file. The rest are parked"""
     erased: _builtins.int
     """wanted again, by a restore or an order, after their text was erased"""
+    replaced: _builtins.int
+    """usable, with made-up text in place of what a rule took for a secret"""
     unknown_task: _builtins.int
     """left waiting, since no task has the name that they give. Not among the usable"""
     vanished: _builtins.int
@@ -1704,12 +1711,13 @@ class LineCounts(_message.Message):
         unread: _builtins.int = ...,
         rewritten: _builtins.int = ...,
         erased: _builtins.int = ...,
+        replaced: _builtins.int = ...,
         unknown_task: _builtins.int = ...,
         vanished: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "erased", b"erased", "held_back", b"held_back", "missing", b"missing", "rewritten", b"rewritten", "skipped", b"skipped", "trimmed", b"trimmed", "unknown_task", b"unknown_task", "unread", b"unread", "unsure", b"unsure", "usable", b"usable", "vanished", b"vanished"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "erased", b"erased", "held_back", b"held_back", "missing", b"missing", "replaced", b"replaced", "rewritten", b"rewritten", "skipped", b"skipped", "trimmed", b"trimmed", "unknown_task", b"unknown_task", "unread", b"unread", "unsure", b"unsure", "usable", b"usable", "vanished", b"vanished"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1858,6 +1866,26 @@ class Centres(_message.Message):
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
     @_typing.final
+    class HeirsEntry(_message.Message):
+        DESCRIPTOR: _descriptor.Descriptor
+
+        KEY_FIELD_NUMBER: _builtins.int
+        VALUE_FIELD_NUMBER: _builtins.int
+        key: _builtins.str
+        value: _builtins.str
+        def __init__(
+            self,
+            *,
+            key: _builtins.str = ...,
+            value: _builtins.str = ...,
+        ) -> None: ...
+        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
+        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+        def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+    @_typing.final
     class FoundedAtEntry(_message.Message):
         DESCRIPTOR: _descriptor.Descriptor
 
@@ -1882,6 +1910,7 @@ class Centres(_message.Message):
     CLUSTERS_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
     RELEASED_FIELD_NUMBER: _builtins.int
+    HEIRS_FIELD_NUMBER: _builtins.int
     FOUNDED_AT_FIELD_NUMBER: _builtins.int
     grouping: _builtins.int
     @_builtins.property
@@ -1899,6 +1928,10 @@ class Centres(_message.Message):
         """the clusters that have an adapter to measure a loss under"""
 
     @_builtins.property
+    def heirs(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
+        """for each cluster that was retired into another, the one that trains its work"""
+
+    @_builtins.property
     def founded_at(self) -> _containers.ScalarMap[_builtins.str, _builtins.float]:
         """tells each cluster from a namesake that a restore or a rebase has undone"""
 
@@ -1910,11 +1943,12 @@ class Centres(_message.Message):
         clusters: _abc.Iterable[_builtins.str] | None = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
         released: _abc.Iterable[_builtins.str] | None = ...,
+        heirs: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
         founded_at: _abc.Mapping[_builtins.str, _builtins.float] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "clusters", b"clusters", "founded_at", b"founded_at", "grouping", b"grouping", "labels", b"labels", "released", b"released"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "clusters", b"clusters", "founded_at", b"founded_at", "grouping", b"grouping", "heirs", b"heirs", "labels", b"labels", "released", b"released"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

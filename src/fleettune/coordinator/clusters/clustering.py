@@ -23,7 +23,7 @@ def centres_message(state: State) -> pb.Centres:
     heirs = {each.label: state.heir(name) for name, each in state.clusters.items() if each.label}
     labels = {label: name for label, name in heirs.items() if name in state.centres}
     released = [name for name in state.centres if state.clusters[name].released.weights]
-    founded_at = {name: state.clusters[name].founded_at for name in state.centres}
+    founded_at = {name: each.founded_at for name, each in state.clusters.items() if state.heir(name) in state.centres}
     return pb.Centres(
         grouping=state.grouping,
         centres=centres,
@@ -31,6 +31,7 @@ def centres_message(state: State) -> pb.Centres:
         labels=labels,
         released=released,
         founded_at=founded_at,
+        heirs={name: state.heir(name) for name in founded_at if name not in state.centres},
     )
 
 
@@ -55,7 +56,7 @@ def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = Non
     if not (state.centres and request.fingerprint):
         return None
     if request.fingerprint == wire.BLANK and len(state.centres) > 1:
-        return last if last in state.centres and not state.is_private else None
+        return last if last in state.centres and not (state.is_private or request.has_no_votes) else None
     names, centres = zip(*(each for each in state.all_centres if each[0]), strict=True)
     mean_1D = wire.decode([request.fingerprint]).means_ND
     return names[wire.nearest(mean_1D, wire.decode_centres(centres), wire.blurs(centres))[0]]

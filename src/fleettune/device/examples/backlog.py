@@ -315,7 +315,7 @@ class Backlog:
     def tokens_of(self, rows: Sequence[int]) -> list[Tokens]:
         """Of those whose text it still has, whatever their state."""
         encoder = self._encoder()
-        encoded = (self._encode(text, encoder) for text in self._texts.of(rows))
+        encoded = (self._encode(text, encoder)[0] for text in self._texts.of(rows))
         return [(np.array(each.ids), each.answer, each.ignored) for each in encoded if isinstance(each, Encoded)]
 
     def summary(self, position: int) -> pb.Backlog:
@@ -354,9 +354,11 @@ class Backlog:
             return self._cached if len(wanted) == len(self._cached.rows) else self._cached.only(wanted)
         self._cached, encoder, unusable = Window(), self._encoder(), list[tuple[Text, str]]()
         for text in self._texts.of(rows):
-            if isinstance(encoded := self._encode(text, encoder), Encoded):
+            encoded, has_secrets = self._encode(text, encoder)
+            if isinstance(encoded, Encoded):
                 self._cached.add(text.row, encoded, text.digest, text.task, hash(text.source))
                 self.counts["trimmed"] += encoded.trimmed and not self._is_counted[text.row]
+                self.counts["replaced"] += has_secrets and not self._is_counted[text.row]
             else:
                 unusable.append((text._replace(example=None), encoded))
         self._is_counted[rows] = True
@@ -373,15 +375,15 @@ class Backlog:
                     self._skipped.add(why, text.source, text.line)
         return self._cached
 
-    def _encode(self, text: Text, encoder: Encoder) -> Encoded | str:
-        """Its tokens, or why it has none."""
+    def _encode(self, text: Text, encoder: Encoder) -> tuple[Encoded | str, bool]:
+        """Its tokens, or why it has none; and whether any secret was replaced."""
         if not isinstance(text.example, dict):
-            return str(text.example or _ERASED)
+            return str(text.example or _ERASED), False
         try:
             example = self._replacer.replace(text.example, text.chain) if self._replacer else text.example
-            return encoder.encode_or_explain(self._fields.passing_over(example))
+            return encoder.encode_or_explain(self._fields.passing_over(example)), example is not text.example
         except Unusable as why:
-            return str(why)
+            return str(why), False
 
     def _parts(self, which: str, *values: object) -> Iterator[list[int]]:
         """These rows in windows of equal size, since a short last one would say little of its task."""

@@ -77,9 +77,13 @@ class Ballots:
             stored.placed = _latest(stored.placed, news)
             self._write(stored)
 
-    def placed(self, digests: Sequence[int]) -> list[str]:
-        placed = self._read().placed
-        return [placed.get(short_hash(digest), "") for digest in digests]
+    def placed(self, digests: Sequence[int]) -> list[str | None]:
+        """Each one's earlier cluster. Failing that, "" if it has no vote left, and None if it has."""
+        stored, described = self._read(), self._described()
+        return [
+            stored.placed.get(key) or stored.results.get(key, "" if key in described else None)
+            for key in map(short_hash, digests)
+        ]
 
     def _read(self) -> _Stored:
         if not self._path.exists():

@@ -17,6 +17,7 @@ PROBLEMS = {
     "broken": "broken",
     "skipped": "skipped",
     "trimmed": "cut to the token limit",
+    "replaced": "had secrets replaced (if answers depend on those, see `fleettune check` and privacy.replace)",
     "unsure": "left out as perhaps trained before",
     "unknown_task": "waiting, since they name a task that does not exist",
     "erased": "wanted again, but erased",
