@@ -6,12 +6,10 @@
 
 **Cause.** Any number of lines could stand where a broken one was, so Sunday's file had only to be a subsequence of Monday's.
 
-**Fix.** Where lines repeat, and more have come than broken ones have gone, it is not taken for a mend. Under another path, any that have come are too many. With broken lines in more places than before, the file is new. Otherwise the matching lines are parked.
+**Fix.** If a line that has come repeats another of the file, it is a mend only under the same path, with a broken line gone for each that has come. Otherwise the matching lines are parked. If it has gained broken lines there, and more sound ones than it had holes, it is new. Two earlier forms of this rule were bugs 1075 and 1079.
 
-The first fix compared broken lines with runs of them, and a tester passed it with ten to a run.
-
-Two new files still look like a mend: one with only distinct lines, and one under the same path with no more new lines than broken ones have gone. Each must have all of the last one's lines, with others only where broken ones were.
+A new file still looks like a mend if it has all of the last one's lines, and others only where broken ones were, and either those repeat none or it passes that count.
 
 **Test.** `test_a_new_day_of_repeating_lines_is_not_taken_for_the_last_one_mended`.
 
-**Cost.** In a file whose lines repeat, parting two that ran together, or mending and renaming at once, parks the saved ones, until `fleettune queue drop`.
+**Cost.** If a mended line repeats another, parting two that ran together or renaming the file at once parks the saved ones, until `fleettune queue drop`.

@@ -303,3 +303,14 @@ def test_a_new_day_of_repeating_lines_is_not_taken_for_the_last_one_mended(tmp_p
     (machine.data / "sunday.jsonl").unlink()
     write(machine, *(each for line in monday for each in (line, *chatter * has_broken_lines)), name="monday.jsonl")
     assert (len(machine.night()), machine.counts["unsure"]) == ((100, 0) if has_broken_lines else (90, 10))
+
+
+@pytest.mark.parametrize("name", ["log.jsonl", "log.jsonl.1"])
+@pytest.mark.parametrize("mended", [9, 1])
+def test_a_line_that_is_mended_among_other_broken_ones_has_no_repeating_line_trained_again(tmp_path, name, mended):
+    write(machine := Machine(tmp_path), 1, 2, b"error", b"{cut", b"restart", 3, 1)
+    machine.night()
+    (machine.data / "log.jsonl").unlink()
+    write(machine, 1, 2, b"error", mended, b"restart", 3, 1, b"restart", name=name)
+    may_be_new = (name, mended) == ("log.jsonl.1", 1)
+    assert (machine.night(), machine.counts["unsure"]) == ([mended], 4 * may_be_new)

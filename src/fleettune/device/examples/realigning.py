@@ -7,18 +7,19 @@ other lines only where broken ones were.
 import sqlite3
 import zlib
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from functools import cache, partial
-from itertools import pairwise
+from itertools import islice, pairwise
 
 import numpy as np
 
-from fleettune.device.examples.database import NO_ROW, Files, Kind, Row, one, signed
+from fleettune.device.examples.database import NO_ROW, Files, Kind, Row, one, printable, signed
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import spelt
 from fleettune.device.examples.saving import move_spans
 from fleettune.device.examples.sources import Source
 from fleettune.model.fields import Fields
-from fleettune.model.shapes import Broken
+from fleettune.model.shapes import Broken, example_of
 
 _LINE = np.dtype([("digest", "i8"), ("seq", "i8")])
 _UNKNOWN = 0
@@ -40,7 +41,7 @@ def realign(db: sqlite3.Connection, present: Mapping[int, Source], files: Files)
         ).fetchall():
             lines, places = lines_by(fields), np.frombuffer(holes, np.uint32).tolist()
             if (seqs := _align(_rows(db, former)["digest"], places, lines, may_have_grown)) is not None:
-                if files != "unique" and _may_fit_by_chance(db, former, queue, lines, seqs):
+                if files != "unique" and _may_fit_by_chance(db, former, queue, present[queue], lines, seqs):
                     continue
                 db.execute(
                     "UPDATE queues SET heir = ?, name = iif(fields IS NULL, NULL, name) WHERE id = ?", [queue, former]
@@ -53,31 +54,39 @@ def realign(db: sqlite3.Connection, present: Mapping[int, Source], files: Files)
                 pass_on(db, f"id = {former}")
 
 
-def _may_fit_by_chance(db: sqlite3.Connection, former: int, queue: int, lines: np.ndarray, seqs: np.ndarray) -> bool:
+def _may_fit_by_chance(
+    db: sqlite3.Connection, former: int, queue: int, source: Source, lines: np.ndarray, seqs: np.ndarray
+) -> bool:
     """Where lines repeat, any long file has those of a short one in their order.
 
-    So a file is in doubt if more lines have come between them than broken ones have gone, or under another path, any.
-    If it has more holes there than before, it is no mend. Otherwise the lines that fit trained ones are parked.
+    So repeats between them put it in doubt, unless it has kept its path and lost a broken line for each new one.
+    The lines that fit trained ones are then parked, unless it has also gained broken lines there, and so is no mend.
     """
     last = seqs.max(initial=NO_ROW)
-    between = lines["digest"][(lines["seq"] != NO_ROW) & (lines["seq"] <= last)]
-    (broken_then, holes_then), (broken, holes) = _broken_in(db, former), _broken_in(db, queue)
-    has_its_path = one(db, "SELECT count(DISTINCT name) = 1 FROM queues WHERE id IN (?, ?)", former, queue)
-    gone = broken_then - broken if has_its_path else 0
-    if len(between) - np.count_nonzero(seqs != NO_ROW) <= max(0, gone) or len(np.unique(between)) == len(between):
+    within = lines[(lines["seq"] != NO_ROW) & (lines["seq"] <= last)]
+    is_new = ~np.isin(within["seq"], seqs)
+    if np.isin(within["digest"], within["digest"][is_new]).sum() == (come := is_new.sum()):
         return False
+    broken, holes, path = db.execute("SELECT broken, holes, name FROM queues WHERE id = ?", [former]).fetchone()
+    gone = broken - _broken_before(source, last)
+    if come <= gone and path == printable(source.name):
+        return False
+    is_no_mend = gone < 0 and come > len(np.frombuffer(holes, np.uint32))
     db.executemany(
         f"""UPDATE rows SET state = {Row.PARKED}, position = its.position FROM rows AS its
         WHERE its.queue = {former} AND its.seq = ? AND +its.state > {Row.SKIPPED}
         AND rows.queue = {queue} AND rows.seq = ? AND +rows.state <= {Row.SKIPPED}""",
-        enumerate(map(int, seqs)) if np.count_nonzero(holes <= last) <= len(holes_then) else (),
+        () if is_no_mend else enumerate(map(int, seqs)),
     )
     return True
 
 
-def _broken_in(db: sqlite3.Connection, queue: int) -> tuple[int, np.ndarray]:
-    count, holes = db.execute("SELECT broken, holes FROM queues WHERE id = ?", [queue]).fetchone()
-    return count, np.frombuffer(holes, np.uint32)
+def _broken_before(source: Source, row: int) -> int:
+    """0 if the file has changed meanwhile, and no longer has that row."""
+    with suppress(OSError):
+        sound = (at for at, (_, record) in enumerate(source.numbered()) if example_of(record))
+        return next(islice(sound, row, None), row) - row
+    return 0
 
 
 def _rows(db: sqlite3.Connection, queue: int) -> np.ndarray:
