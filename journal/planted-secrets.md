@@ -75,3 +75,22 @@ another keeps its replacement there.
 A revoked device's `held-back.json` was read whole after its revocation. It is now erased at the first refusal. A device
 that a restored ledger does not know gets the same refusal, and erases too: that ledger has none of the nights that those
 examples would measure. `fleettune forget` works beside a running device because the examples are no longer kept in memory.
+
+## The default
+
+Since 0.3.0 `init` has all three kinds. On the small model, with 8 devices, `fleettune leakage adapter --secrets 10 --repeats 10 --repeats 60` got back 20 of 20 phone numbers with no rules, and 0 of 20 with `init`'s. Both copied 10 of 10 from a prompt.
+
+Two real nights differ by more than the cost. So each task was pooled and trained twice on the small model, in the same order, with and without the rules. Both were scored on 200 held-out examples as they were written.
+
+| Text | Examples changed | Rise in held-out loss, and its standard error | Orders |
+| --- | --- | --- | --- |
+| banking77, NLU++ hotels, CLINC | 0 of 25,728 | None | |
+| DialogSum, whole dialogues | 10 of 1,000 | 0.002 | 2 |
+| XQuAD, the words around each answer | 3 of 1,188 | 0.002 | 2 |
+| XQuAD, whole paragraphs | 14 of 1,188 | 0.011 ± 0.010 | 8 |
+| Python | 30 of 4,497 | −0.001 ± 0.004 | 8 |
+| C | 6 of 1,451 | −0.001 | 2 |
+| Prose | 2 of 1,326 | −0.004 | 2 |
+
+The aim was under 0.01. The whole paragraphs cannot tell: single orders gave −0.039 to 0.042. Most of what is changed there is a span of years such as `973-1048`, which is also a local phone number, so that rule stays.
+A task that turns on long codes pays far more (bug 1077).
