@@ -69,8 +69,6 @@ class Holding(msgspec.Struct, frozen=True, array_like=True, gc=False):
     former_loss: float = 0.0
     is_worse: bool = False
     is_answered_badly: bool = False
-    moves: int = 0
-    """Of the device's `adapter` link, if it points here."""
 
 
 class Holdings(Record, frozen=True):

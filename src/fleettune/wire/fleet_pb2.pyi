@@ -853,10 +853,7 @@ class HoldingsRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     HOLDINGS_FIELD_NUMBER: _builtins.int
-    MOVES_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
-    moves: _builtins.int
-    """how often `adapter` has been pointed at another cluster"""
     era: _builtins.int
     @_builtins.property
     def holdings(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]: ...
@@ -864,12 +861,11 @@ class HoldingsRequest(_message.Message):
         self,
         *,
         holdings: _abc.Iterable[Global___Holding] | None = ...,
-        moves: _builtins.int = ...,
         era: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["era", b"era", "holdings", b"holdings", "moves", b"moves"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["era", b"era", "holdings", b"holdings"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1231,7 +1227,6 @@ class HelloReply(_message.Message):
     REPLACE_FIELD_NUMBER: _builtins.int
     SERVING_FIELD_NUMBER: _builtins.int
     IN_USE_FIELD_NUMBER: _builtins.int
-    MOVES_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
     IS_PRIVATE_FIELD_NUMBER: _builtins.int
     HAS_CENTRES_FIELD_NUMBER: _builtins.int
@@ -1266,8 +1261,6 @@ class HelloReply(_message.Message):
     """until this device's turn to download them"""
     in_use: _builtins.str
     """and the one at which it last said that `adapter` points"""
-    moves: _builtins.int
-    """and after how many moves, which tells an old disk from a move that is not reported"""
     is_private: _builtins.bool
     """privacy.epsilon is set"""
     has_centres: _builtins.bool
@@ -1340,7 +1333,6 @@ class HelloReply(_message.Message):
         replace: _abc.Iterable[_builtins.str] | None = ...,
         serving: _abc.Iterable[_builtins.str] | None = ...,
         in_use: _builtins.str = ...,
-        moves: _builtins.int = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
         is_private: _builtins.bool = ...,
         has_centres: _builtins.bool = ...,
@@ -1348,7 +1340,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "has_centres", b"has_centres", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "has_centres", b"has_centres", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
