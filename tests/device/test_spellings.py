@@ -10,6 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fleettune.device.examples.replacing import KINDS, Replacer
+from fleettune.errors import UserError
 from fleettune.model.shapes import parse_example
 from fleettune.model.tokens import Unusable
 from tests.device.test_replacing import KEY, replaced
@@ -260,3 +261,13 @@ def test_text_below_a_key_named_role_is_searched(role):
     for more in {"tools": [tool]}, {"chat_template_kwargs": {"role": role}}:
         assert "ann@" in str(example := parse_example({"messages": turns} | more))
         assert "ann@" not in str(Replacer(KINDS, KEY).replace(example))
+
+
+@pytest.mark.parametrize(("digits", "is_kept"), [("1914-1918", True), ("2034-1567", False), ("2075 - 2013", False)])
+def test_two_years_are_a_range_and_no_phone_number_only_if_the_later_is_last(digits, is_kept):
+    assert (digits in Replacer(["phone"], bytes(32)).replace({"text": f"It is {digits} there."}, 0)["text"]) == is_kept
+
+
+def test_a_rule_that_repeats_too_often_to_compile_is_refused_in_one_line():
+    with pytest.raises(UserError, match="not a regular expression"):
+        Replacer(["a{99999999999}"])

@@ -3,6 +3,7 @@
 import asyncio
 import json
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -107,6 +108,6 @@ def test_a_rollback_counts_what_it_sets_aside_though_it_takes_an_earlier_one_bac
 
     deployment = SimpleNamespace(authority=tmp_path)
     monkeypatch.setattr(session, "enact", enact)
-    monkeypatch.setattr(session, "on_ledger", lambda _, work: asyncio.run(work(deployment, None, nights)))
+    monkeypatch.setattr(session, "on_ledger", lambda _, work: asyncio.run(work(deployment, AsyncMock(), nights)))
     said = CliRunner().invoke(main, ["rollback", TASK, str(second), "--json"], catch_exceptions=False)
     assert json.loads(said.output)["set_aside"] == one_night > 0

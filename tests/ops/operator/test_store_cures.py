@@ -13,10 +13,12 @@ from fleettune.errors import UserError
 from fleettune.lab.commands import audit
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
+from fleettune.ledger.version import Version
 from fleettune.ops.console.archive import Archived
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import recovery, session, trimming
 from fleettune.ops.operator.scrubbing import mend, scrub
+from fleettune.ops.operator.versions import check_is_stored
 from fleettune.store import snapshots
 from fleettune.store.errors import BlobMissing
 from fleettune.store.follower import Ledger
@@ -133,3 +135,13 @@ async def test_a_backup_with_one_damaged_file_still_mends_what_it_has_sound(tmp_
         assert await store.blobs.get(weights)
         with pytest.raises(UserError, match="is damaged"):
             await mend(None, store, [folder], gives_up=True)
+
+
+async def test_a_version_whose_lead_is_lost_does_not_count_as_stored(tmp_path):
+    async with running_trio(tmp_path) as trio:
+        store = await trio.connect()
+        weights, lead = [await store.blobs.put("version-c1.1", os.urandom(300)) for _ in range(2)]
+        await check_is_stored(store, version := Version(1, 1, weights, lead=lead))
+        await store.blobs.delete(lead)
+        with pytest.raises(UserError, match="fleettune scrub"):
+            await check_is_stored(store, version)

@@ -111,7 +111,7 @@ def _named_search(rule: Rule) -> tuple[str, _Search]:
         )
     try:
         pattern = re.compile(rule)
-    except re.error as error:
+    except (re.error, OverflowError) as error:
         raise UserError(f"{rule!r} is not a regular expression ({error}): correct it.") from None
     return pattern.pattern, partial(_by_pattern, pattern)
 

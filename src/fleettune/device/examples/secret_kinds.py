@@ -26,7 +26,7 @@ _CARD = re.compile(
     rf"(?:{_START}|(?<=[A-Za-z])(?=\d{{4}}))(?:(?P<whole>[2-6]\d{{12,18}})\.\d++(?!{_NEXT_DIGIT})|{_START}{_DECIMALS}"
     rf"|(?P<run>[2-6]{_NEXT_DIGIT}{{12,18}}(?!\d){_NEXT_DIGIT}*+))"
 )
-_YEARS = re.compile(r"(?:1\d|20)\d\d ?- ?(?:1\d|20)\d\d")
+_YEARS = re.compile(r"((?:1\d|20)\d\d) ?- ?((?:1\d|20)\d\d)")
 
 # A slash or a line break mostly parts two numbers, and digits after a letter are mostly a code. So these need a shape.
 _WIDE_GAP = r"(?:[ .()-]{0,3}(?:/|\r?\n)[ >(-]{0,8}|[ .()-]{1,3})"
@@ -59,7 +59,8 @@ def _numbers(pattern: re.Pattern[str], shaped: re.Pattern[str], least_digits: in
     for match in pattern.finditer(text):
         if match.lastgroup:
             start, stop = _within_a_sentence(text, *match.span(match.lastgroup))
-            if _digits(text[start:stop]) >= least_digits and not _YEARS.fullmatch(text, start, stop):
+            years = _YEARS.fullmatch(text, start, stop)
+            if _digits(text[start:stop]) >= least_digits and not (years and years[1] <= years[2]):
                 yield start, _before_a_count(text, start, stop, least_digits)
     for match in shaped.finditer(text):
         if _digits(match[0]) >= least_digits and match[0].count("\n") < 2:

@@ -138,8 +138,8 @@ async def read(deployment: Deployment, store: Store, base: BaseModel, version: V
 async def check_is_stored(store: Store, version: Version) -> None:
     """Call before it takes the place of weights that can be read."""
     with _naming_if_lost(version):
-        if version.weights:
-            await store.blobs.get(version.weights)
+        for key in version.blobs:
+            await store.blobs.get(key)
 
 
 @contextmanager
