@@ -6,8 +6,6 @@
 
 **Cause.** The fix of 972 ended a finding only if the ledger knew the weights that it was about.
 
-**Fix.** If the ledger remembers the device's own weights and not the later ones, those count as made just before the latest restore. The finding still stands if any night between remains in the release.
+**Open.** Commit `c5c62ce5` ended a finding against weights that a restore had undone. It was taken back, since those nights' examples are usually trained again (bug 1089). With its own examples erased, the device cannot tell whether they were. It takes a release once new examples have measured it, or the operator orders it.
 
-**Test.** `test_a_finding_ends_once_a_restore_has_undone_every_night_that_it_may_be_about` in `tests/gate/test_mishaps.py`.
-
-**Cost.** None.
+**Test.** An expected failure, one case of `test_a_finding_ends_once_a_restore_has_undone_every_night_that_it_may_be_about` in `tests/gate/test_mishaps.py`.

@@ -312,7 +312,18 @@ def test_after_new_keys_weights_that_the_cluster_does_not_offer_are_deleted(flee
     assert d0.serves == good
 
 
-@pytest.mark.parametrize("harm_remains", [False, True])
+def test_a_finding_outlasts_a_restore_after_which_the_same_night_is_trained_again(fleet, d0):
+    backup = back_up(fleet)
+    fleet.night(RIGHT, SPOILT), d0.forget(), restore(fleet, backup)
+    assert fleet.night(RIGHT, {"d0": None, "d1": "rare:wrong"}) == "released"
+    d0.wake()
+    assert d0.device.knows(RARE)
+
+
+@pytest.mark.parametrize(
+    "harm_remains",
+    [pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1026")), True],
+)
 def test_a_finding_ends_once_a_restore_has_undone_every_night_that_it_may_be_about(fleet, d0, harm_remains):
     before, _, after = back_up(fleet), fleet.night(RIGHT, SPOILT), back_up(fleet)
     fleet.night(RIGHT, SPOILT), d0.forget(), restore(fleet, after if harm_remains else before)

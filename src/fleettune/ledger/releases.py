@@ -58,15 +58,9 @@ def is_withdrawn(state: State, sha256: str) -> bool:
     return any(weights[-64:] == sha256 for cluster in state.clusters.values() for weights in cluster.withdrawn)
 
 
-def is_undone(state: State, cluster: Cluster, sha256: str, since_sha256: str) -> bool:
-    """Whether the release is known to have none of the nights that led from the earlier weights to these.
-
-    If the ledger remembers the earlier weights and not these, a restore has undone the history that made them.
-    """
+def is_undone(cluster: Cluster, sha256: str, since_sha256: str) -> bool:
+    """Whether the release is known to have none of the nights that led from the earlier weights to these."""
     made = {"": 0} | {each.weights[-64:]: each.version for each in cluster.reviews}
-    may_be_forgotten = not since_sha256 and len(cluster.reviews) == KEPT_REVIEWS
-    if not (may_be_forgotten or any(each.has_offered(sha256) for each in state.clusters.values())):
-        made.setdefault(sha256, state.era)
     if not made.get(since_sha256, math.inf) < made.get(sha256, 0):
         return False
     behind = set[str]().union(*(stints.weights_behind(cluster, each.weights) for each in cluster.offers))

@@ -120,7 +120,7 @@ class AdapterDownloads:
             is_ordered=is_held_on_trial or version.weights == cluster.imposed,
             moves_link=is_held_on_trial or (version.weights == cluster.ordered_weights and not has_trained_since),
         )
-        if request.worse_sha256 and is_undone(state, cluster, request.worse_sha256.hex(), request.kept_sha256.hex()):
+        if request.worse_sha256 and is_undone(cluster, request.worse_sha256.hex(), request.kept_sha256.hex()):
             reply.undone_sha256 = request.worse_sha256
         if review and review.unit == UNIT and "all" in review.losses:
             reply.usual_loss = review.losses["all"].loss if review.usual_loss is None else review.usual_loss
