@@ -77,7 +77,7 @@ def flip(path, bit: int) -> bytes:
 
 def test_no_flipped_bit_in_an_adapters_settings_is_used_or_costs_its_weights(state, monkeypatch):
     monkeypatch.setattr("os.fsync", lambda _: None)
-    for bit in range(0, 8 * len((path := state / "adapter" / SETTINGS_FILE).read_bytes().strip()), 7):
+    for bit in range(0, 8 * len((path := state / "adapter" / SETTINGS_FILE).read_bytes().strip()), 3):
         sound = flip(path, bit)
         with pytest.raises(UserError, match="is damaged: run `fleettune fetch`"):
             asking.ask(state, "Wet?")
