@@ -297,3 +297,20 @@ async def test_a_fetch_counts_against_the_latest_round_though_the_device_has_not
         shutil.copytree(servers.base.folder, tmp_path / "a/model")
         first = await asyncio.to_thread(spent_after, lambda own: own.fetch(pb.FetchRequest()))
         assert 0 < first < await asyncio.to_thread(spent_after, lambda own: own.adapter(pb.AdapterRequest()))
+
+
+def test_a_download_keeps_to_the_cap_on_a_link_that_drops_its_hellos_too():
+    def drop(_address, call, *_):
+        limits.traffic.down += 5_000 if call is calls.HELLO else 230_000
+        assert limits.traffic.down <= CAP
+        raise TryAgain("dropped")
+
+    def sleep_until_tomorrow(seconds):
+        slept_s.append(seconds)
+        if sum(slept_s) >= DAY_S:
+            raise Stopped
+
+    limits, slept_s = Limits(bytes_a_night=CAP), []
+    limits.sleep = sleep_until_tomorrow
+    with pytest.raises((Refused, Stopped)):
+        Servers(Mock(call=drop), ["one", "two", "three"], "a", limits).fetch(pb.FetchRequest())
