@@ -1,5 +1,7 @@
 """A store that has lost sight of its disks does not become the deployment's."""
 
+import shutil
+
 import psutil
 
 from fleettune.device.trainer import Trainer
@@ -45,3 +47,19 @@ def test_a_node_that_dies_after_data_was_edited_does_not_come_back_on_empty_fold
         log = tmp_path / "servers/store-1" / LOG_FILE
         until(lambda: "store-1 would start empty" in log.read_text() or (tmp_path / "big-disk/blobs").exists())
         assert not (tmp_path / "big-disk").exists()
+
+
+def test_a_node_moves_to_a_copy_of_data_only_with_its_whole_machine(tmp_path):
+    with running_site(tmp_path, "store.blobs=folder") as site:
+        site.stop("up")
+        copy = shutil.copytree(tmp_path / "servers", tmp_path / "big-disk") / "store-1"
+        copied_at, log = copy.stat().st_mtime_ns, tmp_path / "servers/store-1" / LOG_FILE
+        site.up("--only", "store")
+        site.edit('data = "servers"', 'data = "big-disk"')
+        servers = psutil.Process(site.processes["up"].pid).children()
+        next(each for each in servers if each.cmdline()[-1] == "store-1").kill()
+        until(lambda: "store-1 last ran from" in log.read_text() or copy.stat().st_mtime_ns != copied_at)
+        assert copy.stat().st_mtime_ns == copied_at
+        site.stop("up")
+        site.up("--only", "store")
+        assert copy.stat().st_mtime_ns != copied_at

@@ -17,8 +17,12 @@ _DISK_NOTE = "disk.txt"
 
 def check_node_has_not_moved(deployment: Deployment, node: Server) -> None:
     """For each start of a node's process, since the file may have been edited since `up` checked it."""
-    if _noted_disks([deployment.keys_of(node) / _DISK_NOTE]) - {deployment.folder(node).resolve()}:
+    if former := _noted_disks([deployment.keys_of(node) / _DISK_NOTE]) - {deployment.folder(node).resolve()}:
         check_no_disk_is_left_out(deployment, [node])
+        raise UserError(
+            f"{node.name} last ran from {former.pop()}, and cannot move to {deployment.folder(node)} alone. Undo "
+            "the change of `data`, or stop `fleettune up` and then move the folders, leaving none behind."
+        )
     check_bucket_is_its_own(deployment, [node])
 
 
