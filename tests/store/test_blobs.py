@@ -319,6 +319,35 @@ async def test_a_clone_of_all_three_disks_only_reads_the_bucket_and_one_old_disk
         assert all([await deletes(index) for index in reversed(NODES)])
 
 
+@pytest.mark.parametrize("place", ["s3"])
+@pytest.mark.parametrize(
+    ("disks", "writers"),
+    [("own empty empty", 3), ("old empty empty", 0), ("empty empty empty", 0), ("own old empty", 1)],
+)
+async def test_two_empty_disks_get_the_bucket_only_beside_one_that_has_its_claim(
+    tmp_path, settings, s3, disks, writers
+):
+    async def deletes(node):
+        peer = calls.Peer(node.address, calls.tls_for(node.credentials_folder))
+        reply = await peer.call(calls.Request("delete", settings["blobs"], names=[f"{STORE}/{key}"]))
+        peer.hang_up()
+        return reply.status is calls.Status.OK
+
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        key = await nodes.client().put("half.1", b"a blob")
+        for node in nodes.nodes:
+            join_store(node.data_folder, STORE)
+        await until(lambda: len(s3.client.list(f"{settings['blobs'].split('/', 3)[3]}/claims").collect()) == len(NODES))
+        await nodes.stop(*NODES)
+        for node, disk in zip(nodes.nodes, disks.split(), strict=True):
+            if disk == "empty":
+                join_store(node.data_folder, STORE)
+            elif disk == "old":
+                (node.data_folder / "claim").write_bytes(b"old")
+        await nodes.start(*NODES)
+        assert sum([await deletes(node) for node in nodes.nodes]) == writers
+
+
 async def test_a_node_outside_the_first_group_reports_the_bytes_that_it_holds(tmp_path):
     async with running_blob_nodes(tmp_path, group=1) as nodes:
         for node in nodes.nodes:

@@ -2,7 +2,8 @@
 
 Every few seconds a node makes a random word, syncs it to its disk, and then puts it in the bucket. So if the bucket has
 a word that the disk lacks, another copy of that disk has run since. The node then only reads, unless both peers have
-their claims, which shows that its disk is merely old or new.
+their claims, which shows that its disk is merely old or new. Two new disks, which have no word at all, need only the
+third node's claim.
 """
 
 import asyncio
@@ -52,6 +53,13 @@ class ClaimedBucket:
         await self._check()
         await self._bucket.delete(names)
 
+    async def standing(self) -> Status:
+        """OK if it has its claim, and MISSING if its disk has never had one."""
+        has_words = await asyncio.to_thread(self._words)
+        if self.is_held:
+            return Status.OK
+        return Status.UNSURE if has_words else Status.MISSING
+
     async def keep_renewing(self) -> NoReturn:
         while True:
             with suppress(OSError):  # the node's health shows a bucket or a disk that fails
@@ -70,7 +78,7 @@ class ClaimedBucket:
                 return
             name, words = f"claims/{store}/{self._node.index}", await asyncio.to_thread(self._words)
             found = await self._word_at(name)
-            self.is_held = not found or found in words or await self._both_peers_hold()
+            self.is_held = not found or found in words or await self._peers_admit(is_new=not words)
             if not self.is_held:
                 return self._refuse()
             self.refusal, word = "", secrets.token_hex(8).encode()
@@ -86,9 +94,10 @@ class ClaimedBucket:
             return b"".join([piece async for piece in (await self._bucket.get(name))[1]])
         return b""
 
-    async def _both_peers_hold(self) -> bool:
+    async def _peers_admit(self, *, is_new: bool) -> bool:
         replies = await asyncio.gather(*(peer.call(Request("claim")) for peer in self._peers))
-        return all(reply.status is Status.OK for reply in replies)
+        standings = {reply.status for reply in replies}
+        return standings == {Status.OK} or (is_new and standings == {Status.OK, Status.MISSING})
 
     def _refuse(self) -> None:
         if not self.refusal:

@@ -149,7 +149,7 @@ class BlobNode:
         if request.verb == "upgrading":
             return Reply(text=self.upgrading_from), None
         if request.verb == "claim":
-            return Reply(Status.OK if self._bucket and self._bucket.is_held else Status.UNSURE), None
+            return Reply(await self._bucket.standing() if self._bucket else Status.UNSURE), None
         if request.verb == "place":
             if self.upgrading_from and request.name != calls.THE_UPGRADE:
                 raise OSError(calls.UPGRADING)
