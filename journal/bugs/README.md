@@ -518,6 +518,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 991 | [A census ended without one of its strays, and their task had no cluster that night](991-a-census-ended-without-a-stray.md) | mended |
 | 992 | [`release` and `rollback` took a version that could not be read](992-a-lost-version-could-be-released.md) | mended |
 | 993 | [The hosts `127.1` and `ip6-localhost.` listened on every address](993-short-loopback-hosts-listened-everywhere.md) | mended |
+| 994 | [A phone number passed for a range of years](994-a-phone-number-passed-for-years.md) | mended |
 | 1000 | [A replaced machine's coordinator led by its old settings](1000-a-replaced-coordinator-led-by-its-old-settings.md) | mended |
 | 1001 | [A round closed on upgraded devices that were paused](1001-a-round-closed-on-upgraded-devices-that-were-paused.md) | mended |
 | 1020 | [A batch that came again slightly changed spoilt the one that waited](1020-a-changed-batch-spoilt-the-waiting-one.md) | mended |
@@ -526,7 +527,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1023 | [A device that was wiped at the upgrade still trained twice](1023-a-device-wiped-at-the-upgrade-still-trained-twice.md) | mended |
 | 1024 | [An inbox file that had grown was trained twice after a lost disk](1024-a-grown-inbox-file-was-trained-twice.md) | mended |
 | 1025 | [`retrain` passed over forgotten rows in silence](1025-retrain-passed-over-forgotten-rows.md) | mended |
-| 1026 | [A finding against weights that a restore had undone kept sound releases out](1026-finding-outlasts-a-restore.md) | mended |
+| 1026 | [A finding against weights that a restore had undone kept sound releases out](1026-finding-outlasts-a-restore.md) | open |
 | 1027 | [`Trainer(replace=...)` did not reach `fetch` before the first `train`](1027-trainers-rules-did-not-reach-fetch.md) | mended |
 | 1028 | [`--field` dropped what lay beside a prompt in a list, and templates stored junk](1028-field-dropped-siblings-in-a-list.md) | mended |
 | 1029 | [A new day's log was taken for the last one, mended](1029-a-new-log-was-taken-for-the-last-one-mended.md) | mended |
@@ -545,7 +546,14 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1065 | [A split server's outage during the vote left a sound night unreleased](1065-an-outage-in-the-vote-left-a-night-unmeasured.md) | mended |
 | 1066 | [A rebase or a restore forgets a pause](1066-a-rebase-or-a-restore-forgets-a-pause.md) | open in part |
 | 1075 | [A chatty log still passed for a mend](1075-a-chatty-log-still-passed-for-a-mend.md) | mended |
+| 1076 | [A few familiar examples trained in the wrong task](1076-examples-with-no-vote-joined-the-last-cluster.md) | mended |
+| 1077 | [The default rules changed what answers depend on, in silence](1077-default-rules-changed-prompts-in-silence.md) | mended |
 | 1078 | [Queued conversations with `tools` were skipped for good](1078-queued-tools-could-never-be-trained.md) | mended |
+| 1079 | [A mended and rotated file was acknowledged twice](1079-a-mended-and-rotated-file-was-trained-twice.md) | mended |
+| 1080 | [After a restart, an ε in one machine's file is forgotten](1080-epsilon-in-one-file-is-forgotten.md) | open |
+| 1088 | [One clone's move to another task took the others with it](1088-a-clones-move-drags-the-others.md) | mended |
+| 1089 | [A restore ended a device's finding, though the same night was trained again](1089-restore-ends-a-finding-though-the-night-is-trained-again.md) | mended |
+| 1091 | [`rollback` took a version whose lead was damaged](1091-rollback-took-a-damaged-lead.md) | mended |
 | 1100 | [Mending a copy took its original out of the bookmark](1100-mending-a-copy-dropped-its-originals-span.md) | mended |
 | 1101 | [A kill had an open inbox file's first lines added twice](1101-a-kill-doubled-an-open-inbox-files-first-lines.md) | mended |
 | 1102 | [A restore lost forgotten followed lines in silence](1102-forgotten-followed-lines-were-lost-in-a-restore.md) | mended |
@@ -562,6 +570,9 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1121 | [Refusals that the round never heard of, and waits with no reason](1121-refusals-that-the-round-never-heard-of.md) | mended |
 | 1122 | [One upgraded device with nothing to train closed the round on the rest](1122-an-idle-upgraded-device-closed-the-round.md) | mended |
 | 1123 | [Under `privacy.epsilon` a cluster's last devices find no company](1123-the-last-devices-find-no-company-under-epsilon.md) | open |
+| 1130 | [By default an adapter gave back phone numbers](1130-adapters-gave-back-phone-numbers.md) | mended |
+| 1131 | [Running coordinators kept their old privacy settings](1131-running-coordinators-kept-their-old-privacy.md) | mended |
+| 1132 | [Numbers across a slash or a line break were not replaced](1132-numbers-across-a-slash-or-a-line-break.md) | mended |
 | 1140 | [An evaluation set with no usable example counted as none](1140-an-unusable-evaluation-set-counted-as-none.md) | mended |
 | 1141 | [`evaluation-set --remove` said that devices decide, where they do not vote](1141-removing-a-set-named-votes-that-do-not-exist.md) | mended |
 | 1142 | [Zero-width joiners split words in ROUGE-L and F1](1142-joiners-split-words.md) | mended |
@@ -578,3 +589,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1158 | [Two disks could lose their last two seconds in silence](1158-two-disks-lost-their-last-entries-in-silence.md) | mended |
 | 1159 | [A clone of a whole machine swept the original's bucket](1159-a-clone-swept-the-originals-bucket.md) | mended |
 | 1160 | [`retrain` misses rows that a replay saved after the night was first ordered](1160-retrain-misses-a-later-replay.md) | mended |
+| 1170 | [A rebase parks a night that came back while its device was off](1170-rebase-parks-a-night-that-came-back.md) | open |
+| 1171 | [An empty round waits for outdated devices](1171-an-empty-round-waits-for-outdated-devices.md) | open |
+| 1172 | [A restarted application never said that it had stopped at its cap](1172-a-stop-at-the-cap-was-never-said.md) | mended |
+| 1173 | [A wide trial among few devices misses later ones](1173-a-wide-trial-misses-later-devices.md) | open |

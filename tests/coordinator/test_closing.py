@@ -189,3 +189,11 @@ def test_a_round_does_not_wait_all_night_for_a_device_that_rests_at_its_byte_cap
     script.write(r.CloseRound(1, "")), script.write(r.OpenRound(2, 4 * HOUR_S))
     script.write(r.BacklogReport("a", 2, "scanner", 0, None))
     assert why_close(script, 3 * HOUR_S)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1171: it may have been upgraded since it called")
+def test_an_empty_round_does_not_wait_for_a_device_that_has_called_in_it_as_outdated():
+    script = Script("new", "old")
+    script.write(r.Outdated("old", True))
+    script.report_backlog("new", 0)
+    assert why_close(script, 600)

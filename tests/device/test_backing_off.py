@@ -5,7 +5,8 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from fleettune.device import legs
-from fleettune.device.limits import Limits
+from fleettune.device.limits import Limits, Stopped
+from fleettune.device.program import Device
 from fleettune.device.servers import Servers
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused, TryAgain
@@ -45,3 +46,14 @@ def test_a_device_that_is_too_small_to_rehearse_goes_on_waiting_for_its_own_leg(
     device._repertoire = Mock(kept={"c1": []}, summary=lambda _: pb.Backlog())
     device.rehearse_meanwhile(pb.CheckInRequest(cluster="c2"), Mock())
     assert servers.check_in.call_count == 1
+
+
+def test_a_device_sits_out_a_round_at_its_cap_only_once_a_coordinator_has_heard_so():
+    device = MagicMock(
+        _kind="van", _limits=Mock(spending=(1, 900), bytes_a_night=900), _notes=MagicMock(capped=(), epoch=0)
+    )
+    device._wait_for_round.return_value = pb.HelloReply(round=1, open=True)
+    device._train.side_effect, device._servers.say_stopped.side_effect = Refused(Reason.BYTE_CAP, "spent"), Stopped
+    with pytest.raises(Stopped):
+        Device._take_part(device, 0)
+    assert device._notes.capped == ()

@@ -1,13 +1,16 @@
 """A device keeps the text that is set aside, and knows which of its examples are in the adapter after all."""
 
+import asyncio
 import json
+from copy import deepcopy
 
 import pytest
 
-from fleettune.device.examples.database import Database
+from fleettune.device.examples.database import Database, Row, one
 from fleettune.device.examples.set_aside import note_stints, note_unsaved_passes
 from fleettune.device.queue import Queue, QueueFull
 from fleettune.ledger import records
+from fleettune.ledger.rebasing import rebase
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from tests.device.test_retraining import order_for
@@ -114,3 +117,26 @@ def test_a_new_era_trains_a_held_night_only_if_it_had_been_retrained_for_good(tm
     machine.ledger.restore(backup) if command == "restore" else machine.ledger.rebase()
     note_stints(Database(machine.state), pb.HelloReply(era=machine.ledger.era))
     assert (machine.night(), machine.counts["unsure"]) == (([1, 2], 2) if turns % 2 else ([1, 2, 3, 4], 0))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1170: no new era tells of a stint that came back")
+async def test_a_rebase_trains_a_night_that_came_back_while_its_device_was_off(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        state = servers.ledger.state
+        for examples in 8, 24:
+            await servers.open_round(["a"])
+            await night(servers.device("a", sums(examples)), after=state.round.number - 1)
+            await servers.until(lambda: state.reviewed)
+        first, second = (state.clusters["c1"].kept[each].number for each in (1, 2))
+        await servers.ledger.propose(records.Rollback("c1", first))
+        device = servers.device("a", sums(24))
+        while not (await asyncio.to_thread(device._hello)).stints:
+            await asyncio.sleep(0.1)
+        await servers.ledger.propose(records.Rollback("c1", second))
+        rebased = deepcopy(state)
+    if why_not := rebase(rebased, records.Rebase(records.Terms("another model", 32))):
+        pytest.fail(why_not)
+    device._disk.train_in(rebased.era, {}, left_out=rebased.left_out)
+    with device._disk.database.reading() as db:
+        assert one(db, f"SELECT count(*) FROM rows WHERE state = {Row.PARKED}") == 0

@@ -191,3 +191,13 @@ def test_a_trial_among_a_few_devices_reaches_only_its_share_of_those_that_come_l
         fleet.c1.trial = None
         assert not fleet.release(share=0.05) and fleet.c1.trial.includes("d0")
         assert sum(fleet.c1.trial.includes(f"new{each}") for each in range(2000)) < 0.08 * 2000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1173: the chance is the highest lot that was drawn")
+def test_a_wide_trial_among_a_few_devices_reaches_its_share_of_those_that_come_later(new_fleet):
+    fleet = new_fleet(devices=1, approval=True)
+    fleet.night()
+    for _ in range(20):  # each with another draw
+        fleet.c1.trial = None
+        fleet.release(share=0.99)
+        assert sum(fleet.c1.trial.includes(f"new{each}") for each in range(2000)) > 0.95 * 2000

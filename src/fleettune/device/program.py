@@ -165,8 +165,8 @@ class Device:
             if refusal.reason in (Reason.NOT_ENROLLED, Reason.WRONG_MODEL, Reason.NEW_ERA):
                 raise
             if refusal.reason == Reason.BYTE_CAP:
-                self._notes.capped = min(self._night, self._limits.spending[0]), self._limits.bytes_a_night
                 self._servers.say_stopped(pb.CheckInRequest(round=self._night, kind=self._kind, at_byte_cap=True))
+                self._notes.capped = min(self._night, self._limits.spending[0]), self._limits.bytes_a_night
             log.warning("Round %d: stopped with %d examples saved: %s.", self._night, self._saved, refusal.why)
             why = refusal.reason
         finally:
