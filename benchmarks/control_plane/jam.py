@@ -9,8 +9,10 @@ than its share of a core.
 
 import asyncio
 import json
+import os
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
@@ -35,7 +37,10 @@ async def give_each_an_update(rig: Rig, fleet: list[str]) -> None:
 
 
 async def starve(rig: Rig, share: float) -> NoReturn:
+    """Gives the aggregator that share of one core. To pause its threads on many idle ones would use up most of it."""
     process = psutil.Process(rig.servers["aggregator-1"].child.pid)
+    cores = process.cpu_affinity()
+    _keep_to(process, [process.cpu_num()])
     began_at, had_s = time.monotonic(), sum(process.cpu_times()[:2])
     try:
         while True:
@@ -44,6 +49,13 @@ async def starve(rig: Rig, share: float) -> NoReturn:
             await asyncio.sleep(0.005)
     finally:
         process.resume()
+        _keep_to(process, cores)
+
+
+def _keep_to(process: psutil.Process, cores: list[int]) -> None:
+    for thread in process.threads():
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(thread.id, cores)
 
 
 async def measure(folder: Path, devices: int, calm: bool, share: float, limit_s: float) -> None:
