@@ -118,6 +118,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [One order of waits](order-of-waits.md): who may wait for whom, so that no wait is a cycle.
 - [Histories that look alike](look-alike-histories.md): what a device cannot tell about its examples.
 - [Stored centres](stored-centres.md): clusters' centres in the ledger, with no device's fingerprint.
+- [Later checks of 0.3.0](later-checks-of-0.3.0.md): the runs, the costs, the changed tests, and the leads that are left.
 - [Padding](padding.md): how much weight a device can gain by made-up work.
 - [Leakage](leakage.md): what a curious split server can rebuild.
 - [Differential privacy](differential-privacy.md): closing every way from an example to the weights, and learning through the noise.

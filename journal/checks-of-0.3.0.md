@@ -69,46 +69,4 @@ Each bug's file has its own. These are the largest, each from a single run. A ni
 The scripts of 716, 737, 739, 740, 757, 783 and 926 had to be adapted, and a tester found each as strict.
 Five spell out `blobs = "folder"`. That of 783 subtracts the lines that are now reported, and that of 716 revokes a device that has ended.
 
-## Leads
-
-None has a script. They are from reading, unless marked as seen.
-
-**Nights and servers**
-
-- Seen: a link between workers that is slow, and not broken, stalled the fleet for 58 to 112 s. 0.2.0 saved nothing in 130 s.
-- After 952, one upgraded device with nothing to train may still close the round on the others.
-- A cluster's first stint has round 0, so a rollback in its founding round does not end rehearsal.
-- A disk that already hangs as `up` starts holds up all of that machine's servers. Seen: `up` ends if all of `servers/` is read-only.
-- `preexec_fn` (722) remains in `store/server.py` and `upgrade/frozen.py`.
-
-**The store, restores and upgrades**
-
-- Three nodes on one disk each check a snapshot's room alone.
-- Seen: `archive` and `audit` end with 0 on a log that has gone back. `archive` checks only its newest file.
-- One damaged file in a backup makes `restore` and `scrub --from` refuse all of it.
-- `scrub --give-up` of a pending update has its examples trained again, though the replica has their passes.
-- A store node that dies after `data` was edited may restart on an empty folder of blobs.
-- Seen: a restore ends a trial in silence, and its device keeps the unapproved version. It also undoes 911's setting aside.
-- A restore or a rebase gives clusters' ids again (V11). A device's losses under the base model outlive a rebase.
-- Seen: on a full disk, `upgrade` names a scratch folder that has gone, and advises `trim`, which cannot run.
-- Seen: an old device is told to ask for a new token, though its own is good.
-
-**Adapters and verdicts**
-
-- While a rollback's target cannot be read, a device may keep the withdrawn weights in use.
-- `--on-release` may not run when the same weights return after damage or a rekey.
-- Two first `ask`s append to one draft with no lock. `fetch` measures with layers that it has not checked.
-- A retired task that is declared again has a lower number than the heir's weights which its devices hold.
-- A lower `token_limit`, or a new `privacy.replace`, takes away a device's evidence against a release.
-- With `held_back = 0`, an evaluation set with no usable example counts as none, and the night is released.
-- Under `privacy.epsilon`, `evaluation-set --remove` says that devices decide, though they do not vote.
-- Seen in a library call: zero-width joiners split words, so different Persian or Sinhala words score 0.5 (765).
-- The verdict and `evaluate` multiply in int8, which changed answers in 916.
-
-**Examples**
-
-- Followed lines that a restore wants, and whose file has gone, may be left out of "wanted again, but erased".
-- A device that is killed as it moves a file to `.kept/` adds its first lines twice if that file then grows.
-- If the disk is too full to erase as a device starts with a new `--replace`, `fetch` can still use its held-back examples.
-- A killed `forget` leaves `examples.db.draft`, with the text that waited, until the next `forget`.
-- Another user's half-written file that was rejected is not taken again across a restart of the device.
+[The later checks](later-checks-of-0.3.0.md) go on from here, and have the leads that are left.

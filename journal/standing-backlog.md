@@ -26,6 +26,8 @@ That is 86% of the calm rate just before, 2.58, and 73% of the one above. Workin
 
 With 700 emulated devices that also train, and four accepted at each look, the rate was about 2.1 a second at first, and 1.4 to 1.7 with 300 to 500 waiting (two runs).
 
+These figures are from before [the harness kept the aggregator to one core](bugs/990-a-starved-aggregator-can-still-jam.md).
+
 ## Wrong guesses
 
 - *Refusals are what costs.* With no refusal at all the rate was still 0. Some 30 handshakes shared the time, each took over 3 s, and the door then took its place for an idler's. Work that is begun must be little enough to finish.

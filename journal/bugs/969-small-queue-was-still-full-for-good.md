@@ -10,7 +10,7 @@
 
 A queue that has nothing else to erase then keeps only hashes of its oldest batches: about 30 bytes each, however long the name. A batch that comes again is still known, and a restore still reports it.
 
-No design can go on for ever. Dropping a batch would have it trained twice if it comes again (D9), and leaving it out of the count would pass the limit (M25). The default limit holds about 35 million, projected, and the refusal names them. At 0.25 MB, with 300 batches a day, a day no longer fits from the ninth on.
+No design can go on for ever. Dropping a batch would have it trained twice if it comes again (D9), and leaving it out of the count would pass the limit. The default limit holds about 35 million, projected, and the refusal names them. At 0.25 MB, with 300 batches a day, a day no longer fits from the ninth on.
 
 **Test.** `tests/device/test_small_queue.py`.
 

@@ -514,7 +514,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 987 | [The promise check's V2 compares the releases of two tasks](987-v2-compares-releases-of-two-tasks.md) | mended |
 | 988 | [In the promise check, a clock that was set back broke every call between servers](988-the-rigs-wrong-clock-broke-calls.md) | mended |
 | 989 | [An aggregator's backlog was missed for one heartbeat](989-a-backlog-was-missed-for-a-beat.md) | mended |
-| 990 | [A starved aggregator can still jam on a busy machine](990-a-starved-aggregator-can-still-jam.md) | open |
+| 990 | [The test of a backlog timed out on a quiet machine](990-a-starved-aggregator-can-still-jam.md) | mended |
 | 991 | [A census ended without one of its strays, and their task had no cluster that night](991-a-census-ended-without-a-stray.md) | mended |
 | 992 | [`release` and `rollback` took a version that could not be read](992-a-lost-version-could-be-released.md) | mended |
 | 993 | [The hosts `127.1` and `ip6-localhost.` listened on every address](993-short-loopback-hosts-listened-everywhere.md) | mended |
@@ -553,7 +553,9 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1080 | [After a restart, an ε in one machine's file is forgotten](1080-epsilon-in-one-file-is-forgotten.md) | open |
 | 1088 | [One clone's move to another task took the others with it](1088-a-clones-move-drags-the-others.md) | mended |
 | 1089 | [A restore ended a device's finding, though the same night was trained again](1089-restore-ends-a-finding-though-the-night-is-trained-again.md) | mended |
+| 1090 | [A store node that died came back on a copy of `data`](1090-node-comes-back-on-a-copy.md) | mended |
 | 1091 | [`rollback` took a version whose lead was damaged](1091-rollback-took-a-damaged-lead.md) | mended |
+| 1092 | [With a bucket, two empty disks never got their claims](1092-two-empty-disks-and-a-bucket.md) | mended |
 | 1100 | [Mending a copy took its original out of the bookmark](1100-mending-a-copy-dropped-its-originals-span.md) | mended |
 | 1101 | [A kill had an open inbox file's first lines added twice](1101-a-kill-doubled-an-open-inbox-files-first-lines.md) | mended |
 | 1102 | [A restore lost forgotten followed lines in silence](1102-forgotten-followed-lines-were-lost-in-a-restore.md) | mended |
