@@ -20,7 +20,7 @@ The machine's load was mostly 40 to 100, on 32 cores.
 | Check | Result |
 | --- | --- |
 | The full tests, on `6a185664` | One failed, by a race in the product: [bug 991](bugs/991-a-census-ended-without-a-stray.md). After its fix that test passed 100 times of 100 |
-| Two full runs in between | 13 and 4 failed, each by a change whose author had not run that test. Eight showed that an export's bytes had changed |
+| Two full runs in between | 12 and 4 failed. One hung, and is the first lead below. The rest were broken by fixes, and are mended. Eight of those showed that an export's bytes had changed |
 | The races 700, 701 and 702 | 1 of 1, 10 of 11 and 4 of 4 more runs were clean, on `564b0ddf` |
 | 701's "the cluster hangs" | Traced in that one run, and no hang. The script wants eight acknowledgements in 45 s. On busy cores a leg took 43 to 53 s, and all eight devices were making calls to the end |
 | Promise check, seed 1210: 3 devices, a bucket, 31 faults | F8, R7, U1 and U2 held. D2, F4 and R10 broke, since 57 examples of one task got no cluster, probably by the rule of 100. The judge crashed on a depot with no device, which is mended |
@@ -81,6 +81,7 @@ None has a script. They are from reading, unless marked as seen.
 
 **Nights and servers**
 
+- Seen once, on `0e3f51bf` at a load near 100: `test_they_are_found_by_the_bookmark_of_that_night` timed out with nothing saved, its device told that no split server is serving. That server may have failed to start. The device's thread then kept the whole run from ending. About 95 more runs passed, and two were cut off at 45 s. **Not traced.**
 - Seen: a link between workers that is slow, and not broken, stalled the fleet for 58 to 112 s. 0.2.0 saved nothing in 130 s.
 - Seen once each: a `restart` voided a leg of one step, and a round closed while a paused clone had 40 examples.
 - A recorded `older_version` may refuse every clone of that name, with a false reason. `malformed` is not recorded.
