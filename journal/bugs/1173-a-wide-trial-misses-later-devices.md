@@ -6,6 +6,8 @@
 
 **Cause.** A later device's chance is the lesser of the share and the highest lot that was drawn.
 
-**Open.** No fix was tried. Make it the share, and record by name the devices that are spared.
+**Fix.** The chance is the share. The devices that the lots would put in beyond the share are recorded by name, as those that make it up already were.
 
-**Test.** An expected failure, `test_a_wide_trial_among_a_few_devices_reaches_its_share_of_those_that_come_later`.
+**Test.** `test_a_wide_trial_among_a_few_devices_reaches_its_share_of_those_that_come_later`.
+
+**Cost.** A field in `Trial`, with some 150 names for half of 100,000 devices.

@@ -193,7 +193,6 @@ def test_a_trial_among_a_few_devices_reaches_only_its_share_of_those_that_come_l
         assert sum(fleet.c1.trial.includes(f"new{each}") for each in range(2000)) < 0.08 * 2000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1173: the chance is the highest lot that was drawn")
 def test_a_wide_trial_among_a_few_devices_reaches_its_share_of_those_that_come_later(new_fleet):
     fleet = new_fleet(devices=1, approval=True)
     fleet.night()
@@ -201,3 +200,15 @@ def test_a_wide_trial_among_a_few_devices_reaches_its_share_of_those_that_come_l
         fleet.c1.trial = None
         fleet.release(share=0.99)
         assert sum(fleet.c1.trial.includes(f"new{each}") for each in range(2000)) > 0.95 * 2000
+
+
+def test_a_growing_trial_keeps_its_devices_and_has_exactly_its_share_of_those_that_are_there(new_fleet):
+    fleet = new_fleet(devices=10, approval=True)
+    fleet.night()
+    for _ in range(10):  # each with another draw
+        fleet.c1.trial, before = None, set()
+        for tenths in 1, 3, 3, 8:
+            assert not fleet.release(share=tenths / 10)
+            reached = set(filter(fleet.c1.trial.includes, fleet.devices))
+            assert len(reached) == tenths and before <= reached
+            before = reached

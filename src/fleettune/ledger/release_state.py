@@ -62,9 +62,11 @@ class Trial(Struct):
     highest_lot: float
     chosen: tuple[str, ...] = ()
     """The devices with higher lots that made up its share."""
+    spared: tuple[str, ...] = ()
+    """Those with lower lots that would have taken it past its share."""
 
     def includes(self, device: str) -> bool:
-        return lot(self.secret, device) <= self.highest_lot or device in self.chosen
+        return device not in self.spared if lot(self.secret, device) <= self.highest_lot else device in self.chosen
 
 
 class Versions(Struct):

@@ -229,13 +229,14 @@ def _begin_trial(state: State, record: r.Release, version: Version) -> str | Non
     cluster = state.clusters[record.cluster]
     if cluster.trial and record.share < cluster.trial.share:
         return f"{cluster.trial.share:.1%} of the devices are offered a version already, and only a rollback ends that"
-    secret, highest = (cluster.trial.secret, cluster.trial.highest_lot) if cluster.trial else (state.number, 0.0)
+    secret = cluster.trial.secret if cluster.trial else state.number
     lots = sorted((lot(secret, name), name) for name in followers(state, record.cluster))
-    drawn = lots[: math.ceil(round(record.share * len(lots), 6))]
-    highest = min(record.share, max([highest, *(each for each, _ in drawn)]))  # the chance of one that comes later
-    chosen = {name for each, name in drawn if each > highest}.union(cluster.trial.chosen if cluster.trial else ())
-    chosen |= {name for each, name in lots if each > highest and cluster.trial and cluster.trial.includes(name)}
-    trial = Trial(_above_the_offers(state, cluster, version), record.share, secret, highest, tuple(sorted(chosen)))
+    had_it = {name for _, name in lots if cluster.trial and cluster.trial.includes(name)}
+    more = max(0, math.ceil(round(record.share * len(lots), 6)) - len(had_it))
+    drawn = had_it.union([name for _, name in lots if name not in had_it][:more])
+    by_lot = {name for each, name in lots if each <= record.share}  # as one that comes later is
+    named = {"chosen": tuple(sorted(drawn - by_lot)), "spared": tuple(sorted(by_lot - drawn))}
+    trial = Trial(_above_the_offers(state, cluster, version), record.share, secret, highest_lot=record.share, **named)
     cluster.end_trial()
     cluster.trial, state.released_at = trial, state.time
     cluster.withdrawn = [each for each in cluster.withdrawn if each != version.weights]
