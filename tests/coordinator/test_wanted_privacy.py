@@ -1,29 +1,56 @@
 """A stricter [privacy] table holds as soon as it is in a coordinator's file."""
 
+import asyncio
 import datetime
 from functools import partial
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 
 from fleettune.coordinator.privacy import WantedPrivacy
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.leader import Leader
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.records import OpenRound
-from fleettune.ledger.state import State
+from fleettune.errors import UserError
+from fleettune.ledger import rules
+from fleettune.ledger.records import Coordinating, Envelope, OpenRound, Rebase, Terms, decode, encode
+from fleettune.ledger.state import Device, State
 from fleettune.model.noise import Guarantee
 from fleettune.ops.launch.deployment import Deployment, read_privacy
+from fleettune.ops.operator import fleet
 from fleettune.ops.operator.new_deployment import found
-from fleettune.store.presence import Member
+from fleettune.store.context import Context
+from fleettune.wire.seal import Seal
+from tests.support.servers import running_servers
 from tests.support.site import running_site, until
 
+SEAL = Seal(bytes(32))
 
-def wanted(file, text, others=(), replace=(), guarantee=None):
+
+def ledger_with(guarantee=None):
+    state = State(terms=Terms("model", 8, 1, *guarantee or ()), devices={"a": Device()})
+
+    async def propose(record):
+        return rules.apply(state, state.sequence + 1, 0.0, decode(encode(Envelope(record, 0, None))))
+
+    return SimpleNamespace(state=state, propose=propose)
+
+
+def wanted(file, text, ledger=None, replace=(), guarantee=None, name="k1", seal=SEAL):
     file.write_text(text)
-    context = SimpleNamespace(name="k1", replace=replace, guarantee=guarantee, read_privacy=partial(read_privacy, file))
-    privacy = WantedPrivacy(context, SimpleNamespace(alive=lambda: others))
+    credentials, read = SimpleNamespace(name=name, role="coordinator"), partial(read_privacy, file)
+    context = Context(
+        credentials,
+        seal,
+        *[None] * 7,
+        replace=replace,
+        guarantee=guarantee,
+        read_privacy=read,
+        coordinators=("k1", "k2"),
+    )
+    privacy = WantedPrivacy(context, ledger or ledger_with(guarantee))
     privacy.refresh()
     return privacy
 
@@ -63,13 +90,72 @@ def test_the_schedule_opens_a_round_only_if_the_files_guarantee_surely_holds(tmp
     assert wanted(tmp_path / "cluster.toml", text, guarantee=in_force).allows_a_round() == opens
 
 
-def test_a_coordinator_with_a_stale_file_goes_by_another_even_while_that_is_down(tmp_path):
-    others = [Member("coordinator", "k2", "", 1, replace=["phone"], awaits_rebase=True)]
-    privacy = wanted(tmp_path / "cluster.toml", "", others, replace=("card",))
-    others.clear()
+async def test_a_coordinator_with_a_stale_file_goes_by_another_even_while_that_is_down(tmp_path):
+    edited = '[privacy]\nepsilon = 4\nreplace = ["phone"]'
+    await wanted(tmp_path / "other.toml", edited, ledger := ledger_with(), name="k2").record()
+    assert b"phone" not in msgspec.msgpack.encode(ledger.state)
+    await (privacy := wanted(tmp_path / "cluster.toml", "", ledger, replace=("card",))).record()
     assert (privacy.rules(), privacy.allows_a_round()) == (["card", "phone"], False)
-    others.append(Member("coordinator", "k2", "", 2))
+    assert isinstance(await ledger.propose(OpenRound(1, 60)), rules.Rejected)
+    assert wanted(tmp_path / "rekeyed.toml", "", ledger, seal=Seal(b"new")).rules() == []
+    await wanted(tmp_path / "other.toml", "", ledger, name="k2").record()
     assert (privacy.rules(), privacy.allows_a_round()) == (["card"], True)
+
+
+async def test_a_removed_coordinators_rule_goes_once_it_is_taken_out_of_the_other_files(tmp_path):
+    file, ledger = tmp_path / "cluster.toml", ledger_with()
+    for name, own in ("removed", ("phone", "card")), ("k1", ("phone",)):
+        await (privacy := wanted(file, "", ledger, own, name=name)).record()
+    assert privacy.rules() == ["phone", "card"]
+    await (privacy := wanted(file, "", ledger)).record()
+    assert privacy.rules() == []
+
+
+async def test_a_replaced_machine_does_not_take_back_its_successors_epsilon(tmp_path):
+    await wanted(tmp_path / "new.toml", "[privacy]\nepsilon = 4", ledger := ledger_with()).record()
+    await ledger.propose(Coordinating("k1", 9))
+    await wanted(tmp_path / "old.toml", "", ledger).record()
+    assert isinstance(await ledger.propose(OpenRound(1, 60)), rules.Rejected)
+
+
+async def test_a_rebase_that_ends_privacy_overrules_a_coordinator_that_is_down(tmp_path):
+    await wanted(tmp_path / "cluster.toml", "[privacy]\nepsilon = 4", ledger := ledger_with(Guarantee(4))).record()
+    assert await ledger.propose(Rebase(Terms("model", 8))) is None
+    assert await ledger.propose(OpenRound(1, 60)) is None
+
+
+async def test_open_heeds_another_machines_epsilon_until_that_machine_is_removed(tmp_path, monkeypatch):
+    monkeypatch.setattr(fleet, "LOST_AFTER_S", 0)
+    machines = [
+        {"hosts": ["10.0.0.1"], "store": 3, "coordinator": 1, "aggregator": 1},
+        {"hosts": ["10.0.0.2"], "coordinator": 1},
+    ]
+    both, one = (Deployment.of({"machines": each}, tmp_path, "") for each in (machines, machines[:1]))
+    other = both.of_role("coordinator")[1].name
+    await wanted(tmp_path / "other.toml", "[privacy]\nepsilon = 4", ledger := ledger_with(), name=other).record()
+    with pytest.raises(UserError, match=f"in the file of {other} are not in force"):
+        await fleet.open_round(both, ledger, None)
+    assert await fleet.open_round(one, ledger, None) == 1
+
+
+@pytest.mark.parametrize("role", ["coordinator", "aggregator", "split"])
+async def test_no_scheduled_round_opens_after_a_server_has_refused_to_start_for_its_new_epsilon(
+    tmp_path, role, monkeypatch
+):
+    monkeypatch.setattr("tests.support.servers.Context", partial(Context, coordinator_here="edited"))
+    async with running_servers(tmp_path) as servers:
+        state, first = servers.ledger.state, await servers.start("coordinator", "first")
+        await servers.until(lambda: first.vitals.member)
+        servers.guarantee = Guarantee(4, 1e-8)
+        await servers.start(role, "edited")
+        await asyncio.gather(servers.tasks.pop("edited"), return_exceptions=True)
+        first.stopping.set()
+        await servers.tasks["first"]
+        servers.guarantee, due = None, datetime.datetime.now() - datetime.timedelta(minutes=1)
+        vitals = (await servers.start("coordinator", "stale", opens_at=due.time())).vitals
+        await servers.until(lambda: state.round.number or (vitals.member and vitals.member.why_not_open))
+        await servers.ledger.propose(OpenRound(1, 60))
+    assert not state.round.number
 
 
 async def test_the_leader_opens_a_due_round_only_once_privacy_allows(monkeypatch):

@@ -58,7 +58,7 @@ async def run(context: Context, settings: Settings) -> None:
         )
         scheduler, catch_up = Scheduler(context, view, queue), LedgerCatchUp(ledger)
         settling = await Settling.on(store.bus)
-        privacy = WantedPrivacy(context, coordinators)
+        privacy = WantedPrivacy(context, ledger)
         check_ins = CheckInService(view, planner, settings, queue, scheduler, catch_up, privacy.rules, settling)
         leader = Leader(context.name, view, settings, privacy.allows_a_round, context.term)
         claim = Claim(context.name, context.term, view)
@@ -74,8 +74,6 @@ async def run(context: Context, settings: Settings) -> None:
                 waiting=len(queue.devices),
                 evaluating=dict(evaluation_sets.progress),
                 unreached=sorted(scheduler.vacancies.unreached)[:MOST_NAMED],
-                replace=privacy.own_rules,
-                awaits_rebase=privacy.awaits_rebase,
                 why_not_open=privacy.why_not_open,
             )
 
@@ -139,7 +137,7 @@ async def run(context: Context, settings: Settings) -> None:
             if joining
             else nullcontext(),
             serving(context.listen, context.credentials, handlers, LIMITS, reach.admit, may_be_proxied=is_proxied),
-            running(reach.watch(), view.keep_census(), nights_end.watch(), claim.keep()),
+            running(reach.watch(), view.keep_census(), nights_end.watch(), claim.keep(), privacy.keep_recorded()),
             running(announce(store, describe), view.refresh(), scheduler.run(), leader.keep_time()),
             running(view.fingerprints.share(store.bus), view.centres.share(store.bus, ledger.state)),
             running(keep_clusters(view, settings, leader.leads)),

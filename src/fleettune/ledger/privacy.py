@@ -4,9 +4,11 @@ A device is given a leg only once it has heard of every stored pass of its last,
 stored. The device does the rest: see `device/examples/spent.py`.
 """
 
+import math
+
 from msgspec.structs import replace
 
-from fleettune.ledger.records import Assignment, ReplicaUpdate
+from fleettune.ledger.records import Assignment, PrivacyWish, ReplicaUpdate, Terms
 from fleettune.ledger.replay import mark_of
 from fleettune.ledger.state import Device, State
 
@@ -32,3 +34,23 @@ def why_not_publish(state: State, replica: ReplicaUpdate) -> str | None:
     if state.is_private and any(x.pull and x.leg != state.devices[x.device].latest_leg for x in replica.legs):
         return "it has passes whose examples a later leg may train again"
     return None
+
+
+def note_wish(state: State, wish: PrivacyWish) -> None:
+    state.wishes[wish.coordinator] = wish
+    if not (wish.guarantee or wish.replace):
+        del state.wishes[wish.coordinator]
+
+
+def is_in_force(guarantee: tuple[float, float] | None, terms: Terms | None) -> bool:
+    """Whether the terms give this guarantee, or a stronger one."""
+    if not (guarantee and terms):
+        return True
+    return (terms.epsilon or math.inf) <= guarantee[0] and (terms.delta or math.inf) <= guarantee[1]
+
+
+def why_not_open(state: State, *unrecorded: PrivacyWish) -> str:
+    for wish in (*unrecorded, *state.wishes.values()):
+        if not is_in_force(wish.guarantee, state.terms):
+            return f"the privacy.epsilon and delta in the file of {wish.coordinator} are not in force"
+    return ""

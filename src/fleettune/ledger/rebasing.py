@@ -31,6 +31,7 @@ def rebase(state: State, record: Rebase) -> str | None:
     state.left_out = [*state.left_out, *legs_set_aside(state)]
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []
     state.retrains = {}
+    state.wishes = {name: replace(wish, guarantee=None) for name, wish in state.wishes.items()}  # this one is later
     state.grouping, state.era = state.grouping + 1, state.number
     examples = sum(device.position for device in state.devices.values())
     state.answers = replace(state.answers, rebased_in=state.number, examples_before_rebase=examples)

@@ -410,6 +410,16 @@ class Coordinating(Record, frozen=True):
     machine: int
 
 
+class PrivacyWish(Record, frozen=True):
+    """What the [privacy] table of a coordinator's deployment file asks for. It stands while that one is down."""
+
+    coordinator: str
+    guarantee: tuple[float, float] | None = None
+    """Its epsilon and delta. No round opens under a weaker guarantee."""
+    replace: bytes = b""
+    """Its rules for secrets, encrypted, since one may spell out a secret."""
+
+
 class Takeover(Record, frozen=True):
     cluster: str
     aggregator: str
@@ -490,7 +500,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
-    | RollCall | Waiting | TwinCalled | Paused | Coordinating | SetEpochs | NightSettings
+    | RollCall | Waiting | TwinCalled | Paused | Coordinating | SetEpochs | NightSettings | PrivacyWish
     | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
     | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
 )  # fmt: skip

@@ -84,6 +84,9 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
         case r.Coordinating():
             state.coordinators[record.coordinator] = record.machine
             return None
+        case r.PrivacyWish():
+            privacy.note_wish(state, record)
+            return None
         case r.OpenRound():
             return _open_round(state, record, envelope.nonce)
         case r.CloseRound():
@@ -167,6 +170,8 @@ def _revoke(state: State, record: r.Revoke) -> Verdict:
 def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     if state.round.open or record.number != state.round.number + 1:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
+    if why := privacy.why_not_open(state):
+        return Rejected(why)
     due_at = record.due_at or state.round.due_at
     state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number, due_at=due_at)
     for device in state.devices.values():

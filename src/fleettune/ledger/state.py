@@ -8,7 +8,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from fleettune.ledger.answers import Answers
-from fleettune.ledger.records import Assignment, BacklogReport, Legs, Retrain, ServerTerm, Terms, Update
+from fleettune.ledger.records import Assignment, BacklogReport, Legs, PrivacyWish, Retrain, ServerTerm, Terms, Update
 from fleettune.ledger.release_records import Holding
 from fleettune.ledger.release_state import Versions
 from fleettune.ledger.version import Version
@@ -338,6 +338,8 @@ class State(Struct):
     """What was set aside, and is in no cluster's stints now. No restore or rebase has it trained again."""
     coordinators: dict[str, int] = {}
     """The machine that has each one's name."""
+    wishes: dict[str, PrivacyWish] = {}
+    """Each coordinator's latest, if it asks for anything."""
 
     def has_replaced(self, coordinator: str, term: ServerTerm) -> bool:
         return term.machine < self.coordinators.get(coordinator, 0)

@@ -15,6 +15,7 @@ from typing import Any, NoReturn, TypeVar
 import psutil
 from msgspec.structs import replace
 
+from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.codec import Codec, decode, encoded_size
@@ -66,7 +67,7 @@ async def run(context: Context, settings: Settings) -> None:
 async def _serve(context: Context, server: "SplitServer", coordinators: Roster) -> None:
     terms = await asyncio.to_thread(lambda: context.terms)
     # Until it has heard a coordinator it can judge neither its own terms nor a ticket's expiry, so it takes no leg.
-    while not (_is_agreed(coordinators, terms) and server.worker.status.engines):
+    while not (await _may_start(context, coordinators, terms) and server.worker.status.engines):
         if server.worker.status.trouble:
             raise server.worker.status.trouble
         coordinators.check_rules()
@@ -99,6 +100,14 @@ async def _serve(context: Context, server: "SplitServer", coordinators: Roster) 
     ):
         await context.stopping.wait()
         await server.drain()
+
+
+async def _may_start(context: Context, coordinators: Roster, terms: records.Terms) -> bool:
+    try:
+        return _is_agreed(coordinators, terms)
+    except UserError:
+        await context.leave_wish()
+        raise
 
 
 def _is_agreed(coordinators: Roster, terms: records.Terms) -> bool:

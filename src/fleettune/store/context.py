@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from fleettune.errors import UserError
-from fleettune.ledger.records import ServerTerm, Terms
+from fleettune.ledger.records import Envelope, PrivacyWish, ServerTerm, Terms, encode
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
 from fleettune.model.base import BaseModel
@@ -68,6 +68,10 @@ class Context:
     """That of `privacy.epsilon`."""
     read_privacy: Callable[[], tuple[Sequence[str], Guarantee | None]] = lambda: ((), None)
     """Those two, as the deployment file has them now. Raises `UserError` if it cannot tell."""
+    coordinators: tuple[str, ...] = ()
+    """Those that the file names."""
+    coordinator_here: str = ""
+    """One that has this very copy of the file, if any has."""
     needs_approval: bool = False
     """Whether a version that passes the gate waits for `fleettune release`."""
     peer_address: str = ""
@@ -118,6 +122,16 @@ class Context:
         self.recipe.check_fits(self.base.config)  # once they are in the ledger, they cannot be corrected
         return Terms(identity_of(self.base), self.recipe.version_rank, self.recipe.cut, *self.guarantee or ())
 
+    def wish(self, rules: Sequence[str], guarantee: Guarantee | None) -> PrivacyWish:
+        name = self.name if self.credentials.role == "coordinator" else self.coordinator_here
+        return PrivacyWish(name, guarantee, self.seal.encrypt(msgspec.json.encode(rules)) if rules else b"")
+
+    async def leave_wish(self) -> None:
+        """Records an epsilon for which this server refuses to start. `up` may end before its coordinator does that."""
+        if self.guarantee and (wish := self.wish(self.replace, self.guarantee)).coordinator:
+            entry = encode(Envelope(wish, secrets.randbits(63), None))
+            await patiently(lambda: self.store.log.append(entry))
+
     @asynccontextmanager
     async def following_ledger(self) -> AsyncIterator[Ledger]:
         """Follows the ledger for as long as this server's model and settings match the deployment's terms. The first
@@ -132,6 +146,8 @@ class Context:
                     "A rebase of this store has not finished: run `fleettune up --only store`, "
                     "and `fleettune rebase` again."
                 )
+            if terms != ledger.state.terms:
+                await self.leave_wish()
             ledger.check = lambda: check_terms(terms, ledger.state.terms or terms)
             ledger.check()
             self.vitals.ledger = ledger

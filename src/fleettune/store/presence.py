@@ -54,10 +54,8 @@ class Member(msgspec.Struct, frozen=True, omit_defaults=True):
     """From a coordinator: some split servers at which the devices that were sent there have not arrived."""
     evaluating: dict[str, tuple[int, int]] = {}
     """From a coordinator: for each cluster whose evaluation set it awaits, the answers marked and those in all."""
-    replace: list[str] = []
-    awaits_rebase: bool = False
     why_not_open: str = ""
-    """These three are from a coordinator: see `coordinator/privacy.py`."""
+    """From a coordinator: see `coordinator/privacy.py`."""
 
     is_cut_off: bool = False
     """From an aggregator: it reaches no worker, or too few store nodes, so another should own its clusters."""

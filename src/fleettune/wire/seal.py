@@ -4,6 +4,9 @@ import hmac
 from dataclasses import dataclass
 from typing import TypeVar
 
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 
@@ -27,6 +30,20 @@ class Seal:
         if document.device != bearer:
             raise Refused(Reason.NOT_YOURS, f"this {name} is another device's")
         return document
+
+    def encrypt(self, plain: bytes) -> bytes:
+        """For servers alone to read. The same bytes always give the same result."""
+        return plain and self._cipher().encrypt(plain, None)
+
+    def decrypt(self, data: bytes) -> bytes:
+        """Returns nothing of what was encrypted under another key, as before a `rekey`."""
+        try:
+            return data and self._cipher().decrypt(data, None)
+        except InvalidTag:
+            return b""
+
+    def _cipher(self) -> AESSIV:
+        return AESSIV(hmac.digest(self.key, b"encryption", "sha256"))
 
     def _signature(self, kind: type, body: bytes) -> bytes:
         return hmac.digest(self.key, kind.__name__.encode() + b"\0" + body, "sha256")

@@ -173,6 +173,8 @@ def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: St
         stopping=asyncio.Event(),
         replace=tuple(deployment.privacy.replace),
         guarantee=deployment.privacy.guarantee,
+        coordinators=tuple(each.name for each in deployment.of_role("coordinator")),
+        coordinator_here=next((each.name for each in deployment.on(server.host) if each.role == "coordinator"), ""),
         needs_approval=deployment.releases.approval == "manual",
         joining=Joining(join_address, Signer.load(keys, "devices")) if server.role == "coordinator" else None,
     )

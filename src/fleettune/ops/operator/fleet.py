@@ -11,6 +11,7 @@ from pathlib import Path
 
 from fleettune.errors import UserError
 from fleettune.ledger import records
+from fleettune.ledger.privacy import why_not_open
 from fleettune.ledger.state import State
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.lost_keys import note_new_token, note_revoked_keys
@@ -19,7 +20,7 @@ from fleettune.ops.status.evaluating import awaited_sets
 from fleettune.ops.status.stages import awaited
 from fleettune.store.client import Store
 from fleettune.store.follower import Ledger
-from fleettune.store.presence import Roster
+from fleettune.store.presence import LOST_AFTER_S, Roster
 from fleettune.wire.enrollment import digest, write_token
 from fleettune.wire.files import append_line, replace_file
 from fleettune.wire.identity import Credentials, derive_key
@@ -101,9 +102,24 @@ async def open_round(
     if any(cluster.measuring for cluster in state.clusters.values()):
         say(f"Waiting for the verdicts on round {number - 1}, which opening another would cancel.")
         await wait_for_last_versions(ledger, number - 1, say, coordinators)
+    await _check_wishes(deployment, ledger)
     opening = records.OpenRound(number, window_s or settings.window_s)
     await enact(ledger, opening, _END_IT)
     return number
+
+
+async def _check_wishes(deployment: Deployment, ledger: Ledger) -> None:
+    """Drops those of coordinators that the operator has removed. The others get time to see an edit of their files."""
+    for name in ledger.state.wishes.keys() - deployment.servers.keys():
+        await ledger.propose(records.PrivacyWish(name))
+    give_up_at = time.monotonic() + LOST_AFTER_S
+    while why := why_not_open(ledger.state):
+        if time.monotonic() > give_up_at:
+            raise UserError(
+                f"Nothing was done, since {why}: see `fleettune rebase --help`. If they are not wanted, take them out "
+                "of that file and start its coordinator, or take its machine out of this file."
+            )
+        await asyncio.sleep(0.1)
 
 
 async def close_round(ledger: Ledger) -> int:
