@@ -3,7 +3,9 @@
 import gzip
 import math
 import zlib
+from bisect import bisect_right
 from dataclasses import dataclass, field
+from operator import itemgetter
 from pathlib import Path
 
 import msgspec
@@ -48,33 +50,38 @@ class Sources:
         return archive
 
     def _read(self, files: list[ArchiveFile]) -> None:
+        """Keeps the history that leads to the latest record. It may hold what an earlier restore had undone."""
         kept: list[tuple[int, lines.AnyLine]] = []
-        end = 0
+        spans: list[tuple[int, int]] = []
         for file in files:
             if (held := _lines_in(file.path)) is None:
                 self.unreadable.append(file.path)
                 continue
             epoch = file.after // EPOCH
-            if epoch > end // EPOCH:  # a restore is in the gap, and nothing says how far back it went
-                kept, end = [], 0
-            if file.after > end:
-                self.gaps.append((end, file.after))
-                self.broken_nights.update(line.night for _, line in kept[-1:])
             for line in held:
-                if isinstance(line, lines.Restored):
-                    kept, epoch = [(number, each) for number, each in kept if number <= line.after], line.epoch
-                    self.gaps.extend(self._taken_up_again(line.after))
-                    self.undone.append((line.after, epoch * EPOCH))
-                elif isinstance(line, lines.Rebased):  # examples are trained again, so only the latest model's count
-                    kept, self.gaps[:] = [], [(0, line.number)]
+                epoch = line.epoch if isinstance(line, lines.Restored) else epoch
                 kept.append((epoch * EPOCH + line.sequence, line))
-            end = file.last
+            spans += file.spans(line for line in held if isinstance(line, lines.Restored))
+        went_back_to = {line.epoch: line.after for _, line in kept if isinstance(line, lines.Restored)}
+        top = max((last for _, last in spans), default=0)
+        while (epoch := top // EPOCH) in went_back_to:
+            self.undone.insert(0, (top := went_back_to.pop(epoch), epoch * EPOCH))
+        # If a restore is in a gap, nothing says how far back it went.
+        end = min([top, *(after for after, _ in spans if after // EPOCH == epoch)]) if epoch else 0
+        for after, last in (0, end), *self.undone:
+            kept = [each for each in kept if not after < each[0] <= last]
+        kept.sort(key=itemgetter(0))
+        for at, line in [(at, line) for at, (_, line) in enumerate(kept) if isinstance(line, lines.Rebased)][-1:]:
+            kept, end = kept[at:], line.number  # examples are trained again, so only the latest model's count
+        self.gaps.extend([(0, end)] * bool(end))
+        for after, last in sorted([*spans, *self.undone]):
+            if after > end:
+                self.gaps.append((end, after))
+                before = kept[: bisect_right(kept, end, key=itemgetter(0))]
+                self.broken_nights.update(line.night for _, line in before[-1:])
+            end = max(end, last)
         self.gaps.append((end, math.inf))
         self.ledger.lines.extend(line for _, line in kept)
-
-    def _taken_up_again(self, after: int) -> list[tuple[int, int]]:
-        """A backup may hold records that an earlier restore had undone, and that were therefore left out here."""
-        return [(first, after) for first, last in self.undone if first < after <= last]
 
 
 def _lines_in(path: Path) -> list[lines.AnyLine] | None:
