@@ -38,11 +38,13 @@ def resume_from_backup(state: State) -> None:
     state.era, state.released_at = state.number, state.time
     for name, cluster in state.clusters.items():
         begin(state, name, cluster.head, "a backup was restored", is_revoked)
-        cluster.end_trial()
-        # Devices have seen higher numbers than the release's. No record had the one before this in the new epoch.
+        # Devices have seen higher numbers than the offers'. No record had those before this in the new epoch.
+        if trial := cluster.trial:
+            cluster.note_former(trial.version)
+            trial.version = replace(trial.version, number=state.number - 1)
         if cluster.released.number:
-            is_head = cluster.released.weights == cluster.head.weights
-            cluster.release(cluster.head if is_head else replace(cluster.released, number=state.number - 1))
+            is_head, below = cluster.released.weights == cluster.head.weights and not trial, len(cluster.offers)
+            cluster.release(cluster.head if is_head else replace(cluster.released, number=state.number - below))
 
 
 def begin(

@@ -41,6 +41,8 @@ class Rollback(Record, frozen=True):
 
     cluster: str
     version: int
+    is_order: bool = True
+    """Whether devices take them whatever they measure."""
 
 
 class Reissue(Record, frozen=True):

@@ -270,6 +270,7 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
     cluster.former_releases = [each for each in cluster.former_releases if each.weights not in unsound]
     cluster.commanded_in = state.number
     cluster.ordered_weights = None  # a rollback brings no device from another cluster
+    cluster.imposed = cluster.imposed if record.is_order else None
     return None
 
 

@@ -5,7 +5,7 @@ from itertools import takewhile
 from pathlib import Path
 
 from fleettune.ledger.records import Legs
-from fleettune.ledger.release_records import Rollback
+from fleettune.ledger.release_records import Release, Rollback
 from fleettune.ledger.state import Cluster, State, Version
 from fleettune.ledger.stints import WAS_HELD, legs_set_aside
 from fleettune.ops.launch.deployment import Deployment
@@ -33,7 +33,7 @@ def founded_since(state: State, cluster: str, target: Version) -> list[str]:
     return [name for name in heirs if not state.clusters[name].ended]
 
 
-def note(deployment: Deployment, cluster: str, weights: str) -> Note:
+def note(deployment: Deployment, cluster: str, weights: str, is_order: bool = True) -> Note:
     """Its details are the stints on which rollbacks have decided, and the legs of all that are then set aside."""
 
     def facts(state: State) -> tuple[object, ...]:
@@ -45,9 +45,18 @@ def note(deployment: Deployment, cluster: str, weights: str) -> Note:
     def stints(state: State) -> tuple[object, ...]:
         judged = [each.began_in for each in state.clusters[cluster].stints if not each.why_set_aside.endswith(WAS_HELD)]
         legs = [(each.start, each.stop) for each in legs_set_aside(state) if each.cluster == cluster]
-        return judged, legs, *facts(state)
+        return judged, legs, is_order, *facts(state)
 
     return Note(_file(deployment), facts, Note(_stints_file(deployment), stints))
+
+
+def note_of_release(deployment: Deployment, state: State, release: Release) -> Note | None:
+    """One that passes over later unmeasured nights is a rollback too."""
+    cluster = state.clusters[release.cluster]
+    review = cluster.review_of(next(each for each in cluster.versions if each.number == release.version))
+    if release.share >= 1 and review and review.round in cluster.fresh_nights(0) - {cluster.reviews[-1].round}:
+        return note(deployment, release.cluster, review.weights, is_order=False)
+    return None
 
 
 def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
@@ -55,7 +64,9 @@ def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
 
     Each takes back those that came after its target was made, and brings back those that stood then.
     """
-    stints_of = {tuple(facts): stints for stints, _, *facts in notes_since(_stints_file(deployment), state)}
+    details = [*notes_since(_stints_file(deployment), state)]
+    stints_of = {tuple(facts): stints for stints, _, _, *facts in details}
+    releases, ordered = {tuple(facts) for _, _, is_order, *facts in details if not is_order}, set[str]()
     targets: dict[str, dict[int, int | None]] = {name: {0: None} for name in state.clusters}  # after each rollback
     for facts in map(tuple, notes_since(_file(deployment), state)):
         (model, name, weights, made_in, number), stints = facts, stints_of.get(facts, ())
@@ -63,13 +74,15 @@ def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
             then = targets[name][max(each for each in targets[name] if each <= made_in)]
             kept = {each.weights: each.number for each in state.clusters[name].versions}
             targets[name][number] = kept.get(weights, then)
-    return [Rollback(name, version) for name, own in targets.items() if (version := own[max(own)]) is not None]
+            ordered |= set() if facts in releases else {name}
+    latest = {name: own[max(own)] for name, own in targets.items()}
+    return [Rollback(name, version, name in ordered) for name, version in latest.items() if version is not None]
 
 
 def set_aside_since(deployment: Deployment, state: State) -> list[Legs]:
     """What the rollbacks since a backup's state have left set aside."""
     stops: dict[tuple[str, int], int] = {}
-    for stints, legs, _, name, *_ in notes_since(_stints_file(deployment), state):
+    for stints, legs, _, _, name, *_ in notes_since(_stints_file(deployment), state):
         stops |= {(name, start): 0 for start in stints} | {(name, start): stop for start, stop in legs}
     return [Legs(name, start, stop) for (name, start), stop in stops.items() if stop]
 

@@ -125,7 +125,8 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
         await versions.check_is_stored(store, version)
         was = kept.review.outcome if kept.review and not kept.is_released else "released"
         before = rollbacks.set_aside(ledger.state, name)
-        await session.enact(ledger, Release(name, version.number, share), "see `fleettune versions`")
+        note = rollbacks.note_of_release(deployment, ledger.state, record := Release(name, version.number, share))
+        await session.enact(ledger, record, "see `fleettune versions`", note)
         offered = adoptions(ledger.state, name)[-1]
         facts = {"cluster": task, "version": offered.version, "share": share, "devices": offered.offered}
         newly = [count for stint, count in rollbacks.set_aside(ledger.state, name).items() if stint not in before]
