@@ -10,4 +10,4 @@
 
 **Test.** `test_a_clones_move_to_another_task_does_not_move_the_originals_link` in `tests/gate/test_mishaps.py`.
 
-**Cost.** 1022 is open again.
+**Cost.** 1022 was open again, until the note said who wrote it.

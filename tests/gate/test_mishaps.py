@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from fleettune.device import state_folder
 from fleettune.device.adapter_folder import FACTS_FILE, Facts
 from fleettune.device.servers import Servers
 from fleettune.ledger import records as r
@@ -346,7 +347,6 @@ def move_to_a_named_task(fleet):
     assert fleet["d0"].folder.preferred() == "c2"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1022")
 @pytest.mark.parametrize("joins_again", [False, True])
 def test_an_old_disk_does_not_put_the_link_back_on_the_former_task(fleet, d0, joins_again):
     fleet.found("c1"), fleet.night(RIGHT, {"d0": "rarer:right"})
@@ -368,6 +368,23 @@ def test_a_clones_move_to_another_task_does_not_move_the_originals_link(fleet, d
     fleet.knowledge[fleet.state.clusters["c2"].released.sha256].pop("rare")
     d0.wake()
     assert d0.device.folder.preferred() == "c1"
+
+
+@pytest.mark.parametrize("own", ["", "machine-id", "net/eth0/address"])
+def test_an_image_at_the_same_path_follows_a_move_only_on_the_same_machine(fleet, d0, tmp_path, monkeypatch, own):
+    monkeypatch.setattr(state_folder, "MACHINE_ID", tmp_path / "machine-id")
+    monkeypatch.setattr(state_folder, "NETWORK_CARDS", tmp_path / "net")
+    (tmp_path / "net/eth0/device").mkdir(parents=True)
+    image = shutil.copytree(state := d0.device.folder.in_use.parent, tmp_path / "image", symlinks=True)
+    held_back = [*d0.device.disk.held_back.nights]
+    move_to_a_named_task(fleet)
+    d0.device.disk.held_back.nights = held_back
+    fleet.knowledge[fleet.state.clusters["c2"].released.sha256].pop("rare")
+    shutil.rmtree(state), image.rename(state), own and (tmp_path / own).write_text("another")
+    if not own:  # as if it had had no room to move its link
+        d0.device.say_holdings(d0.device.folder.holdings(fleet.state.era))
+    d0.restart(), d0.wake()
+    assert d0.device.has() == fleet.state.clusters["c1" if own else "c2"].released.sha256
 
 
 @pytest.mark.parametrize("ledger", ["has not heard of the move", "is restored"])

@@ -26,7 +26,7 @@ from fleettune.device.adapter_files import (
 from fleettune.device.download import sha256_of
 from fleettune.device.memo import Finding, Memo
 from fleettune.device.servers import Servers
-from fleettune.device.state_folder import give_to_the_device, require_room
+from fleettune.device.state_folder import give_to_the_device, location_of, require_room
 from fleettune.errors import UserError
 from fleettune.model.config import ModelConfig
 from fleettune.wire import fleet_pb2 as pb
@@ -177,7 +177,8 @@ class AdapterFolder:
         }
 
     def holdings(self, era: int) -> pb.HoldingsRequest:
-        request, memo = pb.HoldingsRequest(era=era), self.memo()
+        memo = self.memo()
+        request = pb.HoldingsRequest(era=era, moves=memo.moves % 2**32, location=location_of(self.copies.parent))
         clusters = self._own().keys() | memo.findings.keys() | memo.unmeasured.keys()
         for cluster in sorted(clusters, key=lambda each: (each != self.preferred(), each))[:MOST_HOLDINGS]:
             unmeasured = memo.unmeasured.get(cluster)
@@ -215,19 +216,30 @@ class AdapterFolder:
     def prefer(self, cluster: str, least_version: int = 1) -> None:
         """Points `adapter` at this cluster's, if there is one."""
         if self.version_of(cluster) >= least_version and self.preferred() != cluster:
+            with self.changing_memo() as memo:
+                memo.moves += bool(self.preferred())
             with self.alone():
                 _point(self.in_use, Path(self.copies.name, cluster))
 
     def link_again(self, hello: pb.HelloReply) -> None:
-        """Points a lost `adapter` where the ledger remembers that it had stayed, to await that cluster's release."""
-        if hello.in_use == hello.cluster or hello.in_use not in hello.weights or os.path.lexists(self.in_use):
-            return
-        with self.changing_memo() as memo:
-            memo.declined = hello.cluster
-        with self.alone():
-            if not os.path.lexists(link := self.link_of(hello.in_use)):
-                _point(link, Path(self.place_for(pb.AdapterReply(cluster=hello.in_use)).name))
-            _point(self.in_use, Path(self.copies.name, link.name))
+        """Points a lost `adapter`, or an old disk's, where the ledger has it, to await that cluster's release.
+
+        Clones share the ledger's note, so only one that was written from this very location shows a disk to be old.
+        """
+        is_old = hello.moves > self.memo().moves and hello.location == location_of(self.copies.parent)
+        is_lost = not os.path.lexists(self.in_use)
+        is_astray = hello.in_use != hello.cluster if is_lost else is_old and hello.in_use != self.preferred()
+        if is_astray and hello.in_use in hello.weights:
+            with self.changing_memo() as memo:
+                memo.declined = hello.cluster * (hello.cluster != hello.in_use)
+                memo.tasks = memo.tasks if is_lost else []  # the link has moved on since those were named
+            with self.alone():
+                if not os.path.lexists(link := self.link_of(hello.in_use)):
+                    _point(link, Path(self.place_for(pb.AdapterReply(cluster=hello.in_use)).name))
+                _point(self.in_use, Path(self.copies.name, link.name))
+        if is_old:
+            with self.changing_memo() as memo:
+                memo.moves = hello.moves
 
     def keep_only(self, clusters: Collection[str]) -> None:
         """Deletes other clusters' adapters, except the one that `adapter` points at."""

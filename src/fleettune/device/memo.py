@@ -36,6 +36,8 @@ class Memo:
     """Those that the application named for its latest examples."""
     tasks_round: int = 0
     """The round in which it read those examples."""
+    moves: int = 0
+    """How often `adapter` has been pointed at another cluster. The ledger's count is higher if this disk is old."""
 
     def to_bytes(self) -> bytes:
         return json.dumps(asdict(self)).encode()

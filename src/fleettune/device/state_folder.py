@@ -21,6 +21,7 @@ OWN_NAMES = {
 }  # fmt: skip
 """All that a device writes there, with any suffix."""
 MACHINE_ID = Path("/etc/machine-id")
+NETWORK_CARDS = Path("/sys/class/net")
 SPARE_BYTES = 64 << 20
 """What a download leaves free, or a tenth of a smaller disk."""
 
@@ -29,6 +30,16 @@ def place_of(folder: Path) -> int:
     """A number that a restart keeps, and that a copy of the folder, or another machine's identity, changes."""
     machine = MACHINE_ID.read_bytes() if os.access(MACHINE_ID, os.R_OK) else b""
     return zlib.crc32(machine) ^ folder.stat().st_ino
+
+
+def location_of(folder: Path) -> int:
+    """A number that an old copy keeps if it is put back, and that a clone, at another path or machine, does not."""
+    parts = [os.fsencode(folder.resolve()), os.fsencode(os.uname().nodename)]
+    cards = sorted(each.with_name("address") for each in NETWORK_CARDS.glob("*/device"))  # which no image copies
+    for path in MACHINE_ID, *cards:
+        with suppress(OSError):
+            parts.append(path.read_bytes())
+    return zlib.crc32(b"\0".join(parts))
 
 
 def adopt(folder: Path) -> None:

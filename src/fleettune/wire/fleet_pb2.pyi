@@ -854,7 +854,13 @@ class HoldingsRequest(_message.Message):
 
     HOLDINGS_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
+    MOVES_FIELD_NUMBER: _builtins.int
+    LOCATION_FIELD_NUMBER: _builtins.int
     era: _builtins.int
+    moves: _builtins.int
+    """how often its `adapter` has been pointed at another cluster"""
+    location: _builtins.int
+    """a hash of its machine's identity and its state folder's path"""
     @_builtins.property
     def holdings(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]: ...
     def __init__(
@@ -862,10 +868,12 @@ class HoldingsRequest(_message.Message):
         *,
         holdings: _abc.Iterable[Global___Holding] | None = ...,
         era: _builtins.int = ...,
+        moves: _builtins.int = ...,
+        location: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["era", b"era", "holdings", b"holdings"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["era", b"era", "holdings", b"holdings", "location", b"location", "moves", b"moves"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1227,6 +1235,8 @@ class HelloReply(_message.Message):
     REPLACE_FIELD_NUMBER: _builtins.int
     SERVING_FIELD_NUMBER: _builtins.int
     IN_USE_FIELD_NUMBER: _builtins.int
+    MOVES_FIELD_NUMBER: _builtins.int
+    LOCATION_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
     IS_PRIVATE_FIELD_NUMBER: _builtins.int
     HAS_CENTRES_FIELD_NUMBER: _builtins.int
@@ -1261,6 +1271,9 @@ class HelloReply(_message.Message):
     """until this device's turn to download them"""
     in_use: _builtins.str
     """and the one at which it last said that `adapter` points"""
+    moves: _builtins.int
+    """as in that HoldingsRequest"""
+    location: _builtins.int
     is_private: _builtins.bool
     """privacy.epsilon is set"""
     has_centres: _builtins.bool
@@ -1333,6 +1346,8 @@ class HelloReply(_message.Message):
         replace: _abc.Iterable[_builtins.str] | None = ...,
         serving: _abc.Iterable[_builtins.str] | None = ...,
         in_use: _builtins.str = ...,
+        moves: _builtins.int = ...,
+        location: _builtins.int = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
         is_private: _builtins.bool = ...,
         has_centres: _builtins.bool = ...,
@@ -1340,7 +1355,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "has_centres", b"has_centres", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "has_centres", b"has_centres", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -50,6 +50,8 @@ class AdapterDownloads:
         hello.cluster, hello.reviewed = own.cluster or "", state.reviewed
         hello.serving.extend(own.adapters.keys() | own.pulls.keys())
         hello.commanded_in, hello.in_use = latest_command(state), _in_use(own)
+        if linked := own.adapters.get(hello.in_use):
+            hello.moves, hello.location = linked.moves, linked.location
         for name, cluster in state.clusters.items():
             if (version := state.clusters[state.serving(name)].offered_to(device)).number:
                 hello.weights[name] = short_hash(version.sha256)

@@ -31,8 +31,10 @@ class HoldingsService:
 
     async def report(self, name: str, request: pb.HoldingsRequest) -> pb.HoldingsReply:
         device, ledger = await self._enrolled(name), self._view.ledger
-        adapters = {each.cluster: _holding(each) for each in request.holdings if each.cluster in ledger.state.clusters}
-        if request.era == ledger.state.era and adapters != device.adapters:
+        known = (each for each in request.holdings if each.cluster in ledger.state.clusters)
+        adapters = {each.cluster: _holding(each, request) for each in known}
+        is_old_disk = any(e.location == request.location and e.moves > request.moves for e in device.adapters.values())
+        if request.era == ledger.state.era and adapters != device.adapters and not is_old_disk:
             if not self._limiter.take(name, ledger.now()):
                 raise TryAgain("this device's adapters change too often")
             try:
@@ -42,7 +44,7 @@ class HoldingsService:
         return pb.HoldingsReply()
 
 
-def _holding(said: pb.Holding) -> Holding:
+def _holding(said: pb.Holding, request: pb.HoldingsRequest) -> Holding:
     if {len(said.sha256), len(said.offered_sha256)} - {0, 32}:
         raise Refused(Reason.MALFORMED, "an adapter is named by its SHA-256")
     return Holding(
@@ -54,4 +56,6 @@ def _holding(said: pb.Holding) -> Holding:
         former_loss=bounded(said.former_loss),
         is_worse=said.is_worse,
         is_answered_badly=said.is_answered_badly,
+        moves=request.moves * said.is_in_use,
+        location=request.location * said.is_in_use,
     )
