@@ -119,7 +119,6 @@ def test_a_new_era_trains_a_held_night_only_if_it_had_been_retrained_for_good(tm
     assert (machine.night(), machine.counts["unsure"]) == (([1, 2], 2) if turns % 2 else ([1, 2, 3, 4], 0))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1170: no new era tells of a stint that came back")
 async def test_a_rebase_trains_a_night_that_came_back_while_its_device_was_off(tmp_path):
     async with running_servers(tmp_path) as servers:
         await servers.start_all()

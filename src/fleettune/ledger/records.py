@@ -475,6 +475,8 @@ class Legs(msgspec.Struct, frozen=True, array_like=True):
     cluster: str
     start: int
     stop: int
+    is_back: bool = False
+    """Whether a later command has brought them back. A device that was off then still takes them to be set aside."""
 
 
 class Restored(Record, frozen=True):

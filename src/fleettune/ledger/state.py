@@ -335,7 +335,7 @@ class State(Struct):
     names: dict[str, str] = {}
     """The one name of each key that has ever joined, by the key's hash."""
     left_out: list[Legs] = []
-    """What was set aside, and is in no cluster's stints now. No restore or rebase has it trained again."""
+    """What was set aside, and is in no cluster's stints now. No restore or rebase trains it, unless it came back."""
     coordinators: dict[str, int] = {}
     """The machine that has each one's name."""
     wishes: dict[str, PrivacyWish] = {}

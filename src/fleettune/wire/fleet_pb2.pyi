@@ -903,19 +903,23 @@ class Legs(_message.Message):
     CLUSTER_FIELD_NUMBER: _builtins.int
     START_FIELD_NUMBER: _builtins.int
     STOP_FIELD_NUMBER: _builtins.int
+    IS_BACK_FIELD_NUMBER: _builtins.int
     cluster: _builtins.str
     start: _builtins.int
     stop: _builtins.int
+    is_back: _builtins.bool
+    """they were set aside, and are no longer"""
     def __init__(
         self,
         *,
         cluster: _builtins.str = ...,
         start: _builtins.int = ...,
         stop: _builtins.int = ...,
+        is_back: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "start", b"start", "stop", b"stop"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "is_back", b"is_back", "start", b"start", "stop", b"stop"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

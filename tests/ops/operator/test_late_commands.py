@@ -267,9 +267,23 @@ def test_the_legs_that_a_restore_leaves_out_are_those_that_the_latest_rollback_l
     fleet, deployment = Fleet(), SimpleNamespace(authority=tmp_path)
     backup, tuesday = deepcopy(fleet.state), released_night(fleet)
     roll_back(fleet, deployment, fleet.good)
-    assert len(rollbacks.set_aside_since(deployment, backup)) == 1
+    assert [each.is_back for each in rollbacks.set_aside_since(deployment, backup)] == [False]
     roll_back(fleet, deployment, tuesday)
-    assert rollbacks.set_aside_since(deployment, backup) == []
+    assert [each.is_back for each in rollbacks.set_aside_since(deployment, backup)] == [True]
+
+
+def test_a_restore_and_a_late_rebase_both_know_that_a_held_night_was_released(tmp_path):
+    fleet, deployment = Fleet(), SimpleNamespace(authority=tmp_path)
+    backup = deepcopy(fleet)
+    fleet.night(8), fleet.judge("held")
+    release = r.Release("c1", fleet.cluster.reviews[-1].version)
+    note = rollbacks.note_of_release(deployment, fleet.state, release)
+    fleet.propose(release), note.add(fleet.state)
+    for _ in range(2 * rules.KEPT_ROUNDS):
+        released_night(fleet)
+    assert rollbacks_since(deployment, backup.state) == []
+    backup.propose(r.Restored(1, set_aside=rollbacks.set_aside_since(deployment, backup.state)))
+    assert fleet.state.left_out == backup.state.left_out and [each.is_back for each in fleet.state.left_out] == [True]
 
 
 def test_a_rebase_leaves_out_a_night_however_long_ago_it_was_rolled_back(tmp_path):

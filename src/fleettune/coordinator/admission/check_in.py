@@ -92,7 +92,9 @@ class CheckInService:
             era_positions=device.era_positions,
             position=device.position,
             left_out=[
-                pb.Legs(cluster=x.cluster, start=x.start, stop=x.stop) for x in state.left_out if x.start < state.era
+                pb.Legs(cluster=x.cluster, start=x.start, stop=x.stop, is_back=x.is_back)
+                for x in state.left_out
+                if x.start < state.era
             ],
             retrains=[
                 pb.Retrain(

@@ -35,7 +35,8 @@ def park_undone(db: sqlite3.Connection, position: int, era: int, left_out: Itera
 
     It spares a row that the operator has had retrained, unless that is set aside too. Earlier eras' stints then go.
     """
-    db.executemany(_NOTE, [(legs.cluster, legs.start, legs.stop - 1, False, None) for legs in left_out])
+    in_order = sorted(left_out, key=lambda legs: not legs.is_back)  # where two histories differ, they stay set aside
+    db.executemany(_NOTE, [(legs.cluster, legs.start, legs.stop - 1, legs.is_back, None) for legs in in_order])
     db.execute(
         f"""WITH RECURSIVE retrained (id) AS (
             SELECT copy_of FROM rows WHERE copy_of AND state != {Row.DROPPED} AND NOT {_IS_SET_ASIDE}

@@ -44,18 +44,20 @@ def note(deployment: Deployment, cluster: str, weights: str, is_order: bool = Tr
 
     def stints(state: State) -> tuple[object, ...]:
         judged = [each.began_in for each in state.clusters[cluster].stints if not each.why_set_aside.endswith(WAS_HELD)]
-        legs = [(each.start, each.stop) for each in legs_set_aside(state) if each.cluster == cluster]
+        legs = [(each.start, each.stop, each.is_back) for each in legs_set_aside(state) if each.cluster == cluster]
         return judged, legs, is_order, *facts(state)
 
     return Note(_file(deployment), facts, Note(_stints_file(deployment), stints))
 
 
 def note_of_release(deployment: Deployment, state: State, release: Release) -> Note | None:
-    """One that passes over later unmeasured nights is a rollback too."""
+    """One that passes over later unmeasured nights is a rollback too. One of a held night brings that back."""
     cluster = state.clusters[release.cluster]
     review = cluster.review_of(next(each for each in cluster.versions if each.number == release.version))
     if release.share >= 1 and review and review.round in cluster.fresh_nights(0) - {cluster.reviews[-1].round}:
         return note(deployment, release.cluster, review.weights, is_order=False)
+    if release.share >= 1 and review and review.outcome == "held":
+        return note(deployment, release.cluster, review.weights).details
     return None
 
 
@@ -80,11 +82,9 @@ def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
 
 
 def set_aside_since(deployment: Deployment, state: State) -> list[Legs]:
-    """What the rollbacks since a backup's state have left set aside."""
-    stops: dict[tuple[str, int], int] = {}
-    for stints, legs, _, _, name, *_ in notes_since(_stints_file(deployment), state):
-        stops |= {(name, start): 0 for start in stints} | {(name, start): stop for start, stop in legs}
-    return [Legs(name, start, stop) for (name, start), stop in stops.items() if stop]
+    """What the commands since a backup's state have left set aside, or have brought back."""
+    notes = notes_since(_stints_file(deployment), state)
+    return [*{(name, each[0]): Legs(name, *each) for _, legs, _, _, name, *_ in notes for each in legs}.values()]
 
 
 def _bears_on(cluster: Cluster, made_in: int, stints: Sequence[int]) -> bool:
