@@ -14,4 +14,6 @@ The count of examples that are set aside is unchanged. It is of acknowledged tra
 
 **Cost.** Two tables in `examples.db`, and about 15 bytes in each hello for each such stint. The rows are not replayed, so the device's own layers lack them.
 
-**Still open.** A device that had trained only some of those rows anew when the rollback was undone trains the rest as new, so they are taught twice. The ledger has room for one replay a device. `test_examples_that_still_wait_are_not_trained_anew_once_their_first_passes_are_back` is an expected failure.
+**The rest.** A device that had trained only some of those rows anew when the rollback was undone trained the others as new, since the ledger had room for one replay a device. It now keeps four earlier ones. A check-in names the legs whose rows still wait, and the device replays one that has come back. A leg's line in the archive says which it replays, for `audit`. The test is `test_examples_that_still_wait_are_replayed_once_their_first_passes_are_back`.
+
+**Left.** Only the device knows which of those rows it has trained anew, so one that also loses its disk trains the others again.

@@ -6,8 +6,9 @@ from copy import deepcopy
 
 import pytest
 
+from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.database import Database, Row, one
-from fleettune.device.examples.set_aside import note_stints, note_unsaved_passes
+from fleettune.device.examples.set_aside import note_stints
 from fleettune.device.queue import Queue, QueueFull
 from fleettune.ledger import records
 from fleettune.ledger.rebasing import rebase
@@ -87,16 +88,40 @@ def test_a_full_queue_erases_no_text_that_is_set_aside_until_that_is_retrained(t
     assert machine.night() == list(range(20, 40))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 951: a device has only one replay")
-def test_examples_that_still_wait_are_not_trained_anew_once_their_first_passes_are_back(tmp_path):
-    (machine := Machine(tmp_path, leg_size=2)).queue.add(numbered(range(4)))
-    machine.night(most_legs=1, killed="in mid-leg")
-    with (database := Database(machine.state)).writing() as db:
-        (leg,) = db.execute("SELECT number FROM legs").fetchone()
-        note_unsaved_passes(db, pb.Taught(leg=leg, examples=4, cluster="c1", is_set_aside=True))
-    machine.night(most_legs=1)
-    note_stints(database, pb.HelloReply(stints=[pb.Stint(cluster="c1", first_leg=leg, last_leg=leg, is_back=True)]))
-    assert machine.night() == []
+async def test_examples_that_still_wait_are_replayed_once_their_first_passes_are_back(tmp_path, monkeypatch):
+    async def close() -> None:
+        await servers.ledger.propose(records.CloseRound(state.round.number, "it would wait for the device"))
+        await servers.until(lambda: state.reviewed)
+
+    def killed_after_a_leg(backlog, position, ticket):
+        if position > 8:
+            raise Killed
+        return commit_leg(backlog, position, ticket)
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        state, commit_leg = servers.ledger.state, Backlog.commit_leg
+        await servers.open_round(["a"])
+        await night(servers.device("a", sums(8)))
+        await servers.until(lambda: state.reviewed)
+        await servers.open_round(["a"])
+        with pytest.raises(Killed):
+            await night(servers.device("a", sums(24), KilledAtItsHandIn(servers.link("a"))), after=1)
+        await servers.until(lambda: state.devices["a"].taught.unsaved == 16)
+        await close()
+        first, second = (state.clusters["c1"].kept[each].number for each in (1, 2))
+        await servers.ledger.propose(records.Rollback("c1", first))
+        await servers.open_round(["a"])
+        with monkeypatch.context() as short, pytest.raises(Killed):
+            short.setattr("fleettune.device.examples.backlog.WINDOW_ROWS", 12)
+            short.setattr(Backlog, "commit_leg", killed_after_a_leg)
+            await night(servers.device("a", sums(24)), after=2)
+        await close()
+        assert 8 < state.devices["a"].position < 24
+        await servers.ledger.propose(records.Rollback("c1", second))
+        await servers.open_round(["a"])
+        await night(servers.device("a", sums(32)), after=3)
+        assert (state.devices["a"].position, state.devices["a"].pull) == (32, 8)
 
 
 @pytest.mark.parametrize("command", ["restore", "rebase"])

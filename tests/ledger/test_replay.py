@@ -18,8 +18,8 @@ def cut_off() -> tuple[Script, Leg]:
     return night, leg
 
 
-def replayed(night: Script, examples: int, cluster: str = "c1") -> None:
-    leg = night.assign("a", cluster, is_replay=True, examples=examples)
+def replayed(night: Script, examples: int, cluster: str = "c1", of: int = 0) -> None:
+    leg = night.assign("a", cluster, is_replay=True, examples=examples, replayed=of)
     version = night.replica_update(leg)
     version.replica.legs[0] = r.LegSteps(leg.number, "a", examples, (1,), pull=0.0)
     night.write(version)
@@ -98,3 +98,17 @@ def test_a_leg_is_rejected_if_its_device_was_told_of_its_stored_passes_from_a_st
     with pytest.raises(AssertionError, match="may not know of all its passes"):
         night.assign("a", mark=stale)
     night.assign("a", mark=replay.mark_of(night.state.devices["a"]))
+
+
+def test_an_earlier_legs_replay_is_due_only_once_its_passes_are_back_and_saves_no_more_than_they_hold():
+    night, leg = cut_off()
+    taught = night.state.clusters["c1"].head
+    lineage.begin(night.state, "c1", leg.version, "it was rolled back")
+    night.write(night.replica_update(anew := night.assign("a"), examples=4)), night.write(night.update(anew, 4))
+    with pytest.raises(AssertionError, match="does not have those examples"):
+        replayed(night, 12, of=leg.number)
+    lineage.begin(night.state, "c1", taught, "that was undone")
+    replayed(night, 12, of=leg.number)
+    assert night.state.clusters["c1"].stint_of(leg.number).examples == 8 + 12
+    with pytest.raises(AssertionError, match="does not have those examples"):
+        replayed(night, 5, of=leg.number)

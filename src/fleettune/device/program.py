@@ -22,7 +22,7 @@ from fleettune.device.examples.holding_again import hold_again
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.leg_notes import LegNotes
 from fleettune.device.examples.replacing import Replacer, Rule
-from fleettune.device.examples.set_aside import note_stints
+from fleettune.device.examples.set_aside import legs_with_waiting_rows, note_stints
 from fleettune.device.examples.sources import Source
 from fleettune.device.examples.spent import park_taught
 from fleettune.device.examples.tasks import waiting_tasks
@@ -435,6 +435,7 @@ class Device:
             can_put_off=bool(others - spent),
             taught=backlog.taught if is_private or backlog.taught.leg or backlog.has_an_unfinished_leg() else None,
             rows=b"" if is_private else self._leg_notes.of(backlog.rows_from(position)),
+            set_aside_legs=legs_with_waiting_rows(self._disk.database),
             replays=backlog.is_replay and backlog.total > position,
         )
         if backlog.unknown_tasks:  # which may have been declared since

@@ -276,6 +276,8 @@ class Assignment(Record, frozen=True):
     """That of the state folder which asked: see `twins.py`."""
     rows: bytes = b""
     """Its device's encrypted note of which examples it has: see `replay.py`."""
+    replayed: int = 0
+    """Of a replay: the leg whose passes taught its examples. Releases before 0.3.0 knew only the latest."""
 
     @property
     def replica_weight(self) -> float:

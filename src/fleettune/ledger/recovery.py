@@ -89,5 +89,5 @@ def _give_up(state: State, saved: Saved) -> None:
         cluster.trained = max(0, cluster.trained - examples)
         stints.count(cluster, saved.leg.taught_by, -examples)
         if can_replay:
-            replay.count_lost(device, examples)
+            replay.count_saved(device, assignment, -examples)
     state.answers[saved.leg.number] = Answer(state.round.number, reason=Reason.LEG_VOID, why=_LOST)

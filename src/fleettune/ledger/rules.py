@@ -299,7 +299,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     if device.done and device.backlog_report and device.backlog_report.home in state.centres:
         device.cluster = device.backlog_report.home
     allowance.forgive_lost_legs(device)
-    replay.count_saved(device, record.work.examples)
+    replay.count_saved(device, leg.assignment, record.work.examples)
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)
 
 

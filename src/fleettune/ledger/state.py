@@ -228,6 +228,8 @@ class Device(Struct, gc=False):
     """Its application's reason. A paused device makes no calls, so this stands, over any rounds, until it does."""
     chosen: tuple[int, int, bytes] | None = None
     """The number, position and `rows` of its latest leg that may move a replica."""
+    earlier_taught: tuple[Taught, ...] = ()
+    """Its last few that were replaced while they had unsaved passes. Undoing a rollback may bring those back."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]

@@ -182,14 +182,17 @@ class CheckInService:
         """Tells of examples that a replica has and no update counts, or gives their leg. That moves no replica, so it
         needs neither company nor allowance."""
         state, backlog = self._ledger.state, request.backlog
-        is_in_doubt = request.HasField("taught") or (request.rows and replay.may_be_due(device))
+        is_in_doubt = (
+            request.HasField("taught") or request.set_aside_legs or (request.rows and replay.may_be_due(device))
+        )
         may_replay = is_in_doubt and backlog.total > backlog.position
         if not (may_replay or state.is_private):  # a disk that heard of it later would park later examples too
             return None
         if not await self._settle_legs(name, device):
             return call_again(0.0, "the last passes of its unfinished leg are being stored")
-        due = replay.due(state, device)
-        told = device.taught if device.taught.unsaved else due
+        back = next((leg for leg in request.set_aside_legs if replay.due(state, device, leg).leg == leg), 0)
+        due = replay.due(state, device, back)
+        told = device.taught if device.taught.unsaved and not back else due
         taught = pb.Taught(leg=told.leg, examples=told.stored, rows=told.rows)
         if told != due:
             taught.is_set_aside, taught.cluster = True, told.cluster

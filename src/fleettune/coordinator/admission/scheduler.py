@@ -16,7 +16,7 @@ from fleettune.coordinator.admission.vacancies import Vacancies
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds.company import Company, slots_for_rehearsal
-from fleettune.ledger import privacy
+from fleettune.ledger import privacy, replay
 from fleettune.ledger.allowance import LEAST_WEIGHT
 from fleettune.ledger.records import Assignment, Republish
 from fleettune.ledger.rules import BEHIND, Rejected, Verdict
@@ -114,7 +114,8 @@ class Scheduler:
             share = legs.rehearsal_share(device, waiting.cluster, allowance)
             examples = rehearsal_turn(device.backlog, rehearsers, company.reserve)
         elif request.replays:
-            examples, epochs, weight = device.taught.unsaved, 1, min(max(device.taught.weight, LEAST_WEIGHT), 1.0)
+            taught = replay.taught_by(device, request.taught.leg)
+            examples, epochs, weight = taught.unsaved, 1, min(max(taught.weight, LEAST_WEIGHT), 1.0)
             share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
         else:
             share = legs.device_share(device, waiting.cluster, here, allowance, is_in_last_part=company.is_in_last_part)
@@ -144,6 +145,7 @@ class Scheduler:
             is_rehearsal=bool(request.rehearses),
             epochs=epochs,
             is_replay=request.replays,
+            replayed=request.taught.leg * request.replays,
             is_late=waiting.is_late,
             most_rehearsals=most_rehearsals if request.rehearses else None,
             mark=[*request.mark] or None,

@@ -62,7 +62,8 @@ def taught_rows(db: sqlite3.Connection, leg: int, examples: int) -> tuple[list[i
     its = f"SELECT rows, held_back FROM legs WHERE number = ? AND {IS_UNFINISHED}"
     stored = db.execute(its, [leg]).fetchone() or ("[]", "[]")
     waiting = f"SELECT id FROM rows WHERE {AMONG} AND +state = {Row.WAITING} ORDER BY id"
-    taught = [row for (row,) in db.execute(waiting, [json.dumps(json.loads(stored[0])[:examples])])]
+    noted = [row for (row,) in db.execute("SELECT row FROM unsaved_passes WHERE leg = ?", [leg])]
+    taught = [row for (row,) in db.execute(waiting, [json.dumps((json.loads(stored[0]) or noted)[:examples])])]
     return taught, [row for (row,) in db.execute(waiting, stored[1:]) if taught]
 
 

@@ -56,3 +56,10 @@ def note_unsaved_passes(db: sqlite3.Connection, taught: pb.Taught) -> None:
     db.execute("DELETE FROM unsaved_passes WHERE row NOT IN (SELECT id FROM rows)")
     new = "INSERT OR IGNORE INTO unsaved_passes VALUES (?, ?, ?)"
     db.executemany(new, [(row, taught.leg, taught.cluster) for row in rows])
+
+
+def legs_with_waiting_rows(database: Database) -> list[int]:
+    """The latest few whose stored passes were set aside. If one has come back, the rest of its rows are replayed."""
+    theirs = f"unsaved_passes CROSS JOIN rows ON id = row WHERE +state = {Row.WAITING} ORDER BY 1 DESC LIMIT 8"
+    with database.reading() as db:
+        return [leg for (leg,) in db.execute(f"SELECT DISTINCT unsaved_passes.leg FROM {theirs}")]

@@ -158,6 +158,7 @@ def _leg(leg: Leg, place: _Place) -> lines.Leg:
         is_rehearsal=assignment.is_rehearsal,
         epochs=assignment.epochs,
         is_replay=assignment.is_replay,
+        replayed=assignment.replayed,
         weight=assignment.replica_weight,
         **place,
     )

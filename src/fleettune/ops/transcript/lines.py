@@ -102,6 +102,8 @@ class Leg(Line):
     """Whether its examples are in the replica from a leg that was cut off. Its passes then add nothing there."""
     weight: float = 1.0
     """The most that one of its passes weighs in the replica."""
+    replayed: int = 0
+    """Of a replay: the leg that was cut off, or 0 for its device's last that moved a replica."""
 
 
 class Update(Line):

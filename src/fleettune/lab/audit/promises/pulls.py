@@ -27,16 +27,17 @@ def check_run(evidence: Evidence) -> Findings:
 
 
 def _replays(evidence: Evidence) -> Findings:
-    """A replay saves only examples that its device's last teaching leg stored in that cluster, and did not save."""
-    unsaved = dict[str, Counter[str]]()
+    """A replay saves only examples that a leg of its device stored in that cluster, and did not save."""
+    unsaved = dict[tuple[str, int], Counter[str]]()
     for leg in (each for each in evidence.ledger.of(lines.Leg) if not each.is_rehearsal):
         stored = sum(steps.examples for _, steps in evidence.stored_steps.get(leg.leg, []))
         if stored and not leg.is_replay:
-            unsaved[leg.device] = Counter({leg.cluster: stored})
+            unsaved[leg.device, 0] = unsaved[leg.device, leg.leg] = Counter({leg.cluster: stored})
         update = evidence.updates.get(f"u{leg.leg}")
-        if leg.device in unsaved and update and update.update not in evidence.unsaved:
-            unsaved[leg.device][leg.cluster] -= update.examples
-            if leg.is_replay and unsaved[leg.device][leg.cluster] < 0:
+        left = unsaved.get((leg.device, leg.replayed), Counter[str]() if leg.replayed in evidence.legs else None)
+        if left is not None and update and update.update not in evidence.unsaved:
+            left[leg.cluster] -= update.examples
+            if leg.is_replay and left[leg.cluster] < 0:
                 yield Breach(f"{update.update} saved examples that no replica was taught", [leg, update], leg.device)
 
 

@@ -9,7 +9,7 @@ from fleettune.ops.transcript import lines
 def check_run(evidence: Evidence) -> Findings:
     """An update's examples are in the versions that have its leg's first passes, however late it was handed in.
 
-    A replay's are with those of its device's last leg that moved a replica.
+    A replay's are with those of the leg that was cut off.
     """
     taught_by: dict[str, int] = {}
     merges: dict[str, lines.Version] = {}
@@ -26,7 +26,7 @@ def check_run(evidence: Evidence) -> Findings:
                     taught_by[each.device] = max(each.leg, taught_by.get(each.device, 0))
         if isinstance(line, lines.Update):
             rest, leg = line.examples, evidence.legs.get(line.leg)
-            number = taught_by.get(line.device, 0) if leg and leg.is_replay else line.leg
+            number = leg.replayed or taught_by.get(line.device, 0) if leg and leg.is_replay else line.leg
             for stored, steps in evidence.stored_steps.get(number, []):
                 for home in evidence.merged_in.get(stored.update, [])[:1]:
                     examples[line.cluster, home.blob] += min(rest, steps.examples)
