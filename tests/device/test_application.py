@@ -49,6 +49,14 @@ def test_a_damaged_gguf_is_made_again_in_the_next_round(coordinator):
     assert path.read_bytes() == sound
 
 
+def test_the_application_is_told_when_its_gguf_is_made_again(coordinator):
+    path = fetch_adapter(coordinator.folder, gguf=True).folder / "adapter.gguf"
+    (announcer := Announcer(folder := AdapterFolder(coordinator.folder), told := Mock())).tell()
+    path.write_bytes(b"")
+    folder.drop_damaged(), announcer.tell(), announcer.tell()
+    assert told.call_count == 2
+
+
 def test_the_link_does_not_move_to_an_adapter_whose_gguf_found_no_room(coordinator, monkeypatch):
     fetch_adapter(coordinator.folder, gguf=True)
     coordinator.release("c1", 6)

@@ -8,6 +8,7 @@ import pytest
 
 from fleettune.device import state_folder
 from fleettune.device.adapter_folder import FACTS_FILE, Facts
+from fleettune.device.queue import Queue
 from fleettune.device.servers import Servers
 from fleettune.ledger import records as r
 from fleettune.wire import calls
@@ -415,3 +416,24 @@ def test_withdrawn_weights_leave_though_the_release_cannot_be_read(fleet, d0, mo
     assert d0.serves == ""
     d0.wake()
     assert d0.serves == good
+
+
+def test_an_application_that_fetched_a_release_itself_is_told_of_its_rollback(fleet, d0):
+    good = fleet.c1.released
+    fleet.night(RIGHT, {"d0": None})
+    d0.serves = Facts.read(d0.device.fetch().folder).sha256
+    fleet.propose(r.Rollback("c1", good.number)), d0.wake()
+    assert d0.serves == good.sha256
+
+
+def test_examples_that_are_left_over_do_not_unsay_a_named_task(fleet):
+    def tasks_after(night, task=None):
+        if task is not None:
+            Queue(device.folder.in_use.parent).add([{"prompt": str(night), "completion": "yes"}], task=task)
+        device.adopting.note_new_examples(night)
+        return device.folder.memo().tasks
+
+    (device := fleet["d0"]).folder.in_use.with_name(state_folder.LOCK_FILE).touch()
+    assert tasks_after(2, "returns") == ["returns"]
+    assert tasks_after(3, "chat") == tasks_after(4) == ["chat"]
+    assert tasks_after(5, "") == []

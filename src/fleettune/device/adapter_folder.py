@@ -68,6 +68,7 @@ class AdapterFolder:
     def mend_gguf(self, link: Path) -> None:
         if Facts.read(link) and self._lacks_gguf(link):
             with self.alone():
+                self._forget_telling(link.resolve())
                 self._write_gguf(link)
 
     def _lacks_gguf(self, folder: Path) -> bool:
@@ -137,7 +138,7 @@ class AdapterFolder:
                 self.make_way_for(offer)
             elif link.is_symlink():
                 link.with_suffix(".wanted").touch()
-            _point(link, Path(place.name))
+            self._move(link, Path(place.name))
         if offer.version:
             self.end_waiting(offer.cluster)
 
@@ -219,7 +220,7 @@ class AdapterFolder:
             with self.changing_memo() as memo:
                 memo.moves += bool(self.preferred())
             with self.alone():
-                _point(self.in_use, Path(self.copies.name, cluster))
+                self._move(self.in_use, Path(self.copies.name, cluster))
 
     def link_again(self, hello: pb.HelloReply) -> None:
         """Points a lost `adapter`, or an old disk's, where the ledger has it, to await that cluster's release.
@@ -235,8 +236,8 @@ class AdapterFolder:
                 memo.tasks = memo.tasks if is_lost else []  # the link has moved on since those were named
             with self.alone():
                 if not os.path.lexists(link := self.link_of(hello.in_use)):
-                    _point(link, Path(self.place_for(pb.AdapterReply(cluster=hello.in_use)).name))
-                _point(self.in_use, Path(self.copies.name, link.name))
+                    self._move(link, Path(self.place_for(pb.AdapterReply(cluster=hello.in_use)).name))
+                self._move(self.in_use, Path(self.copies.name, link.name))
         if is_old:
             with self.changing_memo() as memo:
                 memo.moves = hello.moves
@@ -289,7 +290,7 @@ class AdapterFolder:
                 return
             version = min(facts.version, offer.kept_version)
             facts._replace(cluster=offer.label or cluster, version=version, era=offer.era).write(doubted)
-            _point(link, Path(self.place_for(kept).name))
+            self._move(link, Path(self.place_for(kept).name))
             sync_folder_of(doubted.rename(self.place_for(kept)))
 
     def _link_if_a_copy(self, cluster: str) -> None:
@@ -369,6 +370,12 @@ class AdapterFolder:
         for link in self.in_use, self.copies / folder.name.partition(".")[0]:
             if link.resolve() == folder.resolve():
                 self.unmark(link)
+
+    def _move(self, link: Path, target: Path) -> None:
+        """Call `alone`. The application may load the new weights before it is told, so it must hear if they go."""
+        if len({facts and facts.file_sha256 for facts in map(Facts.read, (link, link.parent / target))}) > 1:
+            self._forget_telling(link)
+        _point(link, target)
 
     def spent_by_fetch(self, round: int) -> int:
         """The bytes of the application's own fetches since that round opened."""

@@ -9,6 +9,7 @@ from fleettune.device.adapter import Adapters
 from fleettune.device.announcing import Announcer, OnRelease
 from fleettune.device.comparing import Comparer
 from fleettune.device.disk import Disk
+from fleettune.device.examples.tasks import new_tasks
 from fleettune.device.limits import Limits
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import KEEP_LINE_S, Servers
@@ -53,7 +54,11 @@ class Adopting:
         self.most_held_back = hello.held_back if self._measures else 0
         self._may_be_awaited = not hello.open  # for examples that it has since lost, and it must say so
 
-    def note_tasks(self, names: Collection[str], night: int) -> None:
+    def note_new_examples(self, night: int) -> None:
+        names, last_row = new_tasks(self._disk.database, self._folder.memo().seen_row)
+        self.note_tasks(names, night, last_row)
+
+    def note_tasks(self, names: Collection[str], night: int, last_row: int = 0) -> None:
         """Takes the tasks of the new examples that wait, with "" for those of none. `adapter` moves to one at once.
 
         They stand until a later round has new examples, since the release may come after any number without.
@@ -61,7 +66,7 @@ class Adopting:
         if names:
             with self._folder.changing_memo() as memo:
                 earlier = memo.tasks if memo.tasks_round == night else []
-                memo.tasks, memo.tasks_round = sorted({*earlier, *names} - {""}), night
+                memo.tasks, memo.tasks_round, memo.seen_row = sorted({*earlier, *names} - {""}), night, last_row
 
     def fetch_if_due(self, hello: pb.HelloReply, base: BaseModel | None) -> None:
         if self._fetches and base:

@@ -36,6 +36,8 @@ class Memo:
     """Those that the application named for its latest examples."""
     tasks_round: int = 0
     """The round in which it read those examples."""
+    seen_row: int = 0
+    """The last row that its database had then."""
     moves: int = 0
     """How often `adapter` has been pointed at another cluster. The ledger's count is higher if this disk is old."""
 

@@ -25,7 +25,6 @@ from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.set_aside import legs_with_waiting_rows, note_stints
 from fleettune.device.examples.sources import Source
 from fleettune.device.examples.spent import park_taught
-from fleettune.device.examples.tasks import waiting_tasks
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Limits, Stopped
 from fleettune.device.placing import Placing
@@ -337,7 +336,7 @@ class Device:
         if self._is_of_a_depot and not self._disk.position:
             for name in self._disk.inherit(self._servers.forerunners, backlog):
                 log.warning("This device was %s: what it saved then is not trained again.", name)
-        self._adopting.note_tasks(waiting_tasks(self._disk.database), self._night)
+        self._adopting.note_new_examples(self._night)
         if self._adopting.most_held_back:
             hold_again(self._disk.database, hello.era, self._night, backlog.tokens_of)
         self._legs.recall(backlog)

@@ -1,10 +1,15 @@
 """What the application says that the device does now."""
 
-from fleettune.device.examples.database import Database, Row
+from fleettune.device.examples.database import Database, Row, one
 
 
-def waiting_tasks(database: Database) -> set[str]:
-    """Those of the rows that wait, with "" for rows of none. Rows that are trained again say nothing of the present."""
+def new_tasks(database: Database, seen_row: int) -> tuple[set[str], int]:
+    """Those of the waiting rows after that one, with "" for rows of none, and the last row there has ever been.
+
+    Rows that are left over, or are trained again, say nothing of the present.
+    """
     with database.reading() as db:
-        waiting = f"SELECT queue FROM rows WHERE state = {Row.WAITING} AND origin IS NULL"
-        return {task for (task,) in db.execute(f"SELECT DISTINCT task FROM queues WHERE id IN ({waiting})")}
+        last = one(db, "SELECT seq FROM sqlite_sequence WHERE name = 'rows'") or 0
+        since = seen_row if seen_row <= last else 0  # or the database has been replaced
+        new = f"SELECT queue FROM rows WHERE state = {Row.WAITING} AND origin IS NULL AND id > {since}"
+        return {task for (task,) in db.execute(f"SELECT DISTINCT task FROM queues WHERE id IN ({new})")}, last
