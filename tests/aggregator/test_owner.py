@@ -162,6 +162,22 @@ async def test_an_update_that_no_step_follows_moves_the_devices_layers_by_its_ow
     assert np.std(flatten(draft.merge.version) - before) > 0.05 * rate * 48 * 4
 
 
+async def test_a_devices_last_update_moves_its_layers_a_quarter_as_far_since_no_step_may_follow_it():
+    async def moved(total: int, assigned: int, answer_tokens: float = 8) -> float:
+        await (bench := Bench()).trained_draft()
+        bench.script.report_backlog("ann", total)
+        leg = bench.script.assign("ann", examples=assigned, allowance=4000, answer_tokens=answer_tokens)
+        leg.stored_steps, leg.stored_examples = 1, 8
+        assert not bench.script.write(bench.script.update(leg)).reason
+        draft = await (keeper := bench.new_owner())._load()
+        await keeper._stack_pending(draft)
+        return draft.merge.finish(1e-5).arithmetic.distance
+
+    whole = await moved(total=100, assigned=8)
+    assert await moved(total=8, assigned=8) == await moved(total=100, assigned=50) == pytest.approx(whole / 4)
+    assert await moved(total=8, assigned=8, answer_tokens=2) == pytest.approx(whole / 8)  # the least that U16 allows
+
+
 @pytest.mark.parametrize("is_new_owner", [False, True], ids=["a lost holder", "a lost owner"])
 async def test_an_update_that_outlives_a_replica_is_merged_as_soon_as_the_next_begins(monkeypatch, is_new_owner):
     monkeypatch.setattr(owner, "time", Mock(monotonic=lambda: 0.0))

@@ -186,3 +186,23 @@ async def test_a_device_that_dawdles_is_called_slow_and_those_whose_times_only_v
         stepper._sort_again(lane)
         called_slow |= slots.keys() - lane.legs.keys()
     assert called_slow == dawdling
+
+
+@pytest.mark.parametrize(("is_rehearsal", "least", "most"), [(True, 0.7, 1), (False, 0.25, 0.5)])
+async def test_a_latecomers_lesson_enters_the_version_though_its_rehearsers_have_little_weight(
+    is_rehearsal, least, most
+):
+    script, workers = Script("late", *"abc"), PlainWorkers(CONFIG)
+    script.assign("late", weight=0.66, answer_tokens=4)
+    for name in "abc":
+        script.assign(name, weight=0.13, answer_tokens=4, is_rehearsal=is_rehearsal)
+    for _ in range(40):
+        workers.schedule.plan_step(80)
+    moves, weights, lead = [], np.zeros(1), np.zeros(1)
+    workers.schedule.note_taken = lambda move, _: moves.append(move)
+    async with running(workers.new_stepper(script.state).run()):
+        while len(moves) < 19:
+            await asyncio.sleep(0.01)
+    for move in moves[:19]:
+        move.apply(np.full(1, move.length), weights, lead)
+    assert least < 1 - lead[0] / weights[0] < most

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from fleettune.ledger.state import Saved
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack
 from fleettune.model.arrays import Adapter, Factors
 from fleettune.model.config import ModelConfig
@@ -17,6 +18,8 @@ MOST_EXAMPLES = 1024
 SPEED = 0.1
 """How far these layers move for each token, against the replica's. Their gradients are a leg old."""
 LONGEST_STEP = 0.01
+LAST_SHARE = 0.25
+"""Of that speed, for an update that no step of the replica may follow. The upper layers could not adapt to more."""
 MEMORY = 0.002
 """The share of all tokens since the merge began over which its momentum fades."""
 MOST_MOMENTUM = 0.75
@@ -117,6 +120,13 @@ class Merge:
         own, whole = (float(np.sum(step * each, dtype=np.float64)) for each in (self._gradient, self._momentum))
         self._gradient[:] = 0
         return float(np.sqrt(np.mean(np.square(step, dtype=np.float64)))), (own, whole - own)
+
+
+def answer_tokens_of(saved: Saved, is_done: bool) -> float:
+    """What each of its examples adds to the step. It may be a night's last if its device is done, or stopped early."""
+    assignment = saved.leg.assignment
+    tokens, may_be_last = assignment.answer_tokens, is_done or saved.update.work.examples < assignment.examples
+    return min(tokens, max(LAST_SHARE * tokens, 1.0)) if may_be_last else tokens
 
 
 def _scaled(factors: Factors, scale: float) -> Factors:

@@ -17,7 +17,7 @@ from fleettune.aggregator import saved_replica
 from fleettune.aggregator.cadence import Cadence
 from fleettune.aggregator.holders import Start
 from fleettune.aggregator.intake import MAX_WAITING, Intake
-from fleettune.aggregator.merge import Merge
+from fleettune.aggregator.merge import Merge, answer_tokens_of
 from fleettune.aggregator.stepper import Snapshot, Stepper
 from fleettune.aggregator.updates import UpdateCache, in_turn
 from fleettune.aggregator.workers import Workers
@@ -230,11 +230,11 @@ class Owner:
             elif isinstance(change, BaseException):
                 raise change
             else:
-                readable.append((saved, change))
+                readable.append((saved, change, self._ledger.state.devices[saved.device].done))
 
         def add_all() -> None:
-            for saved, change in readable:
-                worth = saved.update.work.examples, saved.leg.assignment.weight, saved.leg.assignment.answer_tokens
+            for saved, change, is_done in readable:
+                worth = saved.update.work.examples, saved.leg.assignment.weight, answer_tokens_of(saved, is_done)
                 draft.weights[saved.number] = 0.0 if self._context.guarantee else draft.merge.add(change, *worth)
 
         await in_turn(add_all)

@@ -55,6 +55,10 @@ class SteppingLeg:
         """A step's length goes by its tokens, so they come from nothing that the device can inflate."""
         return (counted.examples + counted.repeats) * self.leg.assignment.weight * self.leg.assignment.answer_tokens
 
+    def discounted(self, counted: CountedPass) -> float:
+        """The tokens that a rehearsal's weight takes from it."""
+        return self.tokens_for(counted) * (1 / self.leg.assignment.weight - 1) * self.leg.assignment.is_rehearsal
+
 
 class Fork(NamedTuple):
     """The cluster's replica when a slow lane's was made from it: its schedule, and how many changes it had had."""
@@ -251,7 +255,8 @@ class Stepper:
             async with self._open:
                 started, waited_s = time.monotonic(), await self._fill_step(lane)
                 if collected := await self._collect(lane):
-                    await self._take_step(lane, collected, self._schedule.plan_step)
+                    discounted = sum(each.discounted(counted) for each, counted, _ in lane.gathered.passes)
+                    await self._take_step(lane, collected, partial(self._schedule.plan_step, discounted=discounted))
                     self._overheads_s.append(time.monotonic() - started - waited_s)
             if not collected:
                 await asyncio.sleep(IDLE_S)

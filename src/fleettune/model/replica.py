@@ -99,11 +99,18 @@ class Schedule:
         """Halves the mean's memory, so that it follows a lasting change, and learns the usual step anew."""
         self._recent_tokens = self._earlier_tokens = self._recent_tokens / 2
 
-    def plan_step(self, tokens: float) -> Move:
-        """Counts a step of the usual lane, which must then be taken."""
+    def plan_step(self, tokens: float, discounted: float = 0.0) -> Move:
+        """Counts a step of the usual lane, which must then be taken.
+
+        `discounted` tokens were rehearsed in it, and add no length, for want of allowance. The mean takes in as much of
+        such a step as of a whole one, or a latecomer's lesson would stay in the lead.
+        """
         share = tokens / (self._recent_tokens - self._earlier_tokens + tokens)
         self._usual_tokens += share * (max(tokens, 1.0) - self._usual_tokens)
-        return self._plan(self._length(tokens), tokens, is_slow=False)
+        move = self._plan(self._length(tokens), tokens, is_slow=False)
+        times = max(1.0, min(tokens + discounted, self._usual_tokens) / tokens)
+        at_once = max(move.at_once, min(times * LEAST_SHARE, 1.0))
+        return move._replace(at_once=at_once, forgetting=times * move.forgetting)
 
     def plan_slow_step(self, tokens: float, slow: "Schedule") -> Move:
         """Likewise for a slow lane. `slow` is a copy of this schedule from when that lane's weights were forked."""
