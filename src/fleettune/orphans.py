@@ -21,6 +21,11 @@ def die_with(parent: int) -> None:
         os._exit(1)
 
 
+def tied(*command: str) -> list[str]:
+    """The same command, for a child that is killed when the calling thread ends."""
+    return [sys.executable, "-I", "-S", __file__, str(os.getpid()), *command]
+
+
 if __name__ == "__main__":
     die_with(int(sys.argv[1]))
     os.execv(sys.argv[2], sys.argv[2:])

@@ -151,3 +151,18 @@ def test_a_later_releases_store_is_refused_with_nothing_changed(site):
     for command in ("upgrade", "up"):
         assert site.run(command, code=1).endswith("install that release.")
     assert files_of(site.folder / "servers") == before
+
+
+@only("0.2.0")
+def test_a_blob_that_is_away_stops_the_upgrade_and_is_carried_over_once_it_is_back(site):
+    away = {
+        path: site.folder / f"away-{at}" for at, path in enumerate(site.folder.glob("servers/blobs/**/evaluation*"))
+    }
+    for path, elsewhere in away.items():
+        path.rename(elsewhere)
+    assert "Not in the backup: the evaluation set" in site.run("upgrade", code=1)
+    for path, elsewhere in away.items():
+        elsewhere.rename(path)
+    site.run("upgrade")
+    site.up("--only", "store")
+    assert site.run("scrub") == "Every copy is sound."

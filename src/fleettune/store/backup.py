@@ -7,6 +7,7 @@ import json
 import os
 import shutil
 import struct
+import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import aclosing, contextmanager, suppress
 from dataclasses import asdict, dataclass, field, replace
@@ -17,7 +18,7 @@ from fleettune.errors import UserError
 from fleettune.store.blobs import key_of
 from fleettune.store.client import Store
 from fleettune.store.errors import BlobMissing
-from fleettune.store.labels import RESTORING, Label
+from fleettune.store.labels import RESTORING, SNAPSHOT, Label
 from fleettune.store.log import Entry, Extent
 from fleettune.store.snapshots import restore_marks
 from fleettune.wire.files import replace_file
@@ -179,14 +180,17 @@ def entries_in(folder: Path) -> Iterator[Entry]:
             yield Entry(sequence, time, file.read(length))
 
 
-def write_without_log(folder: Path, backup: Backup, blobs_from: Path, more_blobs: dict[str, bytes]) -> None:
-    """Makes a backup with no entries in `folder`. Its blobs are links to those of another, and `more_blobs`."""
+def write_as_links(folder: Path, backup: Backup, source: Path, more_blobs: dict[str, bytes]) -> None:
+    """Makes a backup in `folder`, of `more_blobs` and links to another's files. It has all of that log, or none."""
     (folder / _BLOBS).mkdir()
     for key in backup.blobs:
-        (folder / _BLOBS / key).symlink_to((blobs_from / _BLOBS / key).absolute())
+        (folder / _BLOBS / key).symlink_to((source / _BLOBS / key).absolute())
     for key, data in more_blobs.items():
         (folder / _BLOBS / key).write_bytes(data)
-    (folder / _LOG).touch()
+    if backup.first_sequence <= backup.last_sequence:
+        (folder / _LOG).symlink_to((source / _LOG).absolute())
+    else:
+        (folder / _LOG).touch()
     backup = replace(backup, log_sha256=_sha256(folder / _LOG), blobs=[*backup.blobs, *more_blobs])
     (folder / _MANIFEST).write_text(json.dumps(asdict(backup)))
 
@@ -200,19 +204,44 @@ def manifest_in(folder: Path) -> Backup:
 
 def verified(folder: Path) -> Backup:
     backup = manifest_in(folder)
-    hashes = {folder / _LOG: backup.log_sha256} | {folder / _BLOBS / key: key[-64:] for key in backup.blobs}
-    for path, expected in hashes.items():
-        if not path.is_file() or _sha256(path) != expected:
-            raise UserError(f"{path} is missing or damaged: restore from another copy of the backup.")
+    for path in _damaged_files(folder, backup):
+        raise UserError(f"{path} is missing or damaged: restore from another copy of the backup.")
     numbers = range(backup.first_sequence, backup.last_sequence + 1)
     if any(number != logged for number, logged in zip_longest(numbers, (each.sequence for each in entries_in(folder)))):
         raise UserError(f"{folder / _MANIFEST} is damaged: restore from another copy of the backup.")
     return backup
 
 
+@contextmanager
+def sound_part(folder: Path) -> Iterator[tuple[Path, list[Path]]]:
+    """Yields a backup without the damaged files, and those. Without its log, it ends at its newest snapshot."""
+    if not (damaged := _damaged_files(folder, backup := manifest_in(folder))):
+        yield folder, []
+        return
+    backup = replace(backup, blobs=[key for key in backup.blobs if folder / _BLOBS / key not in damaged])
+    newest = max((label.number for label in map(Label.of, backup.blobs) if label.kind == SNAPSHOT), default=0)
+    if not newest and (backup.first_sequence > 1 or folder / _LOG in damaged):
+        path = next((each for each in damaged if each.name.startswith((_LOG, SNAPSHOT))), damaged[0])
+        raise UserError(f"{path} is missing or damaged, and no sound snapshot is left: restore from another backup.")
+    if folder / _LOG in damaged:
+        backup = replace(backup, first_sequence=newest + 1, last_sequence=newest)
+    with tempfile.TemporaryDirectory() as scratch:
+        write_as_links(Path(scratch), backup, folder, {})
+        yield Path(scratch), damaged
+
+
 def has_sound_blob(folder: Path, key: str) -> bool:
+    return _has_hash(folder / _BLOBS / key, key[-64:])
+
+
+def _damaged_files(folder: Path, backup: Backup) -> list[Path]:
+    hashes = {folder / _LOG: backup.log_sha256} | {folder / _BLOBS / key: key[-64:] for key in backup.blobs}
+    return [path for path, expected in hashes.items() if not _has_hash(path, expected)]
+
+
+def _has_hash(path: Path, expected: str) -> bool:
     with suppress(OSError):
-        return _sha256(folder / _BLOBS / key) == key[-64:]
+        return _sha256(path) == expected
     return False
 
 

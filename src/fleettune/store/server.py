@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import os
 import shutil
 import subprocess
 import sysconfig
@@ -10,12 +9,11 @@ import threading
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 from typing import IO, Any
 
 from fleettune.errors import UserError
-from fleettune.orphans import die_with
+from fleettune.orphans import tied
 from fleettune.store.generation import STREAM_BYTES, Generation
 from fleettune.store.identity import cluster_name
 from fleettune.store.layout import BUS_PREFIX, ECHO, LARGEST_MESSAGE, NOTE, READ, Address, server_name
@@ -136,8 +134,8 @@ def write_configuration(node: StoreNode, identity: str, generation: Generation, 
 async def running_server(node: StoreNode, lock: IO[bytes]) -> AsyncIterator[subprocess.Popen[bytes]]:
     """The server inherits `lock`, so the folder stays locked until the server is really gone."""
     shutil.rmtree(node.server_folder, ignore_errors=True)
-    command, die_with_parent = [_binary(), "-c", str(node.server_settings)], partial(die_with, os.getpid())
-    server = subprocess.Popen(command, stderr=subprocess.PIPE, preexec_fn=die_with_parent, pass_fds=[lock.fileno()])
+    command = tied(_binary(), "-c", str(node.server_settings))
+    server = subprocess.Popen(command, stderr=subprocess.PIPE, pass_fds=[lock.fileno()])
     threading.Thread(target=_watch_output, args=(server, node), daemon=True).start()
     try:
         yield server

@@ -38,7 +38,7 @@ async def in_this_format(folder: Path) -> AsyncIterator[Path]:
         key = f"{SNAPSHOT}.{state.sequence}.{state.round.number}.{RULES}.{len(data)}.{hashlib.sha256(data).hexdigest()}"
         kept = [each for each in taken.blobs if Label.of(each).kind != SNAPSHOT]
         converted = replace(taken, first_sequence=state.sequence + 1, blobs=kept)
-        backup.write_without_log(Path(scratch), converted, blobs_from=folder, more_blobs={key: data})
+        backup.write_as_links(Path(scratch), converted, source=folder, more_blobs={key: data})
         yield Path(scratch)
 
 

@@ -16,7 +16,7 @@ import msgspec
 
 from fleettune.errors import UserError
 from fleettune.ledger.state import State
-from fleettune.orphans import die_with
+from fleettune.orphans import tied
 from fleettune.upgrade import from_rules_4, from_rules_5
 
 
@@ -39,14 +39,12 @@ class Release:
 
     async def ask(self, *arguments: object) -> Any:
         """Returns the result of a command of `scripts/frozen/reader.py`, or raises its refusal as a `UserError`."""
-        parent = os.getpid()
         reader = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "reader", *map(str, arguments)),
+            *tied(sys.executable, "-m", "reader", *map(str, arguments)),
             env=os.environ | self.environment,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
             process_group=0,
-            preexec_fn=lambda: die_with(parent),
         )
         result, errors = await reader.communicate()
         if code := reader.returncode:

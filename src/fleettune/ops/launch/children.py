@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from typing import Any
 
-from fleettune import orphans
+from fleettune.orphans import tied
 
 _WATCH_S = 0.05
 ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
@@ -19,9 +19,8 @@ class Child:
     """A Python module that runs on one core, in a process group of its own, which Ctrl-C does not reach."""
 
     def __init__(self, module_and_arguments: Sequence[object], environment: Mapping[str, str] = {}, **how: Any) -> None:
-        tied = [sys.executable, "-I", "-S", orphans.__file__, str(os.getpid())]
         self._process = subprocess.Popen(
-            [*tied, sys.executable, "-m", *map(str, module_and_arguments)],
+            tied(sys.executable, "-m", *map(str, module_and_arguments)),
             env={"GRPC_VERBOSITY": "NONE", **os.environ, **ONE_THREAD, **environment},
             stdin=subprocess.DEVNULL,
             process_group=0,  # not a session: the scheduler would give a thousand devices the share of one server

@@ -60,24 +60,40 @@ class Contents:
 
 async def back_up(store: Store, folder: Path) -> Contents:
     try:
-        taken = await backup.back_up(store, folder, copy_ledger)
+        await backup.back_up(store, folder, copy_ledger)
     except OSError as error:
         raise UserError(f"Cannot write {folder} ({error.strerror}): make room, or name another folder.") from None
-    return _contents(_replay(folder, taken), taken)
+    return contents_of(folder)
 
 
-async def restore(deployment: Deployment, store: Store, folder: Path) -> tuple[Contents, int]:
-    """Returns the new epoch too. The backup may be an earlier release's."""
+async def restore(deployment: Deployment, store: Store, folder: Path, gives_up: bool = False) -> tuple[Contents, int]:
+    """Returns the new epoch too. The backup may be an earlier release's.
+
+    It does without damaged files whose loss costs nothing, and if it `gives_up`, without the others too.
+    """
     await backup.reserve_for_restore(store)
     if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and start only the store, with empty folders.")
-    async with in_this_format(folder) as converted:
-        return await _restore(deployment, store, converted)
+    with backup.sound_part(folder) as (sound, damaged):
+        async with in_this_format(sound) as converted:
+            state = _replay(converted, taken := backup.verified(converted))
+            needed, is_earlier = needed_blobs(state), taken.last_sequence < backup.manifest_in(folder).last_sequence
+            if not gives_up and (costly := [path for path in damaged if is_earlier or path.name in needed]):
+                raise UserError(
+                    f"{costly[0]} is missing or damaged: restore from another copy of the backup, or go on without "
+                    "its damaged files with --give-up."
+                )
+            return await _restore(deployment, store, converted, taken, state)
 
 
-async def _restore(deployment: Deployment, store: Store, folder: Path) -> tuple[Contents, int]:
+def contents_of(folder: Path) -> Contents:
+    return _contents(_replay(folder, taken := backup.manifest_in(folder)), taken)
+
+
+async def _restore(
+    deployment: Deployment, store: Store, folder: Path, taken: backup.Backup, state: State
+) -> tuple[Contents, int]:
     """All that must change is in one record, so no interruption leaves half of it."""
-    state = _replay(folder, taken := backup.verified(folder))
     missing, epoch = sorted(needed_blobs(state) - set(taken.blobs)), next_epoch(deployment, state)
     restored = records.Restored(
         epoch=epoch,
@@ -148,7 +164,7 @@ def _contents(state: State, taken: backup.Backup) -> Contents:
     lost = [saved for cluster in clusters for saved in lost_updates(cluster, missing)]
     versions = [version for cluster in clusters for version in cluster.versions if version.blobs & missing]
     return Contents(
-        until=datetime.datetime.fromtimestamp(taken.last_time).astimezone().isoformat(" ", "seconds"),
+        until=datetime.datetime.fromtimestamp(state.store_time).astimezone().isoformat(" ", "seconds"),
         round=state.round.number,
         devices=len(state.devices),
         versions={name: cluster.head.number for name, cluster in state.clusters.items() if not cluster.ended},

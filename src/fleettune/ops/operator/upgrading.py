@@ -24,7 +24,7 @@ from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import troubles
 from fleettune.ops.launch.supervisor import Supervised, check_ports, supervising
 from fleettune.ops.launch.writing import as_toml
-from fleettune.ops.operator import old_store
+from fleettune.ops.operator import old_store, recovery
 from fleettune.ops.operator.machine import RETRY_S, claimed, prepare
 from fleettune.store import backup, snapshots
 from fleettune.store.blobs.calls import FOLDER
@@ -149,10 +149,22 @@ async def _carry_over(store: Store, *, release: Release, old_file: Path, data: P
         log.info("Backing up the old store into %s.", data / KEPT)
         folder = Path(await release.ask("take", old_file, data / KEPT, archive.resolve()))
         async with in_this_format(folder) as converted:
-            if await release.ask("close", old_file, (taken := backup.manifest_in(folder)).last_sequence):
+            if (taken := backup.manifest_in(folder)).missing:
+                _refuse_if_incomplete(folder, recovery.contents_of(converted))
+            if await release.ask("close", old_file, taken.last_sequence):
                 log.info("Filling the new store.")
                 tick = records.encode(records.Envelope(records.Tick(), secrets.randbits(63), None))
                 await backup.restore(store, converted, tick, earlier=[taken.store])
+
+
+def _refuse_if_incomplete(folder: Path, contents: recovery.Contents) -> None:
+    """Moves such a backup aside, so that the next run asks the old store again."""
+    if lacks := contents.what_is_missing():
+        aside = folder.rename(folder.with_name(f"incomplete-{secrets.token_hex(4)}"))
+        raise UserError(
+            f"Nothing was upgraded, since the old store did not supply everything. {' '.join(lacks)} Bring back any "
+            f"disk that is away, and upgrade again. To go on without all that, `fleettune restore` {aside} instead."
+        )
 
 
 async def _try_the_blobs(store: Store) -> None:

@@ -33,8 +33,9 @@ def backup(folder: Path, deployment_file: Path, as_json: bool) -> None:
 @click.command()
 @click.argument("folder", type=PATH)
 @deployment_option
+@click.option("--give-up", "gives_up", is_flag=True, help="Go on without the backup's damaged files.")
 @json_option
-def restore(folder: Path, deployment_file: Path, as_json: bool) -> None:
+def restore(folder: Path, deployment_file: Path, gives_up: bool, as_json: bool) -> None:
     """Put the backup in FOLDER into an empty store.
 
     Stop every server, move the store nodes' folders away, and run `fleettune up --only store` first.
@@ -42,7 +43,7 @@ def restore(folder: Path, deployment_file: Path, as_json: bool) -> None:
     from fleettune.ops.operator import recovery, session
 
     contents, epoch = session.on_store(
-        deployment_file, lambda deployment, store: recovery.restore(deployment, store, folder)
+        deployment_file, lambda deployment, store: recovery.restore(deployment, store, folder, gives_up)
     )
     if as_json:
         return click.echo(json.dumps(asdict(contents) | {"epoch": epoch}))
