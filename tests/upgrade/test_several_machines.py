@@ -16,9 +16,10 @@ HOSTS = "127.0.0.2", "127.0.0.3", "127.0.0.4"
 
 
 @pytest.mark.parametrize(
-    ("release", "left_out"), [("0.1.0", "authority"), ("0.1.0", "nothing"), ("0.2.0", "authority")]
+    ("release", "left_out", "nodes"),
+    [("0.1.0", "authority", 1), ("0.1.0", "nothing", 1), ("0.2.0", "authority", 1), ("0.2.0", "authority", 2)],
 )
-def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path, release, left_out):
+def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path, release, left_out, nodes):
     skip_if_quick()
     (operator := Site(tmp_path / "operator", FROZEN[release])).folder.mkdir()
     machines = {host: Site(tmp_path / host, FROZEN[release], operator.processes) for host in HOSTS}
@@ -33,6 +34,8 @@ def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path, release,
         with free_ports() as port:
             model = "--model", SMALL_MODEL, "--set", "token_limit=192"  # an archive has no model to tell that by
             operator.run("init", *(f"--host={host}" for host in HOSTS), "--port", port, "--cores", 1, *model)
+            operator.edit("\nstore = 1\n", f"\nstore = {nodes}\n")
+            operator.run("keys")
             for machine in machines.values():
                 shutil.copytree(operator.folder, machine.folder, ignore=shutil.ignore_patterns(left_out))
             only_the_store = ["--only", "store"] * (release == "0.2.0")  # its worker cannot run from an archive

@@ -1,3 +1,4 @@
+import itertools
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -8,6 +9,7 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.recipe import Recipe
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.launch.reading import override
+from fleettune.ops.launch.serve import Wiring, store_node_of
 from fleettune.ops.launch.writing import as_toml
 from fleettune.ops.operator.new_deployment import found
 from fleettune.store.context import Context
@@ -111,3 +113,17 @@ def test_a_place_for_blobs_that_cannot_work_is_refused(store, advice):
     machines = [{"hosts": ["a", "b", "c"], "store": 1, "coordinator": 1, "aggregator": 1}]
     with pytest.raises(UserError, match=advice):
         Deployment.of({"machines": machines, "store": store}, Path(), "")
+
+
+def test_no_machine_has_two_nodes_of_a_store_group_if_that_can_be_helped(tmp_path):
+    for counts in itertools.product(range(4), repeat=4):
+        if any(counts) and sum(counts) % 3 == 0:
+            tables = [
+                {"hosts": [f"10.0.0.{at}"], "store": count, "coordinator": 1, "aggregator": 1}
+                for at, count in enumerate(counts, 1)
+            ]
+            groups = (deployment := Deployment.of({"machines": tables}, tmp_path, "")).store_groups
+            assert max(counts) > len(groups) or all(len({node.host for node in group}) == 3 for group in groups)
+            for server in deployment.of_role("store"):
+                node = store_node_of(deployment, server, Wiring(server.port, deployment.store_addresses))
+                assert groups[node.group][node.index] == server

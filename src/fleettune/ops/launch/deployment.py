@@ -150,7 +150,7 @@ class Machines(_Section):
     Devices join from 190 higher. Each server has its /metrics and /health 200 above its own port. Other servers
     call a split server 400 above its own."""
     store: int = Field(default=0, ge=0, le=10)
-    """Store nodes on each machine. Every three in the file form a group, and the first group holds the ledger."""
+    """Store nodes on each machine. They form groups of three that span machines, and the first holds the ledger."""
     coordinator: int = Field(default=0, ge=0, le=10)
     """Coordinators on each machine. They open rounds, and give devices their turns."""
     aggregator: int = Field(default=0, ge=0, le=20)
@@ -314,8 +314,16 @@ class Deployment(_Section):
 
     @property
     def store_groups(self) -> list[list[Server]]:
-        nodes = self.of_role("store")
-        return [nodes[first : first + NODES_PER_GROUP] for first in range(0, len(nodes), NODES_PER_GROUP)]
+        """No machine has two nodes of one, unless it has more nodes than there are groups."""
+        left, groups = self.of_role("store"), list[list[Server]]()
+        while left:
+            group: list[Server] = []
+            for _ in range(NODES_PER_GROUP):
+                has, keeps = (Counter(node.host for node in nodes) for nodes in (group, left))
+                *_, at = min((has[node.host], -keeps[node.host], at) for at, node in enumerate(left))
+                group.append(left.pop(at))
+            groups.append(sorted(group, key=self.of_role("store").index))
+        return groups
 
     @property
     def store_addresses(self) -> list[list[str]]:

@@ -11,6 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from importlib import import_module
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -181,7 +182,7 @@ def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: St
 
 
 def store_node_of(deployment: Deployment, server: Server, wiring: Wiring) -> StoreNode:
-    group, index = divmod(deployment.of_role("store").index(server), len(wiring.store[0]))
+    group, index = divmod([*chain(*deployment.store_groups)].index(server), len(wiring.store[0]))
     dialled = list(wiring.store[group])
     dialled[index] = f"{server.host}:{wiring.port}"
     addresses, groups = (dialled[0], dialled[1], dialled[2]), len(wiring.store)

@@ -69,8 +69,8 @@ def keys_of(deployment: Deployment, nodes: Sequence[Server]) -> Path:
 
 
 def identities(deployment: Deployment, nodes: Sequence[Server]) -> set[str]:
-    """Those of the stores whose log is on these nodes' disks."""
-    with_the_log = (node for node in nodes if node in deployment.store_groups[0])
+    """Those of the stores whose log is on these nodes' disks. Earlier releases gave it to the file's first three."""
+    with_the_log = (node for node in nodes if node in deployment.of_role("store")[:NODES_PER_GROUP])
     return {identity_of(deployment.folder(node) / DATA_FOLDER) for node in with_the_log} - {""}
 
 
