@@ -19,7 +19,7 @@ from google.protobuf.message import DecodeError
 
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.download import remove_parts
-from fleettune.device.examples import catching_up, forerunners, from_0_1, saving, set_aside, spent
+from fleettune.device.examples import catching_up, forerunners, from_0_1, saving, set_aside, spent, undone
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
@@ -239,8 +239,10 @@ class Disk:
             own = [*self.notes.era_positions, (self.notes.era, position := self.position)]
             in_common = max(min(its_end, era_positions.get(each, 0)) for each, its_end in own)
             with self.database.writing() as db:
+                undone.keep(db, min(in_common, position), own)
                 set_aside.park_undone(db, min(in_common, position), era, left_out)
                 spent.rewind(db, min(in_common, position))
+                undone.bring_back(db, era_positions)
             self.notes.era, self.notes.era_positions = era, sorted(era_positions.items())
             self.save_notes()
         if is_private:

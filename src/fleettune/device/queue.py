@@ -16,7 +16,7 @@ from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from fleettune.device.examples import old_batches
+from fleettune.device.examples import old_batches, undone
 from fleettune.device.examples.adding import Spool, beginning_of, give_texts_back, has_texts, was_added_by_0_2
 from fleettune.device.examples.adding import insert as _insert
 from fleettune.device.examples.database import (
@@ -189,7 +189,8 @@ class Queue:
                     both = f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK} AND cluster != '' AND {has_text}"
                     count += max(0, one(db, f"SELECT count(*) FROM held_back WHERE {IS_CONFIRMED}") - one(db, both))
                     db.execute("DELETE FROM held_back")
-                    db.execute(f"UPDATE rows SET leg = 0 WHERE state = {Row.HELD_BACK} AND leg > 0")  # not held again
+                    for table in "rows", "undone":  # so that they are not held again
+                        db.execute(f"UPDATE {table} SET leg = 0 WHERE state = {Row.HELD_BACK} AND leg > 0")
                 count += erase_texts(self._database)
             try:
                 self._database.rewrite()
@@ -275,7 +276,8 @@ class Queue:
             return int(one(db, f"PRAGMA {what}") * one(db, "PRAGMA page_size"))
 
         while measure("page_count") - measure("freelist_count") + size > self._most_bytes:
-            if not (erase_oldest_texts(db) or forget_oldest_batch(db) or old_batches.shrink_oldest(db)):
+            ways = erase_oldest_texts, forget_oldest_batch, old_batches.shrink_oldest, undone.forget_oldest
+            if not any(frees_room(db) for frees_room in ways):
                 raise self._full()
         require_room(self._folder, max(0, size - measure("freelist_count")))
 

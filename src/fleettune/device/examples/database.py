@@ -180,6 +180,12 @@ _TO_FORMAT_4 = (
         cluster TEXT, first_leg INTEGER, last_leg INTEGER, is_back INTEGER, era INTEGER, UNIQUE (cluster, first_leg)
     )""",
     "CREATE TABLE unsaved_passes (row INTEGER, leg INTEGER, cluster TEXT, UNIQUE (row, leg))",
+    # See `undone.py`.
+    """CREATE TABLE undone (
+        row INTEGER, era INTEGER, state INTEGER, cluster TEXT, round INTEGER, leg INTEGER, position INTEGER,
+        since INTEGER, PRIMARY KEY (row, era)
+    ) WITHOUT ROWID""",
+    "CREATE TRIGGER forget_undone AFTER DELETE ON rows BEGIN DELETE FROM undone WHERE row = old.id; END",
 )
 
 

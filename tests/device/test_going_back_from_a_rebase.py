@@ -1,0 +1,56 @@
+"""A restore that goes back to a history which a device had left finds each row as it was there."""
+
+import pytest
+
+from fleettune.device.examples.database import Database
+from fleettune.device.examples.set_aside import note_stints
+from fleettune.wire import fleet_pb2 as pb
+from tests.device.test_retraining import order_for
+from tests.support.examples import Machine, numbered
+
+
+@pytest.mark.parametrize("then", ["retrain", "rebase"])
+@pytest.mark.parametrize("leaves_by", ["rebase", "an older backup"])
+def test_a_night_is_still_known_by_its_legs(tmp_path, leaves_by, then):
+    ledger = (machine := Machine(tmp_path)).ledger
+    machine.write("monday.jsonl", [1, 2]), machine.night()
+    older = ledger.backup()
+    machine.write("tuesday.jsonl", [3, 4]), machine.night()
+    backup, order = ledger.backup(), order_for(machine, 2)
+    machine.write("wednesday.jsonl", [5]), machine.night()
+    ledger.rebase() if leaves_by == "rebase" else ledger.restore(older)
+    assert machine.night()[-3:] == [3, 4, 5]
+    ledger.restore(backup)
+    assert machine.night() == [5]
+    if then == "retrain":
+        ledger.retrains.append(order)
+        assert machine.night() == [3, 4]
+    else:
+        stint = pb.Stint(cluster="c1", first_leg=order.number, last_leg=order.last_leg)
+        note_stints(Database(machine.state), pb.HelloReply(stints=[stint]))
+        ledger.rebase()
+        assert machine.night() == [1, 2, 5]
+
+
+def test_no_batch_is_parked_though_the_bookmark_has_forgotten_the_older_ones(tmp_path):
+    ledger = (machine := Machine(tmp_path)).ledger
+    for number in range(60):
+        machine.queue.add(numbered([number]), batch=f"day-{number}")
+    machine.night()
+    backup = ledger.backup()
+    ledger.rebase(), machine.night(), ledger.restore(backup), machine.queue.add(numbered([60]))
+    assert (machine.night(), machine.counts["unsure"]) == ([60], 0)
+
+
+def test_a_device_that_is_killed_as_it_goes_back_keeps_the_two_histories_apart(tmp_path):
+    ledger = (machine := Machine(tmp_path, leg_size=2)).ledger
+    machine.write("monday.jsonl", [1, 2]), machine.night()
+    old_model, away = ledger.backup(), (machine.data / "monday.jsonl").rename(tmp_path / "away")
+    machine.write("tuesday.jsonl", [3, 4]), ledger.rebase()
+    assert machine.night() == [3, 4]
+    new_model, notes = ledger.backup(), (machine.state / "notes.json").read_bytes()
+    ledger.restore(old_model), machine.night(most_legs=0)
+    (machine.state / "notes.json").write_bytes(notes)
+    assert machine.night() == [3, 4]
+    away.rename(machine.data / "monday.jsonl"), ledger.restore(new_model)
+    assert machine.night() == [1, 2]
