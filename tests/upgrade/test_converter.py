@@ -15,6 +15,9 @@ from fleettune.errors import UserError
 from fleettune.ledger.rebasing import rebase
 from fleettune.ledger.records import Rebase
 from fleettune.ledger.recovery import needed_blobs
+from fleettune.ledger.release_state import Stint
+from fleettune.ledger.review import Review
+from fleettune.ledger.state import Cluster, State, Version
 from fleettune.store import backup
 from fleettune.upgrade import from_rules_4, from_rules_5
 from fleettune.upgrade.backups import in_this_format
@@ -124,3 +127,11 @@ def test_each_key_gets_its_name_and_each_token_a_date_on_which_it_ends(release, 
     assert state.invitations
     for each in state.invitations.values():
         assert each.ends_on - state.store_time == pytest.approx(each.expires_at - state.time)
+
+
+def test_nights_that_were_set_aside_stay_left_out_though_the_old_rules_had_dropped_their_stints():
+    outcomes = "held", "released", "unmeasured", "held", "unmeasured", "released", "withdrawn", "held", "unmeasured"
+    reviews = [Review("c1", night, 10 * night, f"w{night}", each, "") for night, each in enumerate(outcomes, 1)]
+    old = State(clusters={"c1": Cluster(Version(99, 9), reviews=reviews, stints=[Stint(71, 8), Stint(81, 9)])})
+    left_out = from_rules_5.convert(old).left_out
+    assert [(each.start, each.stop) for each in left_out] == [(0, 10), (20, 30), (30, 40), (60, 70)]

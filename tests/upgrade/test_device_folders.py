@@ -246,3 +246,14 @@ def test_a_damaged_file_or_an_unknown_format_is_refused_with_nothing_changed(sta
     with pytest.raises(UserError, match=f"{file} {why}"):
         Trainer(state)
     assert contents(state.parent) == before
+
+
+@pytest.mark.parametrize("night", [2, 3], ids=["saved", "unsent"])
+def test_a_rebase_parks_a_night_of_the_old_release_that_was_set_aside(state, night):
+    history = map(json.loads, (state / "history.jsonl").read_text().splitlines())
+    [sent] = [each for each in history if each["event"] == "sent" and each["night"] == night]
+    (disk := opened(state)).acknowledge(disk.pending())
+    leg = int(sent["update"][1:])
+    disk.train_in(10**6, {}, left_out=[pb.Legs(cluster=sent["cluster"], start=leg, stop=leg + 1)])
+    counts = read(disk, state.parent, 0, b"").counts
+    assert (counts["unsure"], counts["usable"]) == (EXAMPLES_A_NIGHT, LINES - EXAMPLES_A_NIGHT)

@@ -9,21 +9,40 @@ from types import SimpleNamespace
 import msgspec
 
 from fleettune.ledger.enrollment import name_keys
+from fleettune.ledger.records import Legs
 from fleettune.ledger.state import Cluster, State
 
 NOT_COPIED: dict[str, set[str]] = {}
 """By the struct that took their place: the old fields that `convert` moves elsewhere, or that nothing needs."""
+_KEPT_REVIEWS = 30
 
 
 def convert(old: SimpleNamespace) -> State:
     """Returns the same ledger under this release's rules. A state from `from_rules_4` lacks the fields of version 5."""
     state = msgspec.convert(old, State, from_attributes=True)
-    for cluster in state.clusters.values():
+    for name, cluster in state.clusters.items():
         _name_weights_of_orders(cluster)
+        state.left_out += _forgotten_stints(name, cluster)
     name_keys(state, revoked_keys={})
     for invitation in state.invitations.values():
         invitation.ends_on = state.store_time + invitation.expires_at - state.time
     return state
+
+
+def _forgotten_stints(name: str, cluster: Cluster) -> list[Legs]:
+    """Those that were set aside. The old rules dropped them after 14 rounds, and kept their nights' reviews for 30.
+
+    A night's legs come between the version that was reviewed before, and its own.
+    """
+    legs, is_set_aside, known = [], False, {each.round for each in cluster.stints}
+    starts = [0, *(each.version for each in cluster.reviews)]
+    for at, review in reversed([*enumerate(cluster.reviews)]):
+        if review.outcome != "unmeasured":  # such a night shares the next one's fate
+            is_set_aside = not review.has_passed
+        if is_set_aside and review.round not in known and (at or len(cluster.reviews) < _KEPT_REVIEWS):
+            legs.append(Legs(name, starts[at], review.version))
+        is_set_aside &= review.outcome != "withdrawn"  # a rollback has marked each night that it took back
+    return legs[::-1]
 
 
 def _name_weights_of_orders(cluster: Cluster) -> None:

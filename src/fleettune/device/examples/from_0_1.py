@@ -6,7 +6,7 @@ import json
 import re
 import sqlite3
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -51,6 +51,7 @@ def convert(database: Database, unsent: tuple[int, str] | None, histories: Itera
         with database.writing() as db:
             if not one(db, "SELECT is_converted OR position FROM device"):
                 queued, to_hold = _import(db, *inventory, nights, unsent)
+                _note_legs(db, histories)
                 if latest := _latest_leg(histories):
                     leg, start = latest
                     stop = min(start + _LONGEST_LEG, max(queued, default=-1) + 1)
@@ -94,20 +95,45 @@ def _read_held_back(path: Path) -> list[tuple[int, str, int, list[Any]]]:
 def _latest_leg(histories: Iterable[Path]) -> tuple[int, int] | None:
     """Its number and the position at which it began. None if a later reading may have put the queue in a new order."""
     latest = position = if_acknowledged = None
+    for event in _events(histories):
+        match event:
+            case {"event": "read", "position": start}:
+                latest, position = None, start
+            case {"event": "handed", "leg": leg} if position is not None:
+                latest = leg, position
+            case {"event": "sent", "position": start, "examples": examples}:
+                if_acknowledged = start + examples
+            case {"event": "acked"}:
+                position = if_acknowledged
+    return latest
+
+
+def _note_legs(db: sqlite3.Connection, histories: Iterable[Path]) -> None:
+    """Gives each row the leg that last sent its position, by which a hold or a rollback knows it."""
+    sent: list[tuple[int, int, int, str, int]] = []
+    for event in _events(histories):
+        match event:
+            case {"event": "sent", "position": start, "examples": count, "update": update, "cluster": cluster}:
+                while sent and sent[-1][1] > start:  # refused, or undone by a restore or a rebase
+                    sent.pop()
+                sent.append((start, start + count, int(update[1:]), cluster, event["night"]))
+    db.execute("CREATE INDEX by_position ON rows (position)")
+    db.executemany(  # a held-back row gets no round, or it could be held again though `forget` had erased it
+        f"""UPDATE rows INDEXED BY by_position SET leg = ?3, cluster = ?4, round = iif(state = {Row.SAVED}, ?5, NULL)
+        WHERE state >= {Row.HELD_BACK} AND since IS NULL AND position > ?1 AND position <= ?2""",
+        sent,
+    )
+    db.execute("DROP INDEX by_position")
+    if (unsent := saving.committed_leg(db)) and sent and sent[-1][0] == unsent.reading:
+        db.execute("UPDATE device SET leg = ?", [json.dumps(unsent._replace(replayed=sent[-1][2])._asdict())])
+
+
+def _events(histories: Iterable[Path]) -> Iterator[Any]:
     for path in filter(Path.exists, histories):
         with path.open("rb") as history:
             for line in history:
                 with suppress(ValueError):  # a power cut tore it
-                    match json.loads(line):
-                        case {"event": "read", "position": start}:
-                            latest, position = None, start
-                        case {"event": "handed", "leg": leg} if position is not None:
-                            latest = leg, position
-                        case {"event": "sent", "position": start, "examples": examples}:
-                            if_acknowledged = start + examples
-                        case {"event": "acked"}:
-                            position = if_acknowledged
-    return latest
+                    yield json.loads(line)
 
 
 def _import(
