@@ -189,6 +189,13 @@ def test_a_new_evaluation_set_is_the_operators_word_that_the_answers_have_change
     assert fleet.who_knows(WRONG) == EVERYONE and fleet.night(WRONG) == "released"
 
 
+def test_a_new_evaluation_set_with_the_same_answers_ends_no_devices_finding(fleet):
+    fleet.night(RIGHT, {"d0": "rare:right"}), fleet.night(RIGHT, {"d0": "rare:wrong"})
+    for name in "first set", "with a line more":
+        assert fleet.night(RIGHT, {"d0": ""}, by_set("released", name)) == "released"
+        assert fleet["d0"].knows("rare:right") and "d0" in fleet.warnings()
+
+
 def test_a_new_cluster_has_no_release_until_its_own_night_passes(fleet):
     fleet.work(RIGHT, {"d3": f"{OTHER}@c2", "d4": f"{OTHER}@c2"})
     assert fleet.judge(off=["d3", "d4"]) == "released unmeasured" and not fleet.state.clusters["c2"].released.number

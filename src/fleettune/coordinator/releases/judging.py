@@ -107,6 +107,7 @@ def review(
     if {verdict.outcome, by_devices.outcome} == {"held", "released"} and by_set:
         dissent = f"the devices would have {by_devices.outcome} it: {by_devices.why}"
     former_sets = [each.scores.evaluation_set for each in cluster.trusted_reviews if each.scores]
+    has_new_set = bool(verdict.scores and verdict.scores.evaluation_set not in former_sets)
     return Review(
         cluster=name,
         round=night,
@@ -119,7 +120,7 @@ def review(
         scores=verdict.scores,
         dissent=dissent,
         drift=verdict.drift,
-        is_change=bool(verdict.scores and verdict.scores.evaluation_set not in former_sets),
+        is_change=has_new_set and by_devices.outcome == "held",  # or their examples are as right as they were
         usual_loss=consensus(polls["all"].losses()) if polls["all"].reports else None,
         token_limit=token_limit,
         caveat=verdict.caveat,
