@@ -73,7 +73,7 @@ class Trial:
             restore(site, "backup")
         elif night == ROLLED_BACK:
             cluster = site.json("status", "--device", DEVICES[-1])["cluster"]
-            site.run("rollback", cluster, self.releases[RESTORED + 1][cluster])
+            site.run("rollback", cluster, self.releases[RESTORED + 1][cluster], "--descendants", "keep")
         self.releases[night] = {each["name"]: each["released"] or 0 for each in site.json("status")["clusters"]}
         fetched = self.fetched(night)
         self.losses[night] = {task: max(self.loss(each, task) for each in own) for task, own in fetched.items()}

@@ -118,9 +118,12 @@ def test_a_rollback_names_the_clusters_founded_from_what_it_discards_and_no_othe
     head = script.state.clusters["c1"].head
     script.propose(r.Reviewed(Review("c1", 2, head.number, head.weights, "released", "")))
     child, retired = script.found("c1"), script.found("c1")
+    script.found(child)  # from the base model, since nothing of its parent's has passed
+    for name in child, retired:
+        script.propose(r.Rollback(name, script.state.clusters[name].head.number))
     grandchildren = [script.found(child), script.found(retired)]
-    script.propose(r.Retire(retired, ""))
-    assert founded_since(script.state, "c1", good) == [child, *grandchildren]
+    script.propose(r.Retire(retired, "")), script.propose(r.Retire(script.found("c1"), "with no release in use"))
+    assert founded_since(script.state, "c1", good) == [child, retired, *grandchildren]
 
 
 @pytest.mark.parametrize("is_carried", [False, True])

@@ -216,6 +216,11 @@ class Versions(Struct):
         return next((each for each in reversed(self.stints) if each.began_in < leg), None)
 
     @property
+    def can_begin_again(self) -> bool:
+        """Whether it can be rolled back to the base model, as version 0: it still counts all that it has learnt."""
+        return not self.stints[0].began_in
+
+    @property
     def set_aside(self) -> int:
         """The acknowledged examples of recent rounds that are not behind its head."""
         return sum(each.examples for each in self.stints if each.why_set_aside)

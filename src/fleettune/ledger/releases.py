@@ -245,7 +245,8 @@ def _begin_trial(state: State, record: r.Release, version: Version) -> str | Non
 
 def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None:
     """The operator's verdict on every night since."""
-    if (target := _kept(cluster, record.version)) is None:
+    target = Version(0, 0) if cluster.can_begin_again and not record.version else _kept(cluster, record.version)
+    if target is None:
         return f"version {record.version} of {record.cluster} is not kept"
     if (verdict := cluster.review_of(target)) and verdict.outcome == "held":
         return f"version {record.version} was held, and a rollback does not release it"

@@ -125,7 +125,7 @@ def operator(night: Night) -> None:
     night.operator.run("revoke", victim, tries=5)
     night.sleep(5, 20)
     if released := [each for each in night.operator.releases().items() if each[1]]:
-        night.operator.run("rollback", *night.dice.choice(released), "--json")
+        night.operator.run("rollback", *night.dice.choice(released), "--json", "--descendants", "keep")
 
 
 def wrong(night: Night) -> None:

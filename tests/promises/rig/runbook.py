@@ -20,7 +20,7 @@ def retrain(night: Night) -> None:
     """After two nights. The second is rolled back in one cluster and ordered again, twice; then a storm."""
     ledger, again = Files.read(Path()).ledger, night.operator.night - 1
     release = night.dice.choice([line for line in ledger if line["kind"] == "released" and line["night"] < again])
-    night.operator.run("rollback", release["cluster"], release["version"], "--json")
+    night.operator.run("rollback", release["cluster"], release["version"], "--json", "--descendants", "keep")
     _order_again(night, [release["cluster"]])
 
 
@@ -51,7 +51,7 @@ def trial(night: Night) -> None:
         if end == "all" or cluster not in released:
             run("release", cluster, "--version", version, "--share", 1)
         elif end == "back":
-            run("rollback", cluster, released[cluster], "--json")
+            run("rollback", cluster, released[cluster], "--json", "--descendants", "keep")
 
 
 def reload(night: Night) -> None:

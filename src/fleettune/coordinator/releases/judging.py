@@ -140,7 +140,7 @@ def _polls(cluster: Cluster, night: int) -> dict[str, Poll]:
 
 
 def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> Verdict:
-    is_first, drift = not cluster.baseline.number, next((each.drift for each in cluster.trusted_reviews), 0.0)
+    is_first, drift = not cluster.baseline.weights, next((each.drift for each in cluster.trusted_reviews), 0.0)
 
     def on(poll: Poll, examples: str) -> str:
         loss, before = poll.loss(), "the base model" if is_first else "its predecessor"

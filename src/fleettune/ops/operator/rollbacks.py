@@ -1,13 +1,15 @@
 """The operator's rollbacks: what they leave in other clusters, and how a restore keeps them."""
 
 from collections.abc import Sequence
+from copy import deepcopy
 from itertools import takewhile
 from pathlib import Path
 
+from fleettune.ledger import releases
 from fleettune.ledger.records import Legs
 from fleettune.ledger.release_records import Release, Rollback
 from fleettune.ledger.state import Cluster, State, Version
-from fleettune.ledger.stints import WAS_HELD, legs_set_aside
+from fleettune.ledger.stints import WAS_HELD, legs_set_aside, weights_behind
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.notes import Note, notes_since
 from fleettune.wire.calls import KEPT_PASSED
@@ -25,12 +27,23 @@ def is_unguarded(state: State, cluster: str) -> bool:
 
 
 def founded_since(state: State, cluster: str, target: Version) -> list[str]:
-    """The live clusters that began from what a rollback to the target discards, directly or through others."""
-    heirs: list[str] = []
+    """The clusters that still build on what a rollback to the target would withdraw, directly or through others."""
+
+    def is_inherited(own: Cluster, version: Version) -> bool:  # a first night that is held goes back to the base model
+        return "" not in weights_behind(own, version.weights)
+
+    if releases.apply(after := deepcopy(state), Rollback(cluster, target.number)):
+        return []
+    withdrawn, heirs = {*after.clusters[cluster].withdrawn} - {*state.clusters[cluster].withdrawn}, dict[str, Cluster]()
     for name, each in state.clusters.items():
-        if each.parent in heirs or (each.parent == cluster and each.founded_from.generation > target.generation):
-            heirs.append(name)
-    return [name for name in heirs if not state.clusters[name].ended]
+        is_child = each.parent == cluster and each.founded_from.weights in withdrawn
+        if is_child or (each.parent in heirs and is_inherited(heirs[each.parent], each.founded_from)):
+            heirs[name] = each
+    return [
+        name
+        for name, own in heirs.items()
+        if any(is_inherited(own, each) for each in (own.offers if own.ended else [*own.offers, own.head]))
+    ]
 
 
 def note(deployment: Deployment, cluster: str, weights: str, is_order: bool = True) -> Note:
@@ -39,7 +52,7 @@ def note(deployment: Deployment, cluster: str, weights: str, is_order: bool = Tr
     def facts(state: State) -> tuple[object, ...]:
         own = state.clusters[cluster]
         numbers = [each.number for each in own.versions if each.weights == weights]
-        made_in = min(numbers + [each.version for each in own.reviews if each.weights == weights])
+        made_in = min(numbers + [each.version for each in own.reviews if each.weights == weights]) * bool(weights)
         return _model(state), cluster, weights, made_in, own.head.lineage
 
     def stints(state: State) -> tuple[object, ...]:
@@ -75,6 +88,7 @@ def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
         if model == _model(state) and name in state.clusters and _bears_on(state.clusters[name], made_in, stints):
             then = targets[name][max(each for each in targets[name] if each <= made_in)]
             kept = {each.weights: each.number for each in state.clusters[name].versions}
+            kept |= {"": 0} if state.clusters[name].can_begin_again else {}
             targets[name][number] = kept.get(weights, then)
             ordered |= set() if facts in releases else {name}
     latest = {name: own[max(own)] for name, own in targets.items()}

@@ -207,40 +207,58 @@ def export_base(file: Path, deployment_file: Path) -> None:
 @click.command()
 @click.argument("task")
 @click.argument("version", type=int)
+@click.option(
+    "--descendants",
+    type=click.Choice(["withdraw", "keep"]),
+    help="If other clusters began from a later version: take them back to the base model, or leave them as they are.",
+)
 @deployment_option
 @json_option
-def rollback(task: str, version: int, deployment_file: Path, as_json: bool) -> None:
+def rollback(task: str, version: int, descendants: str | None, deployment_file: Path, as_json: bool) -> None:
     """Publish an older version's weights again, under a new number, and release it.
 
     TASK is a cluster of devices, such as c1. What was learnt since VERSION is dropped, and is not trained again.
-    So is what is on its way. No other cluster changes, and a version that was held is refused.
+    So is what is on its way. A version that was held is refused. In a cluster's first 14 rounds, 0 is the base model.
     """
     from fleettune.ledger.release_records import Rollback
+    from fleettune.ledger.version import Version
     from fleettune.ops.operator import rollbacks, session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
-        name, target, *_ = versions.find(ledger.state, task, version)
-        await versions.check_is_stored(store, target)
-        before = rollbacks.set_aside(ledger.state, name)
-        note = rollbacks.note(deployment, name, target.weights)
-        await session.enact(
-            ledger, Rollback(name, target.number), "choose an older one from `fleettune versions`", note
+        async def roll_back(name: str, target: Version) -> int:
+            before, note = rollbacks.set_aside(state, name), rollbacks.note(deployment, name, target.weights)
+            advice = "choose an older one from `fleettune versions`"
+            await session.enact(ledger, Rollback(name, target.number), advice, note)
+            return sum(count for stint, count in rollbacks.set_aside(state, name).items() if stint not in before)
+
+        name, base = versions.resolve(state := ledger.state, task), Version(0, 0)
+        is_base = not version and state.clusters[name].can_begin_again
+        await versions.check_is_stored(
+            store, target := base if is_base else versions.find(state, task, version).version
         )
-        clusters = ledger.state.clusters
-        since = [ledger.state.title(other) for other in rollbacks.founded_since(ledger.state, name, target)]
-        newly = [count for stint, count in rollbacks.set_aside(ledger.state, name).items() if stint not in before]
-        found = {"version": clusters[name].head.lineage, "set_aside": sum(newly)}
-        found["is_unguarded"] = rollbacks.is_unguarded(ledger.state, name)
-        return {"cluster": task, **found, "weights_of": version, "founded_since": since}
+        if (since := rollbacks.founded_since(state, name, target)) and not descendants:
+            raise UserError(
+                f"Nothing was done, since {', '.join(map(state.title, since))} began from a later version, and would "
+                "keep what it had learnt: add `--descendants withdraw` to roll that back too, or `--descendants keep`."
+            )
+        going = [each for each in since if descendants == "withdraw" and state.clusters[each].can_begin_again]
+        # They go first, so that a command which is killed still finds the rest when it is run again.
+        withdrawn = {state.title(each): await roll_back(each, base) for each in reversed(going)}
+        found = {"set_aside": await roll_back(name, target), "version": state.clusters[name].head.lineage}
+        found["is_unguarded"] = rollbacks.is_unguarded(state, name)
+        left = [state.title(each) for each in since if each not in going]
+        return {"cluster": task, **found, "weights_of": version, "founded_since": left, "withdrawn": withdrawn}
 
     result = session.on_ledger(deployment_file, work)
     if as_json:
         return click.echo(json.dumps(result))
-    click.echo(f"Version {result['version']} of {task} has the weights of {version}.")
+    click.echo(f"Version {result['version']} of {task} has the weights of {version or 'the base model'}.")
     if result["set_aside"] > 0:
         click.echo(f"{result['set_aside']:,} examples that were saved since are set aside: see `fleettune retrain`.")
     if result["is_unguarded"]:
         click.echo("Devices may have erased that night's examples. Check the next night, and `fleettune release` it.")
+    for name, count in result["withdrawn"].items():
+        click.echo(f"{name} is back at the base model, and {count:,} examples are set aside: see `fleettune retrain`.")
     for name in result["founded_since"]:
         click.echo(f"{name} began from a later version, and is unchanged: check it with `fleettune evaluate`.")
 
