@@ -115,7 +115,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The morning](the-morning.md): held-back examples, which nights are held, and an honest forecast.
 - [The release gate](release-gate.md): one vote for each device, a changed answer told from shuffled labels, and fetching.
 - [Two decisions](two-decisions.md): a cluster's verdict and a device's choice, in place of guests, heirs, witnesses and stand-ins.
-- [Limits of the verdict](limits-of-the-verdict.md): four remedies that were weighed, and why none is the default.
+- [Limits of the verdict](limits-of-the-verdict.md): the remedies that were tried, and the one that was kept.
 - [One order of waits](order-of-waits.md): who may wait for whom, so that no wait is a cycle.
 - [Histories that look alike](look-alike-histories.md): what a device cannot tell about its examples.
 - [Stored centres](stored-centres.md): clusters' centres in the ledger, with no device's fingerprint.

@@ -1,6 +1,6 @@
 # Limits of the verdict that were looked at again
 
-[The verdict](two-decisions.md) misses some harm, and stops some sound nights. Four remedies were weighed. None became the default.
+[The verdict](two-decisions.md) misses some harm, and stops some sound nights. Of the remedies here, one was kept: a night to which a few devices object waits for the operator.
 
 ## Holding back twice as many examples
 
@@ -27,13 +27,52 @@ The default stays at one in twenty, and at most 8. An evaluation set sees slight
 
 A device's losses are its own word, and nobody else has its examples. So the report of a ruined device and that of a liar can be the same bytes, and no rule can treat them differently.
 If one such report kept a night from release, one liar would stop every release of a cluster of up to 256 devices, since all of those vote. In a larger one, liars that are 1% of it would be drawn on 92% of nights (1 - 0.99^256).
-The night is still released, and the verdict, `status`, the report and `export` name the devices.
 
-The same holds the other way round. One of four voters is over a fifth, so a liar among four can hold every night. Ignoring it would release a night that truly ruins a quarter of the fleet's work, which was bug 340. The verdict names the device, for `revoke`.
+That argument first ended the matter, and it was wrong in one respect: an objection need not be free to repeat. So a night now waits if at least two devices object, and over a twentieth of the voters.
+Those whom the operator overrules are not heard for 30 verdicts ([bug 1351](bugs/1351-a-night-that-ruined-a-fifth-was-released.md)). These ran on the real rules and devices of `tests/support/gate.py`, whose losses are made up:
+
+| Two devices of ten | Before | Now |
+| --- | --- | --- |
+| Are ruined, and are off on the next night | Released | Both nights wait |
+| Lie on three sound nights | 3 released | 1 waits for the operator, 2 released, and nothing is set aside |
+
+The twentieth is what bounds the liars: a fifth of a fleet in which all vote makes at most three such groups, so three waits in 30 verdicts. With no such floor, 51 liars of 256 would make 25 pairs.
+Beyond 256 devices, liars that are over a twentieth can be drawn afresh on many nights. Below the floor the night is still released, and the verdict, `status`, the report and `export` name the devices.
+
+No honest device objected in 22,000 draws of eight examples a night, from the 22 sound nights of the next section but one. Those devices had the same work. Devices that differ were not measured.
+
+## One liar among four voters
+
+One of four is over a fifth, so it holds every night. The try was to treat it as an objector instead, on the same harness.
+
+| One device of four | As it is | As an objector |
+| --- | --- | --- |
+| Lies on five sound nights | 5 held, 160 examples set aside | 5 wait, none set aside |
+| Lies on three more, after `release` | 3 held | 3 released |
+| Has wrong labels once, before four sound nights | 1 held, 4 released | **All 5 wait** |
+| Changes its answers, is released, and then has wrong labels | Held | **Released** |
+
+It trades a liar's nuisance for wrong answers with no liar at all, which is bug 340 again, so it was not kept. The verdict names the device, for `revoke`, and `retrain` brings the examples back.
+
+## More nights' examples, with a second test on the last three
+
+This was the one untried remedy for sound nights that are held or wait. Two fleets of `benchmarks.quality.held_back` ran twelve nights, and each rule was replayed on 120 draws. Harm is as above, and is good to about 4 points.
+A lost topic is 30% of the last released night's examples.
+
+| Rule | Sound nights not released, %: banking77, notes with 5% wrong | Held, % | banking77's harm released, % | Its lost topic released, % |
+| --- | --- | --- | --- | --- |
+| **Three nights, as it is** | 4.8, 14.5 | 0.1, 0.6 | 32 | 44 |
+| Ten nights | 1.2, 14.5 | 0.3, 0.4 | 28 | 91 |
+| Ten, and the last three must show no sure rise | 1.2, 16.3 | 0.5, 0.4 | 27 | 76 |
+| Ten, and the last three must pass too | 4.8, 16.4 | 0.3, 1.0 | 17 | 35 |
+
+No rule releases more sound nights without releasing more harm, and none ends the holds. The last sees more harm, for over three times the earlier examples' passes and longer keeping, and was not built.
 
 ## Leaving every first night for the operator
 
 On a first night all examples come from that night. A fleet that calls soaked boxes "claims desk" by mistake has the same examples as one that means it, so no witness exists but the operator.
+Three real devices trained 200 damage notes each, once as they were and once with the labels rotated. They voted the nights 97.5% and 95.4% better than the base model. The second is also a sound night of a fleet with those labels.
+
 Only a wait on every first night would catch it, which leaves each new task with no adapter until someone acts. `releases.approval = "manual"` does that. By default, the same four places say that wrong labels would have passed.
 
 ## Marking an evaluation set in float32

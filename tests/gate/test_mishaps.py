@@ -437,3 +437,22 @@ def test_examples_that_are_left_over_do_not_unsay_a_named_task(fleet):
     assert tasks_after(2, "returns") == ["returns"]
     assert tasks_after(3, "chat") == tasks_after(4) == ["chat"]
     assert tasks_after(5, "") == []
+
+
+def test_after_forget_and_a_restore_nobody_can_tell_whether_the_harm_was_trained_again(new_fleet):
+    """Why bug 1026 stays: the ledger's clusters and the device's memo are the same, and the right adapter is not."""
+    known, is_sound = [], []
+    for again in RIGHT, "rare:wrong":
+        (fleet := new_fleet(devices=5)).night(RIGHT, {"d0": RARE})
+        backup = back_up(fleet)
+        for work in "rare:wrong", again:
+            fleet.open()
+            for name in ("d1", "d2", "d3", "d4"):
+                fleet.train_on(name, work if name == "d1" else RIGHT, held=4 * (name != "d1"))
+            fleet.close(), fleet.judge()
+            if not fleet.state.era:
+                Host(fleet["d0"]).forget(), restore(fleet, backup)
+        known.append((fleet.state.clusters, fleet["d0"].folder.memo()))
+        is_sound.append(fleet.knowledge[fleet.c1.released.sha256]["rare"] == "right")
+        assert fleet["d0"].knows(RARE) and "d0, which could not measure" in fleet.warnings()
+    assert known[0] == known[1] and is_sound == [True, False]

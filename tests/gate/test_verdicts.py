@@ -118,16 +118,53 @@ def test_a_fleet_that_grows_from_one_device_goes_on_releasing(new_fleet):
     assert [fleet.night(), fleet.night()] == ["released"] * 2
 
 
-@pytest.mark.parametrize(("devices", "liars"), [(5, 1), (10, 2)])
-@pytest.mark.parametrize(("work", "outcome", "new", "old"), [(RIGHT, "released", 1e5, 0), (WRONG, "held", 0, 1e5)])
-def test_a_few_liars_with_the_most_examples_change_no_verdict(new_fleet, devices, liars, work, outcome, new, old):
-    fleet = new_fleet(devices=devices)
-    fleet.night(), fleet.work(work)
-    lie = {"nights": [2] * 64 + [1] * 64, "tokens": [1] * 128, "losses": [new] * 128, "released_losses": [old] * 128}
+def lie(fleet, liars: int, new: float = 1e5, old: float = 0) -> None:
+    night, released = fleet.state.round.number, fleet.c1.trusted_reviews[0].round
+    losses = {"tokens": [1] * 128, "losses": [new] * 128, "released_losses": [old] * 128, "base_losses": [old] * 64}
+    about = {"round": night, "cluster": "c1", "version": fleet.c1.head.number}
     for name in [*fleet.devices][:liars]:
-        about = {"round": 2, "cluster": "c1", "version": fleet.c1.head.number}
-        fleet[name].measure(pb.MeasureRequest(**about, **lie, base_losses=[old] * 64))
-    assert len(fleet.c1.measuring.reports) == liars and fleet.judge() == outcome
+        fleet[name].measure(pb.MeasureRequest(**about, **losses, nights=[night] * 64 + [released] * 64))
+    assert len(fleet.c1.measuring.reports) == liars
+
+
+@pytest.mark.parametrize(("devices", "liars"), [(5, 1), (10, 2)])
+def test_a_few_liars_with_the_most_examples_release_no_bad_night(new_fleet, devices, liars):
+    fleet = new_fleet(devices=devices)
+    fleet.night(), fleet.work(WRONG), lie(fleet, liars, new=0, old=1e5)
+    assert fleet.judge() == "held"
+
+
+@pytest.mark.parametrize(("devices", "liars"), [(5, 1), (40, 2)])
+def test_one_liar_or_a_twentieth_delay_no_sound_night(new_fleet, devices, liars):
+    fleet = new_fleet(devices=devices)
+    fleet.night(), fleet.work(RIGHT), lie(fleet, liars)
+    assert fleet.judge() == "released"
+
+
+def test_a_fifth_of_liars_set_nothing_aside_and_delay_no_night_once_the_operator_has_overruled_them(new_fleet):
+    fleet = new_fleet(devices=10)
+    fleet.night(), fleet.work(RIGHT), lie(fleet, 2)
+    assert fleet.judge() == "unmeasured" and not fleet.c1.set_aside and not fleet.release()
+    for _ in range(2):
+        fleet.work(RIGHT), lie(fleet, 2)
+        assert fleet.judge() == "released"
+
+
+@pytest.mark.parametrize("end", ["a rollback", "right labels", "revocation"])
+def test_a_night_that_ruins_two_devices_of_ten_is_not_released_though_they_then_fall_silent(new_fleet, end):
+    def depot(work):
+        return {"d0": work, "d1": work}
+
+    fleet = new_fleet(devices=10)
+    fleet.night(RIGHT, depot("depot:right"))
+    good = fleet.c1.released
+    assert fleet.night(RIGHT, depot("depot:wrong")) == fleet.night(RIGHT, depot(None)) == "unmeasured"
+    assert fleet.c1.released == good and "2 devices, such as d0, d1" in fleet.c1.reviews[-1].caveat
+    if end == "a rollback":
+        fleet.propose(r.Rollback("c1", good.number))
+    elif end == "revocation":
+        fleet.propose(r.Revoke("d0"))
+    assert fleet.night(RIGHT, depot("depot:right" if end == "right labels" else None)) == "released"
 
 
 def test_a_revoked_devices_vote_is_struck_off(fleet):

@@ -47,6 +47,8 @@ class Review(msgspec.Struct, frozen=True):
     """The setting at that time. Releases before 0.3.0 did not record it."""
     caveat: str = ""
     """What the votes that passed it could not rule out."""
+    objectors: tuple[str, ...] = ()
+    """The devices on whose word alone it was left for the operator: they say that it ruins their work."""
 
     @property
     def has_passed(self) -> bool:

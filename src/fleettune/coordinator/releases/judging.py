@@ -19,6 +19,8 @@ from fleettune.model.votes import CLIPPED, Rise, Tally, badness, consensus, ruin
 
 LEAST_HEARD, ALWAYS_ENOUGH = 0.25, 8
 """The share of the drawn devices that must vote, of those that are switched off or shut out too; or else so many."""
+UNHEEDED = 0.05
+"""So few of the voters, or one alone, cannot make a release wait. Liars could otherwise take turns to."""
 STRAGGLERS_S = 10.0
 MOST_KINDS = 8
 UNCONFIRMED = ". It is a new task or spoilt work, so no device gives up another for it until you name or release it"
@@ -90,7 +92,7 @@ def review(
     """`by_set` is the evaluation set's verdict. Without that or `is_gated`, all pass but private versions."""
     cluster, night = state.clusters[name], state.round.number
     polls = _polls(cluster, night)
-    by_devices = _by_devices(cluster, polls["tonight"], polls["earlier"], polls["all"])
+    by_devices = _by_devices(state, cluster, polls["tonight"], polls["earlier"], polls["all"])
     ungated = Verdict("released", "nothing measured it, since coordinator.held_back is 0")
     if state.is_private:
         ungated = Verdict("unmeasured", "it has no evaluation set, and under privacy.epsilon devices do not vote")
@@ -124,6 +126,7 @@ def review(
         usual_loss=consensus(polls["all"].losses()) if polls["all"].reports else None,
         token_limit=token_limit,
         caveat=verdict.caveat,
+        objectors=by_devices.objectors if verdict.outcome == "unmeasured" else (),
     )
 
 
@@ -139,7 +142,15 @@ def _polls(cluster: Cluster, night: int) -> dict[str, Poll]:
     return polls | {"tonight": tonight, "earlier": earlier}
 
 
-def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> Verdict:
+def _objectors(state: State, cluster: Cluster, both: Poll) -> tuple[str, ...]:
+    """An objection stands until its device votes again. One that the operator has overruled lately makes none."""
+    overruled = {name for each in cluster.reviews if each.outcome == "overruled" for name in each.objectors}
+    standing = {name for each in cluster.reviews[-1:] if each.outcome == "unmeasured" for name in each.objectors}
+    standing = {name for name in standing - {each.device for each in both.reports} if not state.devices[name].revoked}
+    return tuple(sorted(standing.union(both.ruined()) - overruled))
+
+
+def _by_devices(state: State, cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> Verdict:
     is_first, drift = not cluster.baseline.weights, next((each.drift for each in cluster.trusted_reviews), 0.0)
 
     def on(poll: Poll, examples: str) -> str:
@@ -170,6 +181,10 @@ def _by_devices(cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> V
     whose = f"{len(ruined)} of the {len(both.reports)} devices that measured it, such as {', '.join(ruined[:3])}"
     if len(ruined) > CLIPPED * len(both.reports):
         return Verdict("held", f"it is far worse on the examples of {whose}")
+    if len(objectors := _objectors(state, cluster, both)) > max(1, UNHEEDED * len(both.reports)):
+        why = f"it is far worse on the examples of {len(objectors)} devices, such as {', '.join(objectors[:3])}"
+        advice = ". They are too few to hold it: roll it back if they are right, and release it if not"
+        return Verdict("unmeasured", why + advice, caveat=why, objectors=objectors)
     if not (tonight if is_first else earlier).reports:
         where = "" if is_first else " on examples of released nights"
         return Verdict("unmeasured", f"too few of its devices measured it{where}")

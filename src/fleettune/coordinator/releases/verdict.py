@@ -14,6 +14,7 @@ class Verdict(NamedTuple):
     scores: Scores | None = None
     drift: float = 0.0
     caveat: str = ""
+    objectors: tuple[str, ...] = ()
 
 
 UNUSABLE_SET = Verdict(

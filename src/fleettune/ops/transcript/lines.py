@@ -248,6 +248,7 @@ class Review(Line):
     dissent: str = ""
     set_aside: int = 0
     caveat: str = ""
+    objectors: tuple[str, ...] = ()
 
 
 class Released(Line):
