@@ -14,7 +14,7 @@ from fleettune.device.examples.encoding import Examples
 from fleettune.device.limits import Limits, Stopped
 from fleettune.device.placing import Placing
 from fleettune.device.servers import Servers
-from fleettune.device.training.fingerprint import Fingerprints
+from fleettune.device.training.fingerprint import KEPT, Fingerprints
 from fleettune.device.training.runs import SHORTEST
 from fleettune.lab.workloads import kestrel
 from fleettune.ledger import records
@@ -190,6 +190,14 @@ def test_a_waiting_devices_fingerprint_grows_with_its_later_days_of_that_work(tm
     assert wire.decode(sent).examples_N.tolist() == [40, 40, 80] and sent[0] == sent[1]
 
 
+def test_a_waiting_run_is_not_described_by_another_runs_fingerprint(tmp_path):
+    fingerprints, run = Fingerprints(SKETCHER, tmp_path / "sent"), Examples.of(chats(40), ENCODER)
+    fingerprints.latest(run, 0, 40)
+    for day in range(KEPT):
+        fingerprints.latest(Examples.of(sums(40, 100 * day), ENCODER), 0, 40)
+    assert fingerprints.latest(run, 0, 40, have_waited=True) == wire.BLANK
+
+
 async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_kept(tmp_path, monkeypatch):
     async with running_servers(tmp_path) as servers:
         state, pairs = servers.ledger.state, []
@@ -199,7 +207,7 @@ async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_k
             if night == 3:
                 await declare(servers, "chats", chats(20, 900))
             else:
-                pairs += chats(40, 100 * night)
+                pairs += chats(24, 100 * night)
             pairs += sums(40, 100 * night)
             await servers.open_round(["desk"] if night == 1 else [])
             await start(servers, "desk", pairs)
@@ -207,7 +215,7 @@ async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_k
             assert trained(servers)["c1"] == 40
             assert state.devices["desk"].excuse == ("fits_no_cluster" if night < 3 else None)
             assert state.devices["desk"].cluster == "c1"
-        assert trained(servers)["c2"] == 80
+        assert trained(servers)["c2"] == 48
 
 
 @pytest.mark.parametrize("fit", [60, 110])

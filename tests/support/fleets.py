@@ -28,6 +28,7 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.tokens import Encoder
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason
 
 Day = list[tuple[str, object]]
 """A device's examples, each after its true task."""
@@ -181,9 +182,9 @@ class Fleet:
         ]
         for start, stop in pairwise([0, *accumulate(waves), len(devices)]):
             while calling := [(name, each) for name, each in devices[start:stop] if each.first < len(each.tasks)]:
-                centres = clustering.centres_message(self.state)
-                centres.released.extend(self.released & self.state.centres.keys() if self._losses else ())
                 for name, device in calling:
+                    centres = clustering.centres_message(self.state, name)
+                    centres.released.extend(self.released & {*centres.clusters} if self._losses else ())
                     self._check_in(name, device, centres, night)
                 self.regroup()
         self.released |= night.examples.keys()
@@ -199,8 +200,9 @@ class Fleet:
                 self.write(records.BacklogReport(name, state.round.number, "", 0, None, is_stray=True))
             device.waited.add(run)
             return
-        cluster = clustering.cluster_for(request, state, state.devices[name].cluster)
-        self.write(records.BacklogReport(name, state.round.number, "", 0, cluster))
+        cluster = clustering.cluster_for(request, state, state.devices[name].cluster, name)
+        excuse = Reason.FITS_NO_CLUSTER if request.is_surely_stray else None
+        self.write(records.BacklogReport(name, state.round.number, "", 0, cluster, excuse))
         if not cluster:
             night.unplaced.setdefault(name, []).extend(device.day[device.first : run.stop])
             device.first = run.stop

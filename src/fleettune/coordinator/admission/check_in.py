@@ -141,11 +141,11 @@ class CheckInService:
             return call_again(RATE_LIMITED_S, "another machine is training under its name")
         if answer := await self._replay_first(name, device, request):
             return answer
-        if first := clustering.centres_for(request, state, self._view.centres):
+        if first := clustering.centres_for(request, state, self._view.centres, name):
             return first
         if wait := await self._wait_if_stray(name, device, request):
             return wait
-        cluster = clustering.cluster_for(request, state, device.cluster)
+        cluster = clustering.cluster_for(request, state, device.cluster, name)
         if backlog.total == backlog.position:
             cluster = cluster or device.cluster
             has_changed = (

@@ -6,6 +6,7 @@ A *stray* is a device whose next examples may fit no cluster. Before there are a
 from fleettune.coordinator.clusters.proposing import quorum
 from fleettune.coordinator.clusters.stored_centres import CentreCache
 from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.ledger.clusters import side_clusters
 from fleettune.ledger.state import Device, State
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
@@ -18,16 +19,22 @@ FOR_CENSUS = "a census of the fleet, which may found a cluster for its work"
 FOR_FOUNDERS = "more devices with its work, which is like no cluster's"
 
 
-def centres_message(state: State) -> pb.Centres:
+def offered_to(state: State, device: str) -> set[str]:
+    return state.centres.keys() - {name for name, members in side_clusters(state).items() if device not in members}
+
+
+def centres_message(state: State, device: str = "") -> pb.Centres:
+    """The centres of others' side clusters have no name, like those that are proposed."""
+    offered = offered_to(state, device)
     names, centres = zip(*state.all_centres, strict=True) if state.all_centres else ((), ())
     heirs = {each.label: state.heir(name) for name, each in state.clusters.items() if each.label}
     labels = {label: name for label, name in heirs.items() if name in state.centres}
-    released = [name for name in state.centres if state.clusters[name].released.weights]
+    released = [name for name in state.centres if name in offered and state.clusters[name].released.weights]
     founded_at = {name: each.founded_at for name, each in state.clusters.items() if state.heir(name) in state.centres}
     return pb.Centres(
         grouping=state.grouping,
         centres=centres,
-        clusters=names,
+        clusters=[name if name in offered else "" for name in names],
         labels=labels,
         released=released,
         founded_at=founded_at,
@@ -35,16 +42,18 @@ def centres_message(state: State) -> pb.Centres:
     )
 
 
-def centres_for(request: pb.CheckInRequest, state: State, cache: CentreCache) -> pb.CheckInReply | None:
+def centres_for(
+    request: pb.CheckInRequest, state: State, cache: CentreCache, device: str = ""
+) -> pb.CheckInReply | None:
     """The centres to send to a device that chooses its cluster, unless it has chosen among these."""
     if not request.HasField("grouping") or request.grouping == state.grouping:
         return None
     if not cache.has_proposed(state):
         return pb.CheckInReply(call_again_s=STRAY_WAIT_S)
-    return pb.CheckInReply(centres=centres_message(cache.restored(state)))
+    return pb.CheckInReply(centres=centres_message(cache.restored(state), device))
 
 
-def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = None) -> str | None:
+def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = None, device: str = "") -> str | None:
     """The device's own choice, or the cluster nearest to its fingerprint. None if its work is surely no cluster's.
 
     One that says nothing of its examples stays in its `last` cluster, or takes the only one.
@@ -55,9 +64,10 @@ def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = Non
         return request.cluster
     if not (state.centres and request.fingerprint):
         return None
-    if request.fingerprint == wire.BLANK and len(state.centres) > 1:
+    offered = offered_to(state, device)
+    if request.fingerprint == wire.BLANK and len(state.centres if state.is_private else offered) > 1:
         return last if last in state.centres and not (state.is_private or request.has_no_votes) else None
-    names, centres = zip(*(each for each in state.all_centres if each[0]), strict=True)
+    names, centres = zip(*(each for each in state.all_centres if each[0] in offered), strict=True)
     mean_1D = wire.decode([request.fingerprint]).means_ND
     return names[wire.nearest(mean_1D, wire.decode_centres(centres), wire.blurs(centres))[0]]
 

@@ -23,12 +23,13 @@ class Report(NamedTuple):
     """Of the centres that it held."""
     sighting: Sighting | None = None
     is_stray: bool = False
+    is_surely_stray: bool = False
 
     @classmethod
     def of(cls, request: pb.CheckInRequest, grouping: int) -> "Report":
         seen = request.sighting
         sighting = Sighting(seen.nearest, seen.examples, seen.evidence[:256]) if request.HasField("sighting") else None
-        return cls(request.fingerprint, grouping, sighting, request.is_stray)
+        return cls(request.fingerprint, grouping, sighting, request.is_stray, request.is_surely_stray)
 
 
 _decode = msgspec.msgpack.Decoder(dict[str, Report]).decode

@@ -12,6 +12,7 @@ import numpy as np
 
 from fleettune.coordinator.clusters.bisection import mean_of, twins
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES, centre_of, distinct
+from fleettune.ledger.clusters import side_clusters
 from fleettune.ledger.records import NewCluster, Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
@@ -67,7 +68,11 @@ def judge(state: State, witnesses: Mapping[str, Witness], fingerprints: Sequence
     tasks = [*tasks, *_twins_of(state, tasks, {name: each.fingerprint for name, each in witnesses.items()}, quorum)]
     tasks = _within_the_limit(state, tasks)
     kept = {task.name: task.centres for task in tasks if task.name and task.centres != state.centres[task.name]}
-    founded = [NewCluster(task.centres[0], _parent(state, task), task.centres[1:]) for task in tasks if not task.name]
+    founded = [
+        NewCluster(task.centres[0], parent_for(state, task.centres), task.centres[1:])
+        for task in tasks
+        if not task.name
+    ]
     founders = sorted({name for task in tasks for name in task.founders})
     return Founding(Regroup(state.grouping, kept, founded, _why(len(founded), len(founders))), founders)
 
@@ -87,6 +92,7 @@ def _groups(state: State, witnesses: Mapping[str, Witness], quorum: int) -> list
     groups = [[index for index, owner in enumerate(owners) if owner == name] for name in state.centres]
     groups += [[index] for index in np.unique(nearest_N).tolist() if not owners[index]]
     clusters, doubtful = len(state.centres), []
+    sides = [index for index, name in enumerate(state.centres) if name in side_clusters(state)]
     while len(groups) > clusters:
         members_GN = np.stack([np.isin(nearest_N, group) for group in groups])
         said_NG = np.stack([wire.pooled(evidence_NC[:, group]) for group in groups]).T
@@ -96,6 +102,7 @@ def _groups(state: State, witnesses: Mapping[str, Witness], quorum: int) -> list
         said_GG[:clusters] = said_GG.clip(max=np.where(counts_G1 > quorum, np.inf, 0))[:clusters]
         said_GG = np.where(counts_G1, said_GG, UNHEARD * said_GG.T)
         links_GG = np.where(np.tri(len(groups), k=-1), said_GG + said_GG.T, -np.inf)[clusters:]
+        links_GG[:, sides] = np.where(links_GG[:, sides] > 0, links_GG[:, sides], -np.inf)  # noise would take any task
         if links_GG.max() <= -wire.SURE:
             break
         likeliest = np.where(links_GG > -wire.SURE, links_GG / 2 + np.log(counts_G1[clusters:]), -np.inf).argmax()
@@ -175,12 +182,13 @@ def _within_the_limit(state: State, tasks: Sequence[_Task]) -> list[_Task]:
     return tasks
 
 
-def _parent(state: State, task: _Task) -> str | None:
+def parent_for(state: State, own: Sequence[bytes]) -> str | None:
     """The cluster from whose adapter a new one begins."""
     if not state.centres:
         return None
-    names, centres = zip(*(each for each in state.all_centres if each[0]), strict=True)
-    return names[wire.nearest(wire.decode_centres(task.centres), wire.decode_centres(centres), wire.blurs(centres))[0]]
+    parents = state.centres.keys() - side_clusters(state).keys()
+    names, centres = zip(*(each for each in state.all_centres if each[0] in parents), strict=True)
+    return names[wire.nearest(wire.decode_centres(own), wire.decode_centres(centres), wire.blurs(centres))[0]]
 
 
 def _blur(centre: bytes) -> float:

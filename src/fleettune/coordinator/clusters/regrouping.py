@@ -10,7 +10,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from fleettune.coordinator.clusters import founding, proposing
+from fleettune.coordinator.clusters import founding, proposing, side_clusters
 from fleettune.coordinator.clusters.clustering import is_census_due
 from fleettune.coordinator.clusters.fingerprints import Report
 from fleettune.coordinator.fleet_view import FleetView
@@ -124,10 +124,15 @@ class Regrouper:
         }
         fingerprints = [each.fingerprint for each in reports.values()]
         record, founders = founding.judge(state, witnesses, fingerprints, quorum)
+        present = {name: trusted[name] for name in census.strays & heard.keys() & trusted.keys() if self._discovers}
+        if not (record.founded or record.kept):
+            record, founders = side_clusters.place(state, record, present, quorum)
         self._foundings.update(founders)
         unheard = {each.fingerprint for name, each in reports.items() if name not in heard}
         self._weighed = frozenset() if record.founded else (self._weighed | census.fingerprints) - unheard
-        return replace(record, counted=census.began_in) if is_awaited or record.founded or state.proposed else None
+        if not (is_awaited or record.founded or record.members or state.proposed):
+            return None
+        return record if side_clusters.go_on(state, record, present) else replace(record, counted=census.began_in)
 
 
 def _needs_company(state: State) -> bool:

@@ -42,7 +42,7 @@ class Fingerprints:
         """The current fingerprint, of some examples from `first` to `stop`.
 
         A new one is made once example `first` is in none, or once twice as many have gathered beside it as it waited.
-        Examples that `have_waited` keep theirs, though the device has sent others since.
+        Examples that `have_waited` keep theirs, though the device has sent others since. If it is gone, they have none.
         """
         if first >= len(examples):
             return self.last()
@@ -54,7 +54,9 @@ class Fingerprints:
         is_fresh_E = ~np.isin(hashes_E, described_E)
         fresh_E = np.flatnonzero(is_fresh_E)
         own = [each for each in sent if have_waited and int.from_bytes(each[:_HASH_BYTES]) in hashes_E]
-        current, *_ = own or (sent if not is_fresh_E[0] else [b""])
+        current, *_ = own or ([b""] if have_waited or is_fresh_E[0] else sent)
+        if not (current or len(fresh_E)):
+            return wire.BLANK
         if not current or len(fresh_E) >= 2 * wire.decode([current[_HASH_BYTES:]]).examples_N[0]:
             if len(fresh_E) > wire.MOST_EXAMPLES:  # in halves, since a short last part would be mostly noise
                 fresh_E = fresh_E[: (len(fresh_E) + 1) // 2]
