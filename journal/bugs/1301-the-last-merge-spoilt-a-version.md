@@ -6,7 +6,7 @@
 
 **Cause.** The last legs end together. Their updates moved the devices' layers as far as two of the replica's steps, however small their gradients were, and no step followed in which the replica could adapt.
 
-**Fix.** A device's last update, or one of a leg that ended early, steps a quarter as far. [The figures](../a-nights-last-steps.md).
+**Fix.** A device's last update, or one of a leg that ended early, steps a quarter as far. Twelve such nights of twelve then ended at 0.001. [The figures](../a-nights-last-steps.md).
 
 **Test.** `test_a_devices_last_update_moves_its_layers_a_quarter_as_far_since_no_step_may_follow_it`.
 

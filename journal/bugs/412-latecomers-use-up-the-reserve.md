@@ -1,11 +1,15 @@
 # 412. Latecomers use up the reserve, though other devices could rehearse
 
-**Showed.** One late thief had a reserve of about 64 devices rehearse nearly all that it may. A device that comes after that is refused with `too_late`, and keeps its examples for the next night.
+**Showed.** One late thief had a reserve of about 64 devices rehearse nearly all that it may. A device that came after that was refused with `too_late`, and kept its examples for the next night.
 
 **Found by.** [The trials of late thieves](../latecomers.md#a-thief-that-goes-on).
 
-**Cause.** The reserve is drawn once in a round. The other finished devices are told that they are not needed, and stop asking.
+**Cause.** The reserve was drawn once in a round. The other finished devices were told that they were not needed, and stopped asking.
 
-**Still open.** They would have to go on calling, in a fleet of any size. A cluster of 64 or fewer has no others.
+**Fix.** The next device in the draw relieves each that is spent, up to 64 for each latecomer, so that no one of them can use up all. The 256 or so that may be asked to vote go on offering to rehearse, since they call until the close in any case.
 
-**Test.** `test_other_finished_devices_relieve_a_reserve_that_latecomers_have_used_up`, expected to fail.
+**Limit.** That is rehearsal for about eight usual latecomers in a row, where it was two. The rest of a larger cluster still leave. To keep them, every device of a fleet would call and hold its examples in memory until the close, and that was not built.
+
+**Test.** `test_each_latecomer_in_a_row_finds_rehearsers_that_are_still_calling_and_none_can_use_up_all`.
+
+**Cost.** A voter calls every 10 s at the longest, where it was 20 s. A late thief has twice the rehearsal beside it.

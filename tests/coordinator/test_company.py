@@ -426,7 +426,6 @@ def test_the_reserve_is_all_of_a_small_cluster_and_another_few_of_a_large_one_ea
     assert len(drawn(40, 1)) == 40 and 40 < len(drawn(13_000, 1)) < 90 and len(drawn(13_000, 1) & drawn(13_000, 2)) < 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 412: the reserve is drawn once in a round")
 def test_other_finished_devices_relieve_a_reserve_that_latecomers_have_used_up():
     (night := Night(200)).finish(*night.names[1:])
     night.call("d0")
@@ -439,6 +438,44 @@ def test_other_finished_devices_relieve_a_reserve_that_latecomers_have_used_up()
     for name in able():
         night.state.devices[name].rehearsed = 200
     assert able()
+
+
+async def test_each_latecomer_in_a_row_finds_rehearsers_that_are_still_calling_and_none_can_use_up_all(monkeypatch):
+    monkeypatch.setattr(companions, "LOOK_EVERY_S", 1e-9), monkeypatch.setattr(companions, "HOLD_S", 1e-9)
+    (night := Night(250)).finish(*(calling := night.names[3:]))
+    night.call_roll()
+    view = FleetView(Mock(state=night.state, now=lambda: 0.0), Mock(), Mock(), Mock(), servers=[Mock(slots=24)])
+    service = companions.Companions(view, Planner(CONFIG, Recipe(), 192, Codec.INT8), Settings())
+
+    async def use_up_some() -> int:
+        view.company, used = Mock(return_value=night.company), 0
+        for name in [*calling]:
+            answer = await service.stand_by(name, check_in(total=100, position=100, rehearses=["c1"], stays=True))
+            if isinstance(answer, WaitingDevice):
+                night.state.devices[name].rehearsed, used = 200, used + 1
+            elif answer.finished:
+                calling.remove(name)
+        return used
+
+    assert not await use_up_some()
+    for late in night.names[:3]:
+        night.call(late)
+        assert await use_up_some() == 15
+        leg = night.assign(late, is_late=True, allowance=400, examples=100)
+        while await use_up_some():
+            pass
+        night.hand_in(leg, at=0, examples=100)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 412: only those that may vote go on calling")
+async def test_every_finished_device_of_a_large_cluster_can_relieve_the_reserve(monkeypatch):
+    monkeypatch.setattr(companions, "LOOK_EVERY_S", 1e-9), monkeypatch.setattr(companions, "HOLD_S", 1e-9)
+    (night := Night(400)).finish(*night.names[1:])
+    night.call_roll()
+    view = FleetView(Mock(state=night.state, now=lambda: 0.0), Mock(), Mock(), Mock(), servers=[Mock(slots=24)])
+    request = check_in(total=100, position=100, rehearses=["c1"], stays=True)
+    for name in night.names[1:]:
+        assert not (await companions.Companions(view, Mock(), Settings()).stand_by(name, request)).finished
 
 
 @pytest.mark.parametrize(

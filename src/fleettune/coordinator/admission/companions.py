@@ -14,6 +14,7 @@ from fleettune.coordinator.rounds import company, waits
 from fleettune.coordinator.rounds.timing import LONGEST_WAIT_SHARE
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.company import HERE_S, may_rehearse
+from fleettune.ledger.panel import may_be_asked
 from fleettune.ledger.records import Waiting
 from fleettune.ledger.state import Device
 from fleettune.model.recipe import MIXED_DEVICES
@@ -24,6 +25,7 @@ from fleettune.wire.refusals import Refused
 HOLD_S, LOOK_EVERY_S = 3.0, 0.05
 """A call is held for so long, so that its device starts as soon as there is company, or a need for it."""
 SAY_EVERY_S = HERE_S / 3
+STANDS_BY = "other devices may yet need its company"
 
 
 def _looks(is_held: bool) -> range:
@@ -81,15 +83,19 @@ class Companions:
                 if answer := self._summon(name, request, has_had_a_turn):
                     return answer
                 await asyncio.sleep(LOOK_EVERY_S)
-        return call_again(0.0 if is_held else HOLD_S, "other devices may yet need its company")
+        return call_again(0.0 if is_held else HOLD_S, STANDS_BY)
 
     def _summon(
         self, name: str, request: pb.CheckInRequest, has_had_a_turn: bool
     ) -> WaitingDevice | pb.CheckInReply | None:
         """None while the device is to go on standing by."""
-        device = self._ledger.state.devices[name]
+        state, device = self._ledger.state, self._ledger.state.devices[name]
         counts = self._may_rehearse(name, request)
         if not any(request.stays or each.working for each in counts.values()):
+            # One that may be asked to vote calls until the close in any case, so it can relieve the reserve.
+            able = self._could_rehearse(name, request)
+            if request.stays and any(may_be_asked(state, name, state.clusters[each]) for each in able):
+                return call_again(min(SAY_EVERY_S, 1 + (self._ledger.now() - state.round.opened_at) / 50), STANDS_BY)
             return pb.CheckInReply(finished="it is not needed")
         for cluster, counted in counts.items():
             gives_way = has_had_a_turn and counted.reserve - counted.spent > 2 * MIXED_DEVICES
@@ -107,8 +113,12 @@ class Companions:
         return None
 
     def _may_rehearse(self, name: str, request: pb.CheckInRequest) -> dict[str, company.Company]:
-        """The clusters for which the device stands by. One that waits for company itself helps only an earlier
-        cluster that lacks a quorum."""
+        """The clusters for which the device stands by."""
+        able, secret = self._could_rehearse(name, request), self._ledger.state.round.secret
+        return {cluster: counted for cluster, counted in able.items() if company.is_in_reserve(name, counted, secret)}
+
+    def _could_rehearse(self, name: str, request: pb.CheckInRequest) -> dict[str, company.Company]:
+        """One that waits for company itself helps only an earlier cluster that lacks a quorum."""
         state, device = self._ledger.state, self._ledger.state.devices[name]
         if not state.round.open or device.excuse or device.is_slow:
             return {}
@@ -119,7 +129,6 @@ class Companions:
             and (counted := self._view.company(cluster))
             and (not device.remaining or self._needs_meanwhile(cluster, counted, device))
             and may_rehearse(state, state.clusters[cluster])
-            and company.is_in_reserve(name, counted, state.round.secret)
             and legs.rehearsal_share(device, cluster, self._view.allowance(cluster)).most_examples
         }
 

@@ -190,5 +190,9 @@ def admit(
 
 
 def is_in_reserve(name: str, company: Company, secret: int) -> bool:
-    """Drawn by the round's secret, so that no device can put itself forward."""
-    return lot(secret, name) * company.members < RESERVE
+    """Drawn by the round's secret, so that no device can put itself forward.
+
+    The next in the draw relieve those that are spent, but only so many for each latecomer, or one could use up all.
+    """
+    relief = min(company.spent, RESERVE * (company.ever_late + company.behind))
+    return lot(secret, name) * company.members < RESERVE + relief
