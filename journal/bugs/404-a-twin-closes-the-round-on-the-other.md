@@ -15,7 +15,11 @@ the round for its whole window after an old disk is put back, since the ledger s
 **Then: clones made in mid-round** had their original's nonce (seed 812). A folder now notes its inode and the machine's identity with the nonce, and draws another if either has changed.
 One that is moved to another disk in mid-round, or whose file system renumbers it, counts as an old disk does.
 
-**Limits.** A disk image that is taken in mid-round and keeps its `/etc/machine-id` has its original's nonce until the next round. A twin that is silent for 30 s outside a leg, or pauses, holds the round no longer; `status` still names it.
+**Then: a round closed while a paused clone had 40 examples.** A replaced disk never calls again. So once a folder calls after a newer one has, both are known to be clones, and the round waits for each until it is done or refused.
+`test_a_round_waits_in_silence_only_for_a_folder_that_ran_beside_another`. Such a clone that is then wiped or switched off holds the round for its window, as a silent device does.
+
+**No fix is possible for the rest.** A clone that fell silent before its twin's first call makes the very calls of a disk that was replaced, so it holds the round for 30 s, and `status` still names it.
+A disk image that is taken in mid-round and keeps its `/etc/machine-id` makes those of its original after a restart.
 
 **Test.** `tests/device/test_clones.py`, and the last of `tests/coordinator/test_closing.py`.
 

@@ -172,7 +172,6 @@ def test_a_first_upgraded_device_with_nothing_to_train_does_not_close_the_round_
     assert why_close(script, 600)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 404: a silent clone looks like a replaced disk")
 def test_a_round_does_not_close_on_a_clone_that_has_fallen_silent():
     script = Script("a")
     for nonce, total in (1, 900), (2, 0):
@@ -191,7 +190,6 @@ def test_a_round_does_not_wait_all_night_for_a_device_that_rests_at_its_byte_cap
     assert why_close(script, 3 * HOUR_S)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1171: it may have been upgraded since it called")
 def test_an_empty_round_does_not_wait_for_a_device_that_has_called_in_it_as_outdated():
     script = Script("new", "old")
     script.write(r.Outdated("old", True))

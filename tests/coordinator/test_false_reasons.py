@@ -12,10 +12,12 @@ from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records as r
 from fleettune.ledger import stints
 from fleettune.ledger.company import may_rehearse
+from fleettune.ops.status.stages import awaited
 from fleettune.store.presence import Member
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 from tests.coordinator.test_check_in import Coordinator
+from tests.coordinator.test_closing import why_close
 from tests.coordinator.test_company import Night
 
 SPLIT, AGGREGATOR = Member("split", "s", "", 1, slots=24, wants=8), Member("aggregator", "a", "", 1)
@@ -112,3 +114,20 @@ async def test_a_device_that_is_too_small_to_rehearse_is_not_refused_for_the_nig
     coordinator.hand_in(coordinator.assign("van"), at=0), coordinator.call_roll()
     coordinator._view.servers = [SPLIT]
     assert "MB" in (await coordinator.call("van", rehearses=["c1"], memory_bytes=1)).finished
+
+
+async def test_an_empty_round_names_the_outdated_device_that_it_awaits_and_closes_once_that_has_called(monkeypatch):
+    monkeypatch.setattr("fleettune.coordinator.catch_up.is_caller_of_another_release", lambda: True)
+    state = (coordinator := Coordinator(new=0, old=0)).state
+    for record in r.CloseRound(1, ""), r.Outdated("old", True), r.OpenRound(2, 1000):
+        coordinator.write(record)
+    coordinator.write(r.BacklogReport("new", 2, "scanner", 0, None))
+    assert (
+        not why_close(coordinator, 60)
+        and "another release of Fleettune than the servers (old)" in awaited(state, 60)[0]
+    )
+    before = state.sequence
+    for _ in range(3):
+        with pytest.raises(Refused, match="wrong_model"):
+            await coordinator._service.hello("old", pb.HelloRequest())
+    assert why_close(coordinator, 60) and state.sequence == before + 1

@@ -1,12 +1,17 @@
 """Many clones that share a name's rate limits all get their turns, and keep the round open until they have."""
 
+from contextlib import nullcontext
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
 from fleettune.coordinator.admission.backlog_reports import REPORT_EVERY_S
 from fleettune.coordinator.clusters import clustering
 from fleettune.ledger import records as r
 from fleettune.ledger.company import HERE_S
+from fleettune.wire.refusals import Refused
 from tests.coordinator.test_check_in import Coordinator
+from tests.coordinator.test_closing import why_close
 from tests.coordinator.test_false_reasons import is_queued
 from tests.support.light import check_in
 
@@ -59,3 +64,40 @@ async def test_clones_that_wait_for_founders_ask_for_no_more_censuses():
             censuses += 1
             coordinator.write(r.Regroup(state.grouping, {}, [], "", counted=state.number))
     assert censuses == 1
+
+
+@pytest.mark.parametrize(
+    ("calls", "closes"),
+    [
+        pytest.param("1:work 2:pause 1:done", False, id="a clone that has paused"),
+        pytest.param("1:work 2:work 1:pause 2:done", False, id="its original has"),
+        pytest.param("1:work 2:bookmark 1:done", False, id="a clone that is silent before it has counted"),
+        pytest.param("1:pause 2:done", True, id="a replaced disk"),
+        pytest.param("1:work 2:bookmark 3:work 3:done", True, id="replaced twice"),
+        pytest.param("1:work 2:work 3:work 2:done 3:done", True, id="replaced and then cloned"),
+        pytest.param("1:work 2:cap 1:done", True, id="a clone at its cap"),
+        pytest.param("1:work 2:work 1:small 2:small", True, id="both refused alike"),
+        pytest.param("1:work 2:ahead 1:work 1:done", True, id="one refused as ahead of the ledger"),
+    ],
+)
+@pytest.mark.parametrize("is_rate_limited", [False, True])
+async def test_a_round_waits_in_silence_only_for_a_folder_that_ran_beside_another(calls, closes, is_rate_limited):
+    kinds = {
+        "work": {},
+        "done": {"total": 0},
+        "pause": {"pause": "in use"},
+        "bookmark": {"wants_bookmark": True},
+        "cap": {"at_byte_cap": True},
+        "small": {"memory_bytes": 1},
+        "ahead": {"highest_version": 10**9},
+    }
+    coordinator = Coordinator(silent=["van"], van=40)
+    service, state = coordinator._service, coordinator.state
+    service._catch_up.to_device, service._hold_in_company = AsyncMock(), AsyncMock()
+    for nonce, kind in (each.split(":") for each in calls.split()):
+        service._reporter._twins.take = Mock(return_value=not (is_rate_limited and kind == "done"))
+        request = check_in(nonce=int(nonce), cluster="c1", grouping=state.grouping, **{"total": 40} | kinds[kind])
+        with pytest.raises(Refused) if kind in ("small", "ahead") else nullcontext():
+            await service.check_in("van", request)
+    state.time += 10 * HERE_S
+    assert bool(why_close(coordinator, state.time)) == closes

@@ -48,7 +48,8 @@ class LedgerCatchUp:
 
     async def _check_release(self, name: str, device: Device) -> None:
         is_outdated = is_caller_of_another_release()
-        if is_outdated != device.is_outdated and self._limiter.take(name, self._ledger.now()):
+        is_first_in_round = is_outdated and device.outdated_in != self._ledger.state.round.number
+        if (is_outdated != device.is_outdated or is_first_in_round) and self._limiter.take(name, self._ledger.now()):
             with suppress(StoreUnavailable):
                 await self._ledger.propose(Outdated(name, is_outdated))
         if is_outdated:  # for this reason alone a device of 0.1.0 stops, says why, and keeps all that it has

@@ -75,7 +75,7 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _revoke(state, record)
         case r.Outdated():
             if device := state.devices.get(record.device):
-                device.is_outdated = record.is_outdated
+                device.is_outdated, device.outdated_in = record.is_outdated, state.round.number
             return None
         case r.Paused():
             if device := state.devices.get(record.device):
@@ -213,7 +213,7 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         return Rejected(f"round {record.round} is not open")
     if (device := state.devices.get(record.device)) is None or device.revoked:
         return Rejected("the device is not enrolled")
-    twins.note_report(state, device, record.nonce)
+    twins.note_report(state, device, record)
     device.backlog_report, device.backlog = record, max(device.backlog, record.total - device.position)
     company.hear(state, device, record.cluster)
     if not record.pause:

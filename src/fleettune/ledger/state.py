@@ -153,6 +153,7 @@ class Twin(Struct, frozen=True, array_like=True, gc=False):
     parked: int = 0
     known_in: int = 0
     """The number of a record by which it had called. A leg that began later is no leg of a disk that it replaced."""
+    is_refused: bool = False
 
 
 class Device(Struct, gc=False):
@@ -234,6 +235,12 @@ class Device(Struct, gc=False):
     """Its last few that were replaced while they had unsaved passes. Undoing a rollback may bring those back."""
     unplaced_nights: int = 0
     """How many of its rounds in a row, before this one, have left it with work that is like no cluster's."""
+    outdated_in: int = 0
+    """The latest round in which it called with another release, or was upgraded."""
+    newest_nonce: int = 0
+    """That of the state folder which was last to make its first call of this round."""
+    clones: tuple[int, ...] = ()
+    """The nonces of those that have called by turns in this round."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]

@@ -3,11 +3,13 @@
 A state folder draws a random *nonce* for each round, and again if it is copied. So a restart keeps it, and clones have
 different ones. A device's `backlog_report` is of the folder that reported last, and the others are its *twins*.
 An old disk that is put back also leaves a twin, which never calls again, so a round waits only for those present.
+But a folder that calls again after a newer one has shows that both are *clones*, and those are awaited in silence too.
 """
 
 from fleettune.ledger.company import HERE_IN_A_LEG_S, HERE_S
-from fleettune.ledger.records import TwinCalled
+from fleettune.ledger.records import BacklogReport, TwinCalled
 from fleettune.ledger.state import Device, Leg, State, Twin
+from fleettune.wire.refusals import OWN_LIMITS
 
 MOST_TWINS = 16
 
@@ -16,17 +18,30 @@ def note_call(state: State, record: TwinCalled) -> str | None:
     device = state.devices.get(record.device)
     if record.round != state.round.number or not (device and is_twin(device, record.nonce)):
         return f"no other state folder has reported under this name in round {record.round}"
+    _hear(device, record.nonce)
     known_in = known.known_in if (known := device.twins.get(record.nonce)) else state.number
     _note(device, record.nonce, Twin(record.left, state.time, known_in=known_in))
     return None
 
 
-def note_report(state: State, device: Device, nonce: int) -> None:
+def note_report(state: State, device: Device, record: BacklogReport) -> None:
     """Called before a report replaces the latest."""
+    _hear(device, nonce := record.nonce)
     if (seen := device.backlog_report) and is_twin(device, nonce):
         device.twins.pop(nonce, None)
-        _note(device, device.nonce, Twin(max(0, seen.total - device.position), state.time, seen.lines.unsure))
+        left = max(0, seen.total - device.position)
+        _note(device, device.nonce, Twin(left, state.time, seen.lines.unsure, is_refused=bool(seen.excuse)))
     device.nonce = nonce or device.nonce
+
+
+def _hear(device: Device, nonce: int) -> None:
+    known = {device.nonce, *device.twins}
+    if nonce in (0, device.newest_nonce):
+        return
+    if nonce in known:
+        device.clones = tuple(sorted(known & {*device.clones, nonce, device.newest_nonce}))
+    else:
+        device.newest_nonce = nonce
 
 
 def _note(device: Device, nonce: int, twin: Twin) -> None:
@@ -36,7 +51,7 @@ def _note(device: Device, nonce: int, twin: Twin) -> None:
 
 
 def forget(device: Device) -> None:
-    device.nonce, device.twins = 0, {}
+    device.nonce, device.twins, device.newest_nonce, device.clones = 0, {}, 0, ()
 
 
 def is_twin(device: Device, nonce: int) -> bool:
@@ -55,7 +70,7 @@ def unfinished(device: Device) -> list[Twin]:
 
 
 def at_work(state: State, device: Device, now: float) -> list[Twin]:
-    """The twins with more to train that are present, or were when the round closed."""
+    """The twins with more to train that are clones or are present, or were when the round closed."""
     if not (device.twins and device.backlog_report):
         return []
     now, leg = now if state.round.open else state.round.closed_at, state.legs.get(device.leg or 0)
@@ -63,7 +78,13 @@ def at_work(state: State, device: Device, now: float) -> list[Twin]:
     is_in_a_leg = leg and not leg.assignment.is_rehearsal and now < leg.heard_at + HERE_IN_A_LEG_S
     has_just_saved = device.position > device.backlog_report.total and now < device.heard_at + HERE_S
     one_trains = device.done and (is_in_a_leg or has_just_saved)
-    return [twin for twin in unfinished(device) if twin.left != 0 and (one_trains or now < twin.heard_at + HERE_S)]
+    clones = device.clones if device.excuse in (None, *OWN_LIMITS) else ()
+    return [
+        twin
+        for nonce, twin in device.twins.items()
+        if twin.left != 0 and not device.revoked
+        if one_trains or now < twin.heard_at + HERE_S or (nonce in clones and not twin.is_refused)
+    ]
 
 
 def unsaved(state: State, device: Device, now: float) -> int:

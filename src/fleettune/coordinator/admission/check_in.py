@@ -151,7 +151,8 @@ class CheckInService:
             has_changed = (
                 not device.done or device.excuse or cluster != device.cluster or has_new_counts(device, request)
             )
-            if has_changed and not await self._reporter.record(name, request, cluster):
+            is_awaited = (twin := device.twins.get(request.nonce)) and twin.left != 0
+            if (has_changed or is_awaited) and not await self._reporter.record(name, request, cluster):
                 return rate_limited()
             return pb.CheckInReply(finished="nothing is left to train")
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
@@ -231,7 +232,8 @@ class CheckInService:
     async def _refuse(self, name: str, device: Device, request: pb.CheckInRequest, refusal: Refused) -> pb.CheckInReply:
         """Raises the refusal once the ledger has it, or the round would wait for the device all night."""
         this = self._ledger.state.round
-        is_due = this.open and this.number == request.round and device.excuse != refusal.reason
+        is_known = device.excuse == refusal.reason and not twins.is_twin(device, request.nonce)
+        is_due = this.open and this.number == request.round and not is_known
         if is_due and not await self._reporter.record(name, request, None, refusal.reason):
             return rate_limited()
         raise refusal

@@ -46,16 +46,21 @@ class FleetCensus:
     largest: dict[str | None, int] = field(default_factory=dict)
     """The most examples that one of each cluster's devices has had in this round."""
     maybe_upgraded: int = 0
-    """The devices that had another release when they last called, and have missed no round since."""
+    """The devices that had another release when they last called, and have missed no round since. One that was
+    refused in this round counts only if another has been upgraded in it."""
 
     @classmethod
     def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
-        enrolled = unexpected = unfinished = unable = strays = lacking_twins = maybe_upgraded = 0
+        enrolled = unexpected = unfinished = unable = strays = lacking_twins = 0
+        maybe_upgraded = upgraded = turned_away = 0
         claims: dict[str | None, list[int]] = defaultdict(list)
         legs: dict[str | None, list[int]] = defaultdict(list)
         for device in state.devices.values():
             if not device.revoked:
                 enrolled += 1
+                if device.outdated_in == state.round.number:
+                    upgraded += not device.is_outdated
+                    turned_away += device.is_outdated and not (device.was_absent or device.backlog_report)
                 if device.backlog_report is None:
                     unfinished += not device.is_outdated
                     unable += device.is_outdated
@@ -95,7 +100,7 @@ class FleetCensus:
             lacking_twins=lacking_twins,
             companies=companies,
             largest=largest,
-            maybe_upgraded=maybe_upgraded,
+            maybe_upgraded=maybe_upgraded if upgraded else maybe_upgraded - turned_away,
         )
 
     def expected(self, cluster: str | None) -> tuple[int, int]:

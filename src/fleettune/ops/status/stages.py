@@ -54,7 +54,9 @@ def awaited(state: State, now: float) -> list[str]:
     names: dict[Stage, list[str]] = defaultdict(list)
     for name, device in state.devices.items():
         names[stage_of(state, device, now)].append(name)
-    return [_phrase(stage, names[stage]) for stage in AWAITED if names[stage]]
+    is_empty = not any(names[stage] for stage in AWAITED) and not any(x.backlog for x in state.devices.values())
+    stages: tuple[Stage, ...] = ("outdated",) if is_empty else AWAITED
+    return [_phrase(stage, names[stage]) for stage in stages if names[stage]]
 
 
 def _phrase(stage: Stage, names: list[str]) -> str:
