@@ -194,7 +194,7 @@ class SplitServer:
             work = slot.check_forward(request, self._context.token_limit)
             if len(work.hidden) != encoded_size((work.layout.positions, self._config.width), work.codec):
                 raise Refused(Reason.MALFORMED, "the activations are not of the size that the lengths give")
-            if slot.steps and self._context.stopping.is_set():
+            if slot.receipt.steps and self._context.stopping.is_set():  # unstored ones may go with their aggregator
                 raise Refused(Reason.OVER_TICKET, "this server is stopping, so the leg may only close")
             return self._ending_on_a_lie(slot, slot.predict(work, request.is_repeat))
 

@@ -1,0 +1,13 @@
+# 1302. A `restart` voided a young leg
+
+**Found by.** A model testing the operator's commands saw it once, with a leg of one step.
+
+**Showed.** The leg was refused with `leg_void`, against promise F12. Its examples were trained in the next.
+
+**Cause.** A stopping aggregator drops the steps that it has not published, and devices take them again. But a stopping split server let any leg that had stepped only close, though none of its steps was stored.
+
+**Fix.** It ends a leg only once a step of it is stored.
+
+**Test.** `test_a_restart_loses_no_leg_whose_only_step_went_with_its_aggregator`.
+
+**Cost.** A drain can last until the next version, which is at most 40 s away. By reading, a leg can still be voided if it closes by itself, with nothing stored, just as its aggregator stops, or if it finds no quorum on a draining server.
