@@ -6,9 +6,11 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from fleettune.coordinator.admission import companions
+from fleettune.coordinator.admission.validation import validate_check_in
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds.company import SUMMONS_S
 from fleettune.coordinator.settings import Settings
+from fleettune.device.examples.backlog import Backlog
 from fleettune.ledger import records as r
 from fleettune.ledger import stints
 from fleettune.ledger.company import may_rehearse
@@ -19,6 +21,7 @@ from fleettune.wire.refusals import Reason, Refused
 from tests.coordinator.test_check_in import Coordinator
 from tests.coordinator.test_closing import why_close
 from tests.coordinator.test_company import Night
+from tests.support.light import check_in
 
 SPLIT, AGGREGATOR = Member("split", "s", "", 1, slots=24, wants=8), Member("aggregator", "a", "", 1)
 TROUBLES = {
@@ -131,3 +134,11 @@ async def test_an_empty_round_names_the_outdated_device_that_it_awaits_and_close
         with pytest.raises(Refused, match="wrong_model"):
             await coordinator._service.hello("old", pb.HelloRequest())
     assert why_close(coordinator, 60) and state.sequence == before + 1
+
+
+def test_a_device_with_over_ten_million_examples_is_not_refused_as_malformed():
+    examples = Mock(mean_positions=20, mean_answer=4, longest=30)
+    request = check_in(total=1)
+    request.backlog.CopyFrom(Backlog.summary(Mock(total=2 * 10**7, examples=examples, held_back=examples), 5))
+    validate_check_in(request, 192)
+    assert request.backlog.total == 5 + 10**7

@@ -16,6 +16,8 @@ LONGEST_KIND = 32
 PROTOCOL_HEADER = "fleettune-protocol"
 SLOWEST_BYTES_PER_S = 20_000
 """The slowest upload of an update that either end waits for."""
+MAX_EXAMPLES = 10**7
+"""The most that a device may say that it has left."""
 MOST_CANDIDATES = 4
 """The most clusters among which a device chooses by its loss."""
 KEPT_PASSED, KEPT_WAITING = 3, 2

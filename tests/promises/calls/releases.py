@@ -12,6 +12,7 @@ SHUFFLED = "damage"
 """The task whose labels the night `wrong` shuffles."""
 FETCH_S = 30
 """Idle devices call every 20 s."""
+FOLLOWED_NIGHTS = 7
 
 
 def holdings(run: Run) -> Iterator[tuple[str, str, Line]]:
@@ -67,7 +68,7 @@ def devices_keep_the_better(run: Run) -> Cases:
 def nothing_comes_unapproved(run: Run) -> Cases:
     """R21, by the operator's own commands. One that failed may have taken effect.
 
-    A share is of the devices that were in the cluster, or had trained there, when it was given.
+    A share is of the devices that were in the cluster, had its adapter or had lately trained there, when it was given.
     """
     weights, given, reached = _weights(run), defaultdict(list), defaultdict(set)
     for each in run.commands["release"]:
@@ -131,8 +132,12 @@ def _members(run: Run, cluster: str, t: float) -> set[str]:
     told = {
         call["device"]: call["got"].get("cluster") for call in run.every("Hello") if "got" in call and call["t"] < t
     }
-    trained = {each["device"] for each in run.updates() if each["cluster"] == cluster and each["t"] < t}
-    return trained | {device for device, its in told.items() if its == cluster}
+    held = {call["device"]: call["sent"].get("holdings", ()) for call in run.every("Holdings") if call["t"] < t}
+    since = max((each["night"] for each in run.lines("opened") if each["t"] < t), default=0) - FOLLOWED_NIGHTS
+    members = {x["device"] for x in run.updates() if x["cluster"] == cluster and x["t"] < t and x["night"] > since}
+    members |= {device for device, its in held.items() if any(each["cluster"] == cluster for each in its)}
+    members |= {device for device, its in told.items() if its == cluster}
+    return {device for device in members if run.revoked.get(device, t) >= t}
 
 
 def _reports(run: Run) -> Iterator[tuple[Line, Line]]:

@@ -2,10 +2,9 @@
 
 from fleettune.wire import fingerprint
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.calls import is_a_kind
+from fleettune.wire.calls import MAX_EXAMPLES, is_a_kind
 from fleettune.wire.refusals import Reason, Refused
 
-MAX_EXAMPLES = 10**7
 MAX_ROWS_BYTES = 400
 LONGEST_LABEL = 64
 BAD_LABEL = "a label is too long, or cannot be printed"

@@ -32,6 +32,7 @@ from fleettune.model.batch import Tokens
 from fleettune.model.fields import Fields
 from fleettune.model.tokens import Encoded, Encoder, Unusable
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.calls import MAX_EXAMPLES
 from fleettune.wire.fingerprint import TELLING
 
 log = logging.getLogger(__name__)
@@ -321,7 +322,7 @@ class Backlog:
     def summary(self, position: int) -> pb.Backlog:
         return pb.Backlog(
             position=position,
-            total=self.total,
+            total=min(self.total, position + MAX_EXAMPLES),
             mean_positions=self.examples.mean_positions,
             mean_answer=self.examples.mean_answer,
             longest=max(self.examples.longest, self.held_back.longest),
