@@ -10,6 +10,8 @@
 
 **Open** for a restore, and for a changed reason. Both need a device to call while its application has told it not to. No example is lost, and its own log has the reason.
 
+**So no fix is possible** within promise D6. A backup and the calls after it are the same whether the device has since paused or been switched off. A daily call would tell them apart, on a link that the application has just forbidden.
+
 **Test.** `test_a_pause_outlasts_a_rebase`, and an expected failure beside it.
 
 **Cost.** None.

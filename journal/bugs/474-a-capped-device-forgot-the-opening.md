@@ -11,3 +11,5 @@
 **Test.** `test_a_device_that_waits_a_day_for_the_next_round_keeps_to_the_cap[has a schedule and goes away]`.
 
 **Why the rest is a limit.** Devices only dial out, so one learns of a round only by spending bytes. An opening that it has not heard of looks like none, and calling as if the cap were renewed would break the cap whenever it was not.
+
+Nor can the round stop waiting. A device that will wake in the window's last hour and one that will not have made the same calls until then, so closing early would cost the first its night, against promises F4 and F13.
