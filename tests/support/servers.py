@@ -36,6 +36,7 @@ class Servers:
     guarantee: Guarantee | None = None
     contexts: dict[str, Context] = field(default_factory=dict)
     tasks: dict[str, asyncio.Task] = field(default_factory=dict)
+    devices_limits: list[Limits] = field(default_factory=list)
 
     @property
     def seal(self) -> Seal:
@@ -89,6 +90,8 @@ class Servers:
         limits: Limits | None = None,
         replace: Sequence[str] = (),
     ) -> Device:
+        self.raise_failures()  # or the device would wait for that server until the test timed out
+        self.devices_limits.append(limits := limits or Limits())
         coordinators = [
             context.address for context in self.contexts.values() if context.credentials.role == "coordinator"
         ]
@@ -113,10 +116,13 @@ class Servers:
     async def until(self, condition) -> None:
         async with asyncio.timeout(120):
             while not condition():
-                for task in self.tasks.values():
-                    if task.done() and not task.cancelled():
-                        task.result()
+                self.raise_failures()
                 await asyncio.sleep(0.02)
+
+    def raise_failures(self) -> None:
+        for task in self.tasks.values():
+            if task.done() and not task.cancelled():
+                task.result()
 
 
 @asynccontextmanager
@@ -127,6 +133,10 @@ async def running_servers(folder: Path, model: Path = SMALL_MODEL) -> AsyncItera
             servers = Servers(folder, trio, store, ledger, BaseModel(model))
             try:
                 yield servers
+            except BaseException:
+                for limits in servers.devices_limits:  # a device's thread would keep the tests' process from ending
+                    limits.stopping.set()
+                raise
             finally:
                 for task in servers.tasks.values():
                     task.cancel()
