@@ -78,7 +78,7 @@ def open(window: float | None, wait: bool, deployment_file: Path, as_json: bool)
 @deployment_option
 @json_option
 def close(wait: bool, deployment_file: Path, as_json: bool) -> None:
-    """Close the round now. Later updates are carried into the next."""
+    """Close the round now. Later updates are carried into the next, or refused with a reason."""
     from fleettune.ops.operator import fleet, session
     from fleettune.store.presence import Roster
 
