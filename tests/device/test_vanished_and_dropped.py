@@ -54,6 +54,7 @@ def as_of_0_2(machine: Machine) -> None:
             "is_partial",
             "salt_in_0_2",
             "written_at",
+            "broken_marks",
         ):
             db.execute(f"ALTER TABLE queues RENAME {column} TO unused_{column}")
         for column in "is_called_new", "copy_of":

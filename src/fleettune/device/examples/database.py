@@ -171,6 +171,8 @@ _TO_FORMAT_4 = (
     "ALTER TABLE queues ADD COLUMN salt_in_0_2 INTEGER",
     # When a followed file was last written, as of its last reading.
     "ALTER TABLE queues ADD COLUMN written_at INTEGER",
+    # A checksum in 32 bits of each broken line and its place, with the `reported` ones first.
+    "ALTER TABLE queues ADD COLUMN broken_marks BLOB",
     # See `partial_copies.py`.
     "ALTER TABLE queues ADD COLUMN is_partial INTEGER NOT NULL DEFAULT 0",
     # The round in which it heard of a leg that another disk left unfinished: see `spent.park_batches`.

@@ -9,8 +9,11 @@
 
 import logging
 import sqlite3
+import zlib
 from array import array
 from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
 
 from fleettune.device.examples import partial_copies
 from fleettune.device.examples.database import (
@@ -30,11 +33,12 @@ from fleettune.device.examples.database import (
     transaction,
 )
 from fleettune.device.examples.digest import WITHOUT_SYSTEM, digest_of
-from fleettune.device.examples.files import why_unreadable
+from fleettune.device.examples.files import spelt, why_unreadable
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.realigning import realign
 from fleettune.device.examples.saving import settle_twins
 from fleettune.device.examples.sources import Source
+from fleettune.device.examples.stand_ins import move_unfinished_legs
 from fleettune.device.examples.vanishing import list_vanished, note_rewrites
 from fleettune.model.shapes import Broken, parse_example
 
@@ -80,7 +84,7 @@ class Followed:
         return self._unread_paths if self.sources or self.unread else {""}
 
     def _follow(self, db: sqlite3.Connection, source: Source) -> None:
-        broken, holes = Findings(), array("I")
+        broken, holes, marks = Findings(), array("I"), array("I")
         try:
             same = "name = ? AND checksum = ? AND fields = ? AND task = ? AND is_open AND broken <= reported"
             facts = printable(source.name), (checksum := source.checksum()), source.fields.as_json, source.task
@@ -91,7 +95,8 @@ class Followed:
             with db:
                 db.execute("BEGIN")
                 db.execute("DELETE FROM scan")
-                length = db.executemany("INSERT INTO scan VALUES (?, ?, ?)", _lines(source, broken, holes)).rowcount
+                lines = _lines(source, broken, holes, marks)
+                length = db.executemany("INSERT INTO scan VALUES (?, ?, ?)", lines).rowcount
             checksum = checksum if checksum == source.checksum() else None
         except OSError as error:
             log.warning("%s: mend that, and it is trained in a later round.", why_unreadable(source.name, error))
@@ -106,7 +111,7 @@ class Followed:
                 note = "UPDATE queues SET checksum = ?, fields = ?, task = ?, broken = ?, holes = ? WHERE id = ?"
                 db.execute(note, [checksum, *facts[2:], broken.total(), holes, queue])
                 self._note_writing(db, queue, source)
-                reported = one(db, "SELECT reported FROM queues WHERE id = ?", queue)
+                reported = _note_broken(db, queue, np.frombuffer(marks, np.uint32))
         if broken.total() > reported:
             self.broken += broken.total() - reported
             for words in broken.in_words("left out as broken, because"):
@@ -224,6 +229,7 @@ def _compare(db: sqlite3.Connection, files: Files) -> None:
     if files != "unique":
         partial_copies.park(db)
     settle_alike(db, files)
+    move_unfinished_legs(db)
     list_vanished(db, files)
 
 
@@ -270,13 +276,23 @@ def _doubt_again(db: sqlite3.Connection) -> None:
     )
 
 
-def _lines(source: Source, broken: Findings, holes: array) -> Iterator[tuple[int, int, int]]:
+def _note_broken(db: sqlite3.Connection, queue: int, marks: np.ndarray) -> int:
+    """Keeps the marks of a file's broken lines. Returns how many of those the servers have been told of."""
+    before, stored = db.execute("SELECT reported, broken_marks FROM queues WHERE id = ?", [queue]).fetchone()
+    is_told = np.isin(marks, (marks if stored is None else np.frombuffer(stored, np.uint32))[:before])
+    reported, told_first = min(int(is_told.sum()), int(before)), marks[is_told].tobytes() + marks[~is_told].tobytes()
+    db.execute("UPDATE queues SET reported = ?, broken_marks = ? WHERE id = ?", [reported, told_first, queue])
+    return reported
+
+
+def _lines(source: Source, broken: Findings, holes: array, marks: array) -> Iterator[tuple[int, int, int]]:
     seq = chain = 0
     for number, record in source.numbered():
         try:
             digest = signed(digest_of(parse_example(record)))
         except Broken as why:
             broken.add(str(why), source.name, number)
+            marks.append(zlib.crc32(spelt(record), seq))
             if seq not in holes[-1:]:
                 holes.append(seq)
             continue

@@ -18,6 +18,7 @@ from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import spelt
 from fleettune.device.examples.saving import move_spans
 from fleettune.device.examples.sources import Source
+from fleettune.device.examples.stand_ins import move_to_heirs
 from fleettune.model.fields import Fields
 from fleettune.model.shapes import Broken, example_of
 
@@ -137,4 +138,5 @@ def pass_on(db: sqlite3.Connection, which: str = "heir") -> None:
             ) AS its WHERE rows.id = target"""
         )
         db.execute(f"UPDATE rows SET round = NULL, leg = NULL WHERE queue = {former} AND heir != {NO_ROW}")
+        move_to_heirs(db, former, queue)
         move_spans(db, former, queue)

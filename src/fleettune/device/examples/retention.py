@@ -18,6 +18,7 @@ from fleettune.device.examples.database import (
     one,
 )
 from fleettune.device.examples.set_aside import AWAITS_RETRAINING, WITH_PASSES_BACK
+from fleettune.device.examples.stand_ins import move_to_copies
 from fleettune.wire import fleet_pb2 as pb
 
 TEXT_ROUNDS = 14
@@ -54,7 +55,9 @@ def _forget_rows(db: sqlite3.Connection, night: int, is_whole: bool) -> None:
             WHERE NOT ({is_needed}) AND EXISTS (SELECT 1 FROM rows WHERE queue = queues.id)
         ) WHERE later >= {REMEMBERED_ROWS} + (SELECT most_lines FROM device)"""
     ).fetchall()
-    _forget(db, forgotten, Row.WAITING)
+    if forgotten:
+        move_to_copies(db, [queue for (queue,) in forgotten])
+        _forget(db, forgotten, Row.WAITING)
     db.execute("DELETE FROM forgotten_legs WHERE round < ?", [night - TEXT_ROUNDS])
 
 

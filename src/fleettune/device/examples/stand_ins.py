@@ -1,0 +1,84 @@
+"""A followed line gets a new row when its file is mended, copied or exported again. What is known of it moves there."""
+
+import json
+import sqlite3
+
+from fleettune.device.examples.database import OF_FILES, Row
+from fleettune.device.examples.saving import IS_UNFINISHED
+
+
+def move_to_heirs(db: sqlite3.Connection, former: int, heir: int) -> None:
+    _list_moves(
+        db,
+        f"""SELECT its.id, own.id FROM rows AS its CROSS JOIN rows AS own ON own.queue = {heir} AND own.seq = its.heir
+        WHERE its.queue = {former}""",
+    )
+    _repoint(db)
+
+
+def move_to_copies(db: sqlite3.Connection, queues: list[int]) -> None:
+    """Call before these queues are forgotten. Each saved or held-back row changes places with a copy that stays."""
+    theirs = f"queue IN ({','.join(map(str, queues))})"
+    _pair_equals(
+        db,
+        formers=f"SELECT *, id AS turn FROM rows WHERE {theirs} AND +state > {Row.COPY} AND leg",
+        laters=f"SELECT *, -id AS turn FROM rows WHERE NOT {theirs} AND state = {Row.COPY}",
+        same="digest, position",
+    )
+    db.execute(
+        """UPDATE rows SET (state, cluster, round, leg, since) = (its.state, its.cluster, its.round, its.leg, its.since)
+        FROM moves JOIN rows AS its ON its.id = former WHERE rows.id = later"""
+    )
+    db.execute(f"UPDATE rows SET state = {Row.COPY} WHERE id IN (SELECT former FROM moves)")
+    _repoint(db)
+
+
+def move_unfinished_legs(db: sqlite3.Connection) -> None:
+    """Call after each reading. A replica may have a line whose row no longer waits, so an equal one takes its place."""
+    for (leg,) in db.execute(f"SELECT number FROM legs WHERE {IS_UNFINISHED}").fetchall():
+        its = f"SELECT key, value FROM json_each((SELECT rows FROM legs WHERE number = {leg}))"
+        _pair_equals(
+            db,
+            formers=f"""SELECT rows.*, key AS turn FROM ({its}) CROSS JOIN rows ON id = value
+            WHERE +state IN ({Row.AWAY}, {Row.TWIN})""",
+            laters=f"""SELECT *, id AS turn FROM rows
+            WHERE state = {Row.WAITING} AND id NOT IN (SELECT value FROM ({its}))""",
+            same="digest",
+        )
+        _repoint_leg(db, leg)
+        db.execute("UPDATE OR IGNORE unsaved_passes SET row = later FROM moves WHERE row = former AND leg = ?", [leg])
+
+
+def _pair_equals(db: sqlite3.Connection, *, formers: str, laters: str, same: str) -> None:
+    """Pairs followed rows one to one, each in its `turn`."""
+    numbered = f"SELECT id, {same}, row_number() OVER (PARTITION BY {same} ORDER BY turn) AS nth"
+    _list_moves(
+        db,
+        f"""SELECT former.id, later.id FROM ({numbered} FROM ({formers}) WHERE {OF_FILES}) AS former
+        JOIN ({numbered} FROM ({laters}) WHERE {OF_FILES} AND digest IN (SELECT digest FROM ({formers}))) AS later
+        USING ({same}, nth)""",
+    )
+
+
+def _list_moves(db: sqlite3.Connection, pairs: str) -> None:
+    db.execute("CREATE TEMP TABLE IF NOT EXISTS moves (former INTEGER PRIMARY KEY, later INTEGER)")
+    db.execute("DELETE FROM moves")
+    db.execute(f"INSERT INTO moves {pairs}")
+
+
+def _repoint(db: sqlite3.Connection) -> None:
+    db.execute("UPDATE rows SET copy_of = later FROM moves WHERE copy_of = former")
+    db.execute(
+        """UPDATE rows SET origin = later, digest = its.digest
+        FROM moves JOIN rows AS its ON its.id = later WHERE rows.origin = former"""
+    )
+    db.execute("UPDATE OR IGNORE unsaved_passes SET row = later FROM moves WHERE row = former")
+    for (leg,) in db.execute("SELECT number FROM legs").fetchall():
+        _repoint_leg(db, leg)
+
+
+def _repoint_leg(db: sqlite3.Connection, leg: int) -> None:
+    moved = "SELECT coalesce(later, value) FROM json_each(?) LEFT JOIN moves ON former = value ORDER BY key"
+    stored = db.execute("SELECT rows, held_back FROM legs WHERE number = ?", [leg]).fetchone()
+    rows, held_back = (json.dumps([row for (row,) in db.execute(moved, [each])]) for each in stored)
+    db.execute("UPDATE legs SET rows = ?, held_back = ? WHERE number = ?", [rows, held_back, leg])

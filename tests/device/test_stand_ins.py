@@ -1,0 +1,87 @@
+"""What a device knows of a followed line outlasts the row that the line had."""
+
+import json
+
+import pytest
+
+from fleettune.device.examples import retention
+from fleettune.model.fields import Fields
+from fleettune.wire import fleet_pb2 as pb
+from tests.device.test_retraining import order_for
+from tests.support.examples import Machine, numbered
+
+
+def write(machine: Machine, lines, name: str = "day.jsonl") -> None:
+    """A string is a broken line."""
+    texts = (each if isinstance(each, str) else json.dumps(numbered([each])[0] | {"note": "x"}) for each in lines)
+    (machine.data / name).write_text("".join(f"{text}\n" for text in texts))
+
+
+def read_by_another_field(machine: Machine) -> None:
+    machine.fields = Fields({"system": "note"})
+
+
+@pytest.mark.parametrize("files", ["append", "replace", "unique"])
+@pytest.mark.parametrize("legs_before", [0, 1], ids=["while they wait", "after they are trained"])
+def test_ordered_lines_are_trained_once_more_however_often_their_file_is_mended(tmp_path, files, legs_before):
+    write(machine := Machine(tmp_path, files=files), [1, "{", 3, "{", 5])
+    assert machine.night() == [1, 3, 5]
+    machine.ledger.retrains = [order_for(machine, 1)]
+    trained = machine.night(most_legs=legs_before)
+    read_by_another_field(machine)
+    for lines in [1, "{", 3, "{", 5], [1, 2, 3, "{", 5], [1, 2, 3, 4, 5]:
+        write(machine, lines)
+        trained += machine.night()
+        assert not machine.counts["erased"]
+    assert trained == [1, 3, 5, 2, 4]
+
+
+@pytest.mark.parametrize("change", ["mend", "field", "sort", "export", "keep only a copy"])
+def test_a_cut_off_legs_lines_are_replayed_after_their_file_has_changed(tmp_path, change):
+    machine, lines = Machine(tmp_path, files="unique" if change == "export" else "append"), [5, 4, "{", 2, 1]
+    write(machine, lines)
+    if change == "keep only a copy":
+        write(machine, lines, "later.jsonl")
+    machine.night(most_legs=1, killed="in mid-leg")
+    if change == "keep only a copy":
+        (machine.data / "day.jsonl").unlink()
+    elif change == "field":
+        read_by_another_field(machine)
+    else:
+        write(machine, [5, 4, 3, 2, 1] if change == "mend" else [1, 2, 4, 5])
+    machine.night(most_legs=0)
+    with (backlog := machine.backlog).followed.database.reading() as db:
+        backlog.taught = pb.Taught(leg=db.execute("SELECT number FROM legs").fetchone()[0], examples=3)
+    backlog.select(0)
+    assert backlog.is_replay
+    assert sorted(int(each[0][0]) for each in backlog.examples.some(0, len(backlog.examples))) == [2, 4, 5]
+
+
+@pytest.mark.parametrize("command", ["retrain", "restore"])
+def test_lines_of_a_forgotten_export_are_trained_again_from_the_latest(tmp_path, monkeypatch, command):
+    monkeypatch.setattr(retention, "REMEMBERED_ROWS", 0)
+    (machine := Machine(tmp_path, files="unique")).write("all.jsonl", [3, 2, 1])
+    backup = machine.ledger.backup()
+    machine.night()
+    order = order_for(machine, 1)
+    for newest in range(4, 10):
+        machine.write("all.jsonl", range(newest, 0, -1))
+        assert machine.night() == [newest]
+    machine.ledger.retrains.append(order) if command == "retrain" else machine.ledger.restore(backup)
+    assert sorted(machine.night()) == list(range(1, 4 if command == "retrain" else 10))
+    assert not machine.counts["erased"]
+    for newest in range(10, 16):
+        machine.write("all.jsonl", range(newest, 0, -1))
+        assert machine.night() == [newest]
+
+
+@pytest.mark.parametrize(
+    ("later", "new"), [([1, 2, 3, "{b"], 1), ([1, "{b", 3], 1), ([1, "{a", "{a", 3], 1), ([1, "{a", 3], 0)]
+)
+def test_each_broken_line_is_reported_once_whatever_became_of_earlier_ones(tmp_path, later, new):
+    write(machine := Machine(tmp_path), [1, "{a"])
+    machine.night()
+    write(machine, later)
+    for most_legs, reported in (0, new), (1, new), (1, 0):
+        machine.night(most_legs)
+        assert machine.counts["broken"] == reported
