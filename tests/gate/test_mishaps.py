@@ -8,12 +8,15 @@ import pytest
 
 from fleettune.device import state_folder
 from fleettune.device.adapter_folder import FACTS_FILE, Facts
+from fleettune.device.examples.database import Database
 from fleettune.device.queue import Queue
 from fleettune.device.servers import Servers
 from fleettune.ledger import records as r
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import TryAgain
+from tests.device.test_retraining import order_for
+from tests.support.examples import Machine, numbered
 from tests.support.gate import BASE, OTHER, RIGHT, WRONG, Device
 from tests.support.gate_mishaps import Host, back_up, restore
 
@@ -456,3 +459,23 @@ def test_after_forget_and_a_restore_nobody_can_tell_whether_the_harm_was_trained
         is_sound.append(fleet.knowledge[fleet.c1.released.sha256]["rare"] == "right")
         assert fleet["d0"].knows(RARE) and "d0, which could not measure" in fleet.warnings()
     assert known[0] == known[1] and is_sound == [True, False]
+
+
+@pytest.mark.parametrize("is_approved_late", [False, True])
+def test_retraining_a_former_task_does_not_decide_the_link(fleet, tmp_path, is_approved_late):
+    def train(numbers, cluster):
+        machine.place = lambda examples, _: [cluster] * len(examples)
+        machine.queue.add(numbered(numbers))
+        assert machine.night()
+
+    machine = Machine(tmp_path / "rows")
+    _, order, _ = train([1, 2], "c1"), order_for(machine, 1), train([3, 4], "c2")
+    fleet["d0"].disk.database, fleet.needs_approval = Database(machine.state), is_approved_late
+    fleet.night(OTHER, cluster="c2")
+    machine.ledger.retrains = [order]
+    train([], "c1"), Host(fleet["d0"]).forget(), fleet.night(held=0)
+    if is_approved_late:
+        fleet.release("c2"), fleet.morning()
+    assert fleet["d0"].folder.preferred() == "c2"
+    train([5], "c1"), fleet.night(held=0)
+    assert fleet["d0"].folder.preferred() == "c1"

@@ -16,6 +16,7 @@ from fleettune.device.comparing import Comparer, Unmeasured
 from fleettune.device.deciding import Situation, Step, next_step, next_step_of_link
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download, has_damage, sha256_of
+from fleettune.device.examples.tasks import home_after_retraining
 from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.device.state_folder import give_to_the_device, require_room
@@ -63,7 +64,9 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "", gg
         folder.link_again(hello := servers.hello())
         comparer = Comparer(servers, Measurer(link, model, disk, folder, limits, hello.token_limit), folder)
         adapters = Adapters(servers, model.config, folder, limits, comparer, disk.notes.model)
-        released = adapters.fetch(task, partial(disk.record_fetch, disk.notes.spending[0]), disk.notes.highest_version)
+        home, on_offer = home_after_retraining(disk.database), partial(disk.record_fetch, disk.notes.spending[0])
+        is_away = bool(hello.cluster) and home in hello.weights
+        released = adapters.fetch(task, on_offer, disk.notes.highest_version, home if is_away else "")
         servers.say_holdings(folder.holdings(hello.era))
         if gguf:
             folder.mend_gguf(released.folder)
@@ -129,10 +132,10 @@ class Adapters:
         self.commanded_in = 0
         """The operator's latest command that the device has heard of. An offer from before it is not acted on."""
 
-    def fetch(self, task: str, on_offer: OnOffer, floor: int = 0) -> Released:
+    def fetch(self, task: str, on_offer: OnOffer, floor: int = 0, home: str = "") -> Released:
         """For an application, which needs something to load: a release that is not measured, rather than none."""
         self._folder.drop_damaged()
-        cluster = self._offer(task).cluster
+        cluster = self._offer(task or home).cluster
         with suppress(Unmeasured):
             self.update(cluster, on_offer, floor, is_needed=True)
         if not task and (linked := self._folder.preferred()) not in ("", cluster):

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from math import inf
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from fleettune.device.adapter import Adapters
 from fleettune.device.announcing import Announcer, OnRelease
 from fleettune.device.comparing import Comparer
 from fleettune.device.disk import Disk
-from fleettune.device.examples.tasks import new_tasks
+from fleettune.device.examples.tasks import home_after_retraining, new_tasks
 from fleettune.device.limits import Limits
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import KEEP_LINE_S, Servers
@@ -121,6 +122,8 @@ class Adopting:
         return hello.epoch <= self._disk.notes.epoch
 
     def _fetch(self, hello: pb.HelloReply, base: BaseModel) -> None:
+        with suppress(OSError):  # a full disk must not keep a rollback out
+            hello.cluster = hello.cluster and (home_after_retraining(self._disk.database) or hello.cluster)
         comparer = Comparer(self._servers, self._measurer(base, hello.token_limit), self._folder)
         adapters = Adapters(self._servers, base.config, self._folder, self._limits, comparer, self._disk.notes.model)
         is_done = self.subscription.fetch(hello, adapters)

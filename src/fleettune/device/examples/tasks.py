@@ -1,6 +1,6 @@
 """What the application says that the device does now."""
 
-from fleettune.device.examples.database import Database, Row, one
+from fleettune.device.examples.database import Database, Kind, Row, one
 
 
 def new_tasks(database: Database, seen_row: int) -> tuple[set[str], int]:
@@ -13,3 +13,13 @@ def new_tasks(database: Database, seen_row: int) -> tuple[set[str], int]:
         since = seen_row if seen_row <= last else 0  # or the database has been replaced
         new = f"SELECT queue FROM rows WHERE state = {Row.WAITING} AND origin IS NULL AND id > {since}"
         return {task for (task,) in db.execute(f"SELECT DISTINCT task FROM queues WHERE id IN ({new})")}, last
+
+
+def home_after_retraining(database: Database) -> str:
+    """The cluster of its latest new examples, if it has since retrained some, and so is in their cluster."""
+    with database.reading() as db:
+        again = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.RETRAINED}) AND +state = {Row.SAVED}"
+        if not one(db, f"SELECT 1 FROM rows WHERE {again} AND position = (SELECT position FROM device)"):
+            return ""
+        new = f"state = {Row.SAVED} AND origin IS NULL AND cluster != ''"
+        return one(db, f"SELECT cluster FROM rows WHERE {new} ORDER BY position DESC LIMIT 1") or ""
