@@ -64,13 +64,13 @@ def test_honest_repeats_of_lost_files_are_trained(tmp_path):
 
 
 @pytest.mark.parametrize("files", ["append", "unique", "replace"])
-def test_a_file_that_is_rewritten_across_a_loss_is_parked_if_equal_lines_are_one_example(tmp_path, files):
+def test_a_file_that_is_rewritten_across_a_loss_is_parked_unless_a_changed_file_is_new(tmp_path, files):
     machine = Machine(tmp_path, files=files)
     machine.write("all.jsonl", range(30))
     machine.night()
     machine.wipe()
     machine.write("all.jsonl", lines := list(range(40))[::-1])
-    assert (machine.night(), machine.counts["unsure"]) == (([], 40) if files == "unique" else (lines, 0))
+    assert (machine.night(), machine.counts["unsure"]) == ((lines, 0) if files == "replace" else ([], 40))
 
 
 def test_lines_that_were_skipped_before_a_loss_are_trained_once_they_can_be(tmp_path):

@@ -17,7 +17,7 @@ from fleettune.device.examples.database import CHAIN_BYTES
 from fleettune.errors import UserError
 from fleettune.wire.bookmark_label import labelled, unlabelled
 
-FORMAT = 1
+FORMAT = 2
 MOST_SPANS = 24
 READINGS_APART = 4
 """The latest readings' spans are not joined to earlier ones, so a clone can tell its own lines from the shared ones."""
@@ -27,7 +27,8 @@ _UNKNOWN = 2**26
 """A count that matches none, and of which many can be summed."""
 _PURPOSE = [b"fleettune bookmark"]
 _HEADER = struct.Struct(">BBIQIIQ")
-_WIDTHS = 4, 4, 4, 4, 4, 2, 4, 4, CHAIN_BYTES, CHAIN_BYTES
+_WIDTHS = 4, 4, 4, 4, 4, 2, 4, 4, CHAIN_BYTES, CHAIN_BYTES, 4, 4
+_WIDTHS_BY_FORMAT = {1: _WIDTHS[:-2], FORMAT: _WIDTHS}
 
 
 class Span(NamedTuple):
@@ -50,6 +51,10 @@ class Span(NamedTuple):
     """The chain at the first row."""
     tail: int
     """The chain at the last row."""
+    last: int = 0
+    """The low half of the last row's digest. 0 if release 0.2.0 made the span."""
+    least: int = 0
+    """The least such half, which is that of a row at random."""
 
     def joined(self, other: "Span") -> "Span":
         return self._replace(
@@ -59,6 +64,8 @@ class Span(NamedTuple):
             gaps=self.gaps + other.gaps,
             held_back=self.held_back + other.held_back,
             tail=other.tail,
+            last=other.last,
+            least=min(self.least, other.least),
         )
 
 
@@ -131,10 +138,10 @@ class Bookmark:
         if not data:
             return cls()
         _, count, forgotten_through, marks, *older = _HEADER.unpack_from(data)
-        values, at = [], _HEADER.size
-        for width in _WIDTHS * count:
+        values, at, widths = [], _HEADER.size, _WIDTHS_BY_FORMAT[data[0]]
+        for width in widths * count:
             values.append(int.from_bytes(data[at : (at := at + width)]))
-        spans = tuple(Span(*values[start : start + len(_WIDTHS)]) for start in range(0, len(values), len(_WIDTHS)))
+        spans = tuple(Span(*values[start : start + len(widths)]) for start in range(0, len(values), len(widths)))
         batches, openings = divmod(int.from_bytes(data[at:]), 2**FILTER_BITS)
         return cls(spans, forgotten_through, marks, Older._make([*older, openings]), batches)
 
@@ -147,7 +154,7 @@ class Bookmark:
         """None if it was not made with this key by this release or a later one."""
         try:
             plain = AESSIV(key).decrypt(unlabelled(data), _PURPOSE)
-            if plain[0] != FORMAT:
+            if plain[0] not in _WIDTHS_BY_FORMAT:
                 raise UserError("This device has trained with a later release, and nothing was changed: upgrade it.")
             return cls.from_bytes(plain)
         except (InvalidTag, ValueError, struct.error):

@@ -27,6 +27,7 @@ from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.following import settle_alike
 from fleettune.device.examples.saving import IS_GAP, IS_LEFT_OUT, commit_leg, name_of, outside, queues_with
 from fleettune.device.examples.sources import Source
+from fleettune.device.examples.unmatched import other_opening, park_rewritten, park_salted_otherwise
 from fleettune.model.fields import Fields
 
 UNTRAINED = f"+state < {Row.SKIPPED}"
@@ -47,6 +48,8 @@ def catch_up(db: sqlite3.Connection, position: int, bookmark: Bookmark, files: F
     has_trained = bookmark.marks & mark == mark
     for span in unmatched:
         _find_its_beginning(db, span, since, has_trained)
+    if has_trained and files != "unique":
+        unmatched = [*park_rewritten(db, unmatched, files, since, may_be_a_clone=True)]
     is_too_old = since < bookmark.forgotten_through
     if files == "unique" and (is_too_old or any(span.name % 2 for span in unmatched)):
         # Saved lines are unaccounted for, and a rewritten file may have them anywhere.
@@ -70,11 +73,14 @@ def catch_up(db: sqlite3.Connection, position: int, bookmark: Bookmark, files: F
 def seek(db: sqlite3.Connection, files: Files, is_whole: bool, since: int = 0) -> None:
     """Looks for saved rows that a bookmark told of, and that were not there then."""
     bookmark, sought = map(Bookmark.from_bytes, db.execute("SELECT bookmark, sought FROM device").fetchone())
+    changes = db.total_changes
     left = replace(sought, spans=tuple(span for span in sought.spans if not _find(db, span, since)))
     _park_batches_added_otherwise(db, left.spans, since)
     if sought.older.openings and (_find_older(db, sought, bookmark, since) or is_whole):
         left = Bookmark(left.spans)
-    if left != sought:
+    park_salted_otherwise(db, left.spans, files, since)
+    left = replace(left, spans=park_rewritten(db, left.spans, files, since))
+    if left != sought or db.total_changes != changes:
         db.execute("UPDATE device SET sought = ?", [left.to_bytes()])
         settle_alike(db, files)
 
@@ -173,7 +179,8 @@ def _mark_saved(db: sqlite3.Connection, rows: str, held_back: int, position: int
 def _find_older(db: sqlite3.Connection, sought: Bookmark, bookmark: Bookmark, since: int) -> bool:
     """Whether the first lines outside the spans, of the files that may be older, have the older lines' sum."""
     older, position = sought.older, sought.forgotten_through
-    suspects = [rows for _, bits, rows in outside(db, bookmark.spans) if older.openings & bits == bits]
+    present = [*outside(db, bookmark.spans)]
+    suspects = [rows for _, bits, rows in present if older.openings & bits == bits]
     parts, lines, total = [], 0, 0
     for rows in suspects:
         rows += f" AND +state != {Row.SKIPPED}"
@@ -187,6 +194,7 @@ def _find_older(db: sqlite3.Connection, sought: Bookmark, bookmark: Bookmark, si
     is_found = lines > 0 and (lines, total) == (older.lines, older.total)
     for index, rows in enumerate(parts if is_found else ()):
         _mark_saved(db, rows, older.held_back // len(parts) + (index < older.held_back % len(parts)), position, since)
-    for rows in () if is_found else suspects:
-        settle(db, f"{rows} AND +state <= {Row.SKIPPED} AND NOT is_called_new", Row.PARKED, position, since)
+    for queue, bits, rows in () if is_found else present:
+        if any(older.openings & each == each for each in (bits, filter_bits(other_opening(db, queue)))):
+            settle(db, f"{rows} AND +state <= {Row.SKIPPED} AND NOT is_called_new", Row.PARKED, position, since)
     return is_found

@@ -236,19 +236,21 @@ def _spans(
     """The stretches of those rows in which none waits or is missing, each with the latest position of its rows."""
     name, spans = name_of(*db.execute("SELECT kind, name, salt FROM queues WHERE id = ?", [queue]).fetchone()), []
     rows = db.execute(
-        f"SELECT seq, state, position, seq - row_number() OVER (ORDER BY seq), {IS_GAP} FROM rows "
+        f"SELECT seq, state, position, seq - row_number() OVER (ORDER BY seq), {IS_GAP}, digest & 0xFFFFFFFF FROM rows "
         "WHERE queue = ? AND seq >= ? AND seq < ? ORDER BY seq",
         [queue, start, stop],
     )
     for (waits, _), stretch in groupby(rows, key=lambda row: (row[1] < Row.SKIPPED or row[2] == FORGOTTEN, row[3])):
         length = gaps = held_back = newest = 0
-        for seq, state, its_position, _, is_gap in stretch:  # noqa: B007
+        least = 2**32
+        for seq, state, its_position, _, is_gap, last in stretch:  # noqa: B007
+            least = min(least, last)
             length, gaps, held_back = length + 1, gaps + is_gap, held_back + (state == Row.HELD_BACK)
             newest = max(newest, its_position or 0) if state > Row.DROPPED else newest
         if not waits:
             before, head, tail = (_chain(db, queue, each) for each in (seq - length, seq - length + 1, seq))
             counts = seq + 1 - length, seq + 1, position, reading, gaps, held_back
-            spans.append((Span(*counts, name, before % 2**32, head, tail), newest))
+            spans.append((Span(*counts, name, before % 2**32, head, tail, last, least), newest))
     return spans
 
 

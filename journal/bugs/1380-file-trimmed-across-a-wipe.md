@@ -1,0 +1,13 @@
+# 1380. A file that was trimmed while the state folder was lost was trained again
+
+**Showed.** The application erased the oldest half of `day.jsonl` and appended more. 96 saved lines were acknowledged again in silence, which broke D1, D3 and P6.
+
+**Found by.** The promise check, seed 1216, with `--devices 9 --nights machines,clock`.
+
+**Cause.** A span had only chains, which any change to a file's beginning alters. A file that matched none was new.
+
+**Fix.** A span also knows its last line and one at random. A file with its path and a known line is parked. See [the decision](../files-that-change-across-a-loss.md).
+
+**Test.** `tests/device/test_files_changed_across_a_loss.py`. One expected failure there shows what is left.
+
+**Cost.** The bookmark's format is 2, with 8 more bytes a span. The file's new lines are parked with the old, once. So is a new day's file that repeats a known line.

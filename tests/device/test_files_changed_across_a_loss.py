@@ -1,0 +1,129 @@
+"""A file that no hash of the bookmark matches is parked if it may have saved lines, and trained if it is new."""
+
+import random
+import shutil
+import struct
+
+import pytest
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+
+from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES
+from fleettune.device.examples.bookmark import MOST_SPANS, Bookmark
+from fleettune.wire.bookmark_label import labelled
+from tests.support.examples import KEY, Machine
+
+REWRITES = {
+    "trimmed": [*range(15, 40)],
+    "sorted": [*range(40)][::-1],
+    "mended": [*range(10), 99, *range(10, 30)],
+    "filtered": [99, *range(29)],
+}
+
+
+def saved_and_wiped(folder, files="append") -> Machine:
+    machine = Machine(folder, files=files)
+    machine.write("day.jsonl", range(30))
+    machine.night()
+    machine.wipe()
+    return machine
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("files", ["append", "unique"])
+@pytest.mark.parametrize("rewrite", REWRITES)
+def test_a_file_that_is_rewritten_across_a_loss_is_parked_once(tmp_path, rewrite, files, is_late):
+    machine = saved_and_wiped(tmp_path, files)
+    if is_late:
+        (machine.data / "day.jsonl").unlink()
+        machine.night()
+    machine.write("day.jsonl", lines := REWRITES[rewrite])
+    assert (machine.night(), machine.counts["unsure"]) == ([], len(lines))
+    machine.append("day.jsonl", [100, 101])
+    assert machine.night() == [100, 101]
+    machine.queue.settle(train=True)
+    assert machine.night() == lines
+
+
+def test_a_late_export_under_a_new_name_is_parked_and_the_next_one_trains_what_it_adds(tmp_path):
+    machine = saved_and_wiped(tmp_path, "unique")
+    (machine.data / "day.jsonl").unlink()
+    machine.night()
+    machine.write("other.jsonl", [100, 101])
+    machine.write("monday.jsonl", REWRITES["sorted"])
+    machine.write("part.jsonl", range(5, 8))
+    assert machine.night() == [100, 101]
+    machine.write("tuesday.jsonl", [102, *range(40)])
+    assert machine.night() == [102]
+
+
+@pytest.mark.parametrize("repeats", [[], [50, 50]])
+def test_an_old_state_folder_parks_a_file_that_was_trimmed_since(tmp_path, repeats):
+    machine = Machine(tmp_path / "now")
+    machine.write("day.jsonl", range(10))
+    machine.night()
+    old = machine.clone(tmp_path / "old")
+    machine.append("day.jsonl", range(10, 30))
+    machine.night()
+    old.write("day.jsonl", lines := REWRITES["trimmed"] + repeats)
+    assert (old.night(), old.counts["unsure"]) == ([], len(lines))
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_a_file_that_is_rotated_across_a_loss_parks_no_later_day(tmp_path, is_kept):
+    machine = saved_and_wiped(tmp_path)
+    for day, lines in enumerate([[*range(100, 130)], [200, *range(30)]]):
+        shutil.move(machine.data / "day.jsonl", (machine.data if is_kept else tmp_path) / f"day.jsonl.{day}")
+        machine.write("day.jsonl", lines)
+        assert (machine.night(), machine.counts["unsure"]) == (lines, 0)
+
+
+def test_clones_whose_own_files_share_a_path_and_repeat_lines_train_them_all(tmp_path):
+    first, draw = Machine(tmp_path / "first"), random.Random(0)
+    first.night()
+    second = first.clone(tmp_path / "second")
+    for day in range(3):
+        for own, machine in enumerate((first, second)):
+            machine.write(f"{day}.jsonl", lines := [100 + 2 * day + own, *draw.choices(range(3), k=20)])
+            assert machine.night() == lines
+
+
+@pytest.mark.parametrize(("days", "lines"), [(1, 1), (1, 30), (MOST_SPANS + 3, 4)])
+@pytest.mark.parametrize(("before", "after"), [("append", "replace"), ("replace", "append")])
+def test_unchanged_files_are_not_trained_again_after_a_change_of_files_and_a_loss(tmp_path, before, after, days, lines):
+    machine = Machine(tmp_path, files=before)
+    for day in range(days):
+        machine.write(f"{day:02}.jsonl", range(day * lines, (day + 1) * lines))
+    machine.night()
+    machine.files = after
+    machine.wipe()
+    machine.write("today.jsonl", [900, 901])
+    assert (machine.night(), machine.counts["unsure"]) == ([900, 901], days * lines)
+
+
+def test_a_bookmark_of_0_2_proves_an_unchanged_file_and_parks_a_changed_one_by_its_path(tmp_path):
+    machine = Machine(tmp_path)
+    machine.write("day.jsonl", range(30)), machine.write("kept.jsonl", range(100, 130))
+    machine.night()
+    now = Bookmark.decrypt(machine.ledger.bookmark, KEY)
+    plain = struct.pack(">BBIQIIQ", 1, len(now.spans), 0, now.marks, 0, 0, 0)
+    for span in now.spans:
+        plain += struct.pack(">5IH2I", *span[:8]) + span.head.to_bytes(6) + span.tail.to_bytes(6)
+    machine.ledger.bookmark = labelled(AESSIV(KEY).encrypt(plain, [b"fleettune bookmark"]), b"proof")
+    machine.wipe()
+    machine.write("day.jsonl", REWRITES["trimmed"]), machine.append("kept.jsonl", [130])
+    assert (machine.night(), machine.counts["unsure"]) == ([130], 25)
+
+
+def test_the_fullest_bookmark_is_within_the_limit(tmp_path):
+    (span,) = Bookmark.decrypt(saved_and_wiped(tmp_path).ledger.bookmark, KEY).spans
+    fullest = Bookmark.of_anything(1).with_spans([span] * 2 * MOST_SPANS)
+    assert len(fullest.spans) == MOST_SPANS
+    assert len(fullest.encrypt(KEY)) <= MAX_BOOKMARK_BYTES
+
+
+@pytest.mark.xfail(strict=True, reason="A span knows only three of its lines, so this looks like a new day's file.")
+def test_a_file_that_keeps_any_one_saved_line_across_a_loss_is_parked(tmp_path):
+    for line in 10, 11:
+        machine = saved_and_wiped(tmp_path / str(line))
+        machine.write("day.jsonl", [line, 100])
+        assert line not in machine.night()
