@@ -95,12 +95,7 @@ class Dictionary:
         return {f"{task}{self._seed}.{row}": day() for row in range(devices)}
 
 
-MISPLACED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="draws 12 and 26 misplace some examples")
-
-
-@pytest.mark.parametrize(
-    ("labels", "seeds"), [(26, range(10)), (60, range(10)), pytest.param(60, range(10, 32), marks=MISPLACED)], ids=str
-)
+@pytest.mark.parametrize(("labels", "seeds"), [(26, range(10)), (60, range(10)), (60, range(10, 32))], ids=str)
 def test_a_small_task_with_many_labels_is_parted_from_one_with_short_free_answers(labels, seeds):
     for source in map(Dictionary, seeds):
         free, weights = source.days("free", 30, source.words), [1 / (1 + rank) for rank in range(labels)]

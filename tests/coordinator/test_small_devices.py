@@ -19,9 +19,6 @@ def test_small_devices_are_in_their_tasks_clusters_from_the_first_night(nights):
         assert night.misplaced < 0.03 and night.together >= 0.95
 
 
-TWO_WAIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="two devices of 200 wait a night")
-
-
-@pytest.mark.parametrize("number", [pytest.param(1, marks=TWO_WAIT), 2])
+@pytest.mark.parametrize("number", [1, 2])
 def test_no_small_device_waits_for_a_cluster(nights, number):
     assert not nights[number - 1][0].unplaced

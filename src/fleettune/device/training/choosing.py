@@ -10,7 +10,7 @@ from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.evidence import evidence
 from fleettune.device.training.gradient import Sketcher, labels_of
 from fleettune.device.training.likeness import Likeness, nearest_to_each
-from fleettune.device.training.runs import SHORTEST, Run, runs_of
+from fleettune.device.training.runs import SHORTEST, Run, runs_of, sorted_stretches
 from fleettune.device.training.voting import Ballots
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
@@ -45,12 +45,21 @@ class Choice(NamedTuple):
     is_surely_stray: bool = False
     tied: Sequence[str] = ()
     """The candidates that the evidence cannot tell apart, such as twins."""
+    odds: float = 0.0
+    """The evidence for the likeliest."""
 
 
 def nearest_cluster(likeness: Likeness, centres: pb.Centres, among: Sequence[str] = ()) -> str:
     """Proposed centres do not count."""
     owned = [index for index, name in enumerate(centres.clusters) if name in (among or [name]) and name]
     return centres.clusters[owned[likeness.nearest([centres.centres[index] for index in owned])]]
+
+
+def _nearest(sketches_ED: np.ndarray, centres: pb.Centres) -> list[str]:
+    """The cluster nearest to each, as to a single example."""
+    owned = [index for index, name in enumerate(centres.clusters) if name]
+    nearest_E = nearest_to_each(sketches_ED, [centres.centres[index] for index in owned])
+    return [centres.clusters[owned[index]] for index in nearest_E]
 
 
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
@@ -91,7 +100,8 @@ class Chooser:
         for first in range(0, len(examples), AT_ONCE):
             some, rows = examples.some(first, first + AT_ONCE), slice(first, first + AT_ONCE)
             self._forms_EF[rows], self._labels_E[rows] = sketcher.forms(some), labels_of(some)
-        self._runs = runs_of(self._forms_EF, tasks, np.array(examples.digests), np.array(examples.sources))
+        self._runs = runs_of(self._forms_EF, self._labels_E, examples, tasks)
+        self._stretches = sorted_stretches(self._runs, examples)
         self._grouping, self._choices, self._clusters = -1, dict[Run, Choice](), dict[Run, list[str]]()
 
     def clusters(self, centres: pb.Centres) -> list[str]:
@@ -145,8 +155,17 @@ class Chooser:
         if centres.grouping != self._grouping:
             self._grouping, self._choices, self._clusters = centres.grouping, {}, {}
         if run not in self._choices:
-            self._choices[run] = self._choose(run, centres)
+            self._choices[run] = self._in_its_stretch(run, self._choose(run, centres), centres)
         return self._choices[run]
+
+    def _in_its_stretch(self, run: Run, alone: Choice, centres: pb.Centres) -> Choice:
+        """A part of a sorted stretch that is nowhere at home goes with the whole, if its form is also nearest there."""
+        if run not in self._stretches or alone.odds >= AT_HOME:
+            return alone
+        if (whole := self._choice(self._stretches[run], centres)).odds <= max(0, alone.odds):
+            return alone
+        mean_1F = self._forms_EF[run.start : run.stop].mean(axis=0, dtype=np.float32, keepdims=True)
+        return Choice(whole.candidates, tied=whole.tied) if _nearest(mean_1F, centres)[0] in whole.tied else alone
 
     def _choose(self, run: Run, centres: pb.Centres) -> Choice:
         if run.task in centres.labels:
@@ -179,7 +198,7 @@ class Chooser:
         if is_sure:
             mean_D = self._sketcher.mean(self._examples.some(start, min(stop, start + PIECE)))
             is_sure = not may_have_own_labels(mean_D, centres_CD[names_C != ""], evidence_C[names_C != ""])
-        return Choice([*dict.fromkeys([best, *likely])][:MOST_CANDIDATES], sighting, is_stray, is_sure, tied)
+        return Choice([*dict.fromkeys([best, *likely])][:MOST_CANDIDATES], sighting, is_stray, is_sure, tied, most)
 
     def _evidence(self, start: int, stop: int, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
         """C. Copies of an example may be the task's nature or only this device's, so the better reading counts."""
@@ -206,10 +225,8 @@ class Chooser:
 
         Every release is measured, since a list of candidates would tell of the examples.
         """
-        owned = [index for index, name in enumerate(centres.clusters) if name]
         means_ED = np.stack([self._sketcher.mean([example]) for example in examples])
-        nearest_E = nearest_to_each(means_ED, [centres.centres[index] for index in owned])
-        votes, released = [centres.clusters[owned[index]] for index in nearest_E], sorted(centres.released)
+        votes, released = _nearest(means_ED, centres), sorted(centres.released)
         if self._losses and released[1:] and (losses := self._losses(released, examples)):
             best_E = np.nan_to_num([losses[name] for name in released], nan=np.inf).argmin(axis=0)
             return [released[best] if vote in released else vote for vote, best in zip(votes, best_E, strict=True)]

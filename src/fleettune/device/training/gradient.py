@@ -37,7 +37,7 @@ class Sketcher:
 
     def total(self, examples: Sequence[Tokens], noise_D: np.ndarray) -> np.ndarray:
         """The sum of their vectors and the noise. Each part of a vector has the length that `wire.NORMS_D` gives."""
-        prompts, answers = zip(*map(_prompt_and_answer, examples), strict=True)
+        prompts, answers = zip(*map(prompt_and_answer, examples), strict=True)
         answer_EA = self._answers_of(answers, prompts)
         prompt_EP = self._prompts.sums([each[-TOKENS:] for each in prompts], np.ones(1, np.float32))
         total_D = noise_D.copy()
@@ -64,7 +64,7 @@ class Sketcher:
 
     def forms(self, examples: Sequence[Tokens]) -> np.ndarray:
         """E x F: the `wire.OWN_FORM` of each one's vector. It has no noise either."""
-        prompts, answers = zip(*map(_prompt_and_answer, examples), strict=True)
+        prompts, answers = zip(*map(prompt_and_answer, examples), strict=True)
         parts = self._answers_of(answers, prompts), *_lengths(answers, prompts)
         return np.hstack(list(map(_unit, parts))) * wire.NORMS_D[wire.OWN_FORM]
 
@@ -76,7 +76,7 @@ class Sketcher:
 
 def labels_of(examples: Sequence[Tokens]) -> np.ndarray:
     """A hash of each one's answer."""
-    answers = (_prompt_and_answer(example)[1].astype("<i4").tobytes() for example in examples)
+    answers = (prompt_and_answer(example)[1].astype("<i4").tobytes() for example in examples)
     return np.frombuffer(b"".join(hashlib.blake2b(answer, digest_size=8).digest() for answer in answers), "<u8")
 
 
@@ -88,6 +88,15 @@ def repeats(labels_E: np.ndarray, texts: Sequence[bytes] = ()) -> float:
     hands = (pairs[first::count] for first in range(count))
     repeated = sum(min(len(set(hand)) - len(dict(hand)), MOST_REPEATED * len(hand)) for hand in hands)
     return float(wire.NORMS_D[wire.REPEATS.start] * repeated)
+
+
+def mean_repeats(labels_E: np.ndarray) -> float:
+    """The `wire.REPEATS` of their mean, over every hand that could be dealt. One dealing adds its own luck, and a hand
+    of 23 has half as many repeats again for each example. One example may move this further, so it is never sent."""
+    dealt_H, counts_L1 = np.arange(min(HAND, len(labels_E))), np.unique(labels_E, return_counts=True)[1][:, None]
+    distinct = np.sum(1 - np.prod((1 - counts_L1 / (len(labels_E) - dealt_H)).clip(0), axis=1))
+    repeated = (len(dealt_H) - distinct) / max(1, len(dealt_H))
+    return float(wire.NORMS_D[wire.REPEATS.start] * min(repeated, MOST_REPEATED))
 
 
 def label_directions(labels_E: np.ndarray) -> np.ndarray:
@@ -134,7 +143,7 @@ def _dominant_axis(centred_SD: np.ndarray) -> np.ndarray:
     return axis_D * (np.mean((centred_SD @ axis_D) ** 2) > DOMINANT * np.vdot(centred_SD, centred_SD) / centred_SD.size)
 
 
-def _prompt_and_answer(example: Tokens) -> tuple[np.ndarray, np.ndarray]:
+def prompt_and_answer(example: Tokens) -> tuple[np.ndarray, np.ndarray]:
     """The answer is the scored tokens but the last, an eos, which would say nothing."""
     ids, answer = example[:2]
     scored = np.delete(ids[-answer:], example[2]) if len(example) > 2 and example[2] else ids[-answer:]

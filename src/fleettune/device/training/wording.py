@@ -1,0 +1,40 @@
+"""What a device can tell from its examples' exact tokens, which sketches blur. None of it leaves the device."""
+
+from collections.abc import Sequence
+from itertools import pairwise, takewhile
+from operator import eq
+from random import Random
+from statistics import fmean
+
+import numpy as np
+
+from fleettune.device.training.gradient import labels_of, prompt_and_answer
+from fleettune.model.batch import Tokens
+
+BUCKETS = 1021
+SHUFFLES = 4
+
+
+def words_of(examples: Sequence[Tokens]) -> np.ndarray:
+    """E x W: a unit vector of the tokens in each one's prompt."""
+    words_EW = np.zeros((len(examples), BUCKETS), np.float32)
+    for words_W, (prompt, _) in zip(words_EW, map(prompt_and_answer, examples), strict=True):
+        words_W[prompt % BUCKETS] = 1
+    return words_EW / np.sqrt(words_EW.sum(axis=1, keepdims=True).clip(1))
+
+
+def are_sorted(examples: Sequence[Tokens]) -> bool:
+    """Whether they are sorted by prompt or by answer, or grouped by label."""
+    prompts, answers = zip(*map(prompt_and_answer, examples), strict=True)
+    return any(_are_in_order(texts) for texts in (labels_of(examples)[:, None], answers, prompts))
+
+
+def _are_in_order(texts: Sequence[np.ndarray] | np.ndarray) -> bool:
+    """Sorting, by any alphabet, gives neighbours the longest common beginnings. They must have most of that gain."""
+    given, dice = [each.tolist() for each in texts], Random(0)
+    best, by_chance = _shared(sorted(given)), fmean(_shared(dice.sample(given, len(given))) for _ in range(SHUFFLES))
+    return min(given) == max(given) or best - _shared(given) < (best - by_chance) / 4
+
+
+def _shared(texts: Sequence[list[int]]) -> int:
+    return sum(sum(takewhile(bool, map(eq, *pair))) for pair in pairwise(texts))
