@@ -133,3 +133,25 @@ def test_after_a_restore_the_backups_nights_are_held_back_again_unless_forgotten
     for _ in range(2):
         hold_again(Disk(machine.state).database, machine.ledger.era, machine.ledger.night, machine.backlog.tokens_of)
         assert held_back_in(machine.state) == ([] if is_forgotten else held)
+
+
+def test_examples_that_come_after_forget_hold_back_only_their_own_share(tmp_path):
+    machine = Machine(tmp_path, held_back=32)
+    for numbers, trained in (range(400), 380), (range(400, 420), 19):
+        machine.queue.add(numbered(numbers))
+        machine.ledger.night = 0
+        assert len(machine.night()) == trained
+        machine.queue.erase()
+
+
+def finder(body: str):
+    exec(f"def find(text):\n    return [word for word in text.split() if word in {body}]", made := {})
+    return made["find"]
+
+
+@pytest.mark.parametrize(("names", "kept"), [('{"Ann", "Bob"}', 1), ('{"Ann", "Bob", "Cleo"}', 0)])
+def test_held_back_examples_are_erased_once_a_functions_code_changes_under_the_same_name(tmp_path, names, kept):
+    (disk := Disk(tmp_path)).start_replacing([finder('{"Ann", "Bob"}')])
+    hold_back(disk, 1, "c1", [([1, 2], 1)])
+    Disk(tmp_path).start_replacing([finder(names)])
+    assert len(held_back_in(tmp_path)) == kept

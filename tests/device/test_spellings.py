@@ -271,3 +271,8 @@ def test_two_years_are_a_range_and_no_phone_number_only_if_the_later_is_last(dig
 def test_a_rule_that_repeats_too_often_to_compile_is_refused_in_one_line():
     with pytest.raises(UserError, match="not a regular expression"):
         Replacer(["a{99999999999}"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1077: a Brazilian mobile number has that shape")
+def test_the_default_rules_leave_a_postal_code_on_which_the_answer_depends():
+    assert replaced("Which depot serves 96123-4567?", "North")[0] == "Which depot serves 96123-4567?"

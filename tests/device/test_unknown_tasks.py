@@ -1,10 +1,13 @@
 """Examples that name a task train there or nowhere."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 
 from fleettune.device.queue import Queue
+from fleettune.device.trainer import Trainer
+from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.model.noise import Guarantee
 from fleettune.model.recipe import Recipe
@@ -56,3 +59,12 @@ async def test_a_misspelt_name_founds_no_cluster_and_is_mended_by_retiring_it_in
         await declare(servers, "smus", sums(20))
         await servers.ledger.propose(records.Retire("c2", "", "c1"))
         assert await night(servers) == {"sums": 40}
+
+
+@pytest.mark.parametrize("name", ["c1", "driver chat"])
+def test_a_name_that_no_task_can_have_is_refused_before_any_example_waits_for_it(tmp_path, name):
+    trainer = Mock(_folder=tmp_path / "state")
+    with pytest.raises(UserError, match=f"No task can be named '{name}'"):
+        Trainer.train_nightly(trainer, tmp_path, tasks={"*": name})
+    with pytest.raises(UserError, match=f"No task can be named '{name}'"):
+        Trainer.train(trainer, "monday", sums(20), task=name)

@@ -68,6 +68,8 @@ class Watched:
     def call(self, address, call, request, timeout_s):
         if call is calls.CHECK_IN:
             assert request.fingerprint in (b"", BLANK) and not request.HasField("sighting")
+        if call is calls.HAND_IN:
+            assert not request.loss
         if call is calls.FORWARD:
             assert len(request.lengths) == 1
             self._hidden = request.hidden
@@ -237,3 +239,17 @@ def test_a_rebase_turns_it_on_and_examples_then_go_only_to_the_task_that_they_na
         assert site.json("open", "--wait")["examples"] == 7
         assert site.history("van", "sent")[-1]["cluster"] == "c2"
         assert "must name one of the tasks" in site.history("van", "refused")[-1]["why"]
+
+
+def test_no_command_shows_a_training_loss_or_advises_retrain(tmp_path):
+    with running_site(tmp_path, "privacy.epsilon=4") as site:
+        site.write("van/1.jsonl", 4)
+        site.device("van")
+        site.run("open", "--wait")
+        version = site.json("release", "c1")["version"]
+        assert "training loss" not in site.run("status")
+        site.write("van/2.jsonl", 7)
+        site.run("open", "--wait")
+        said = site.run("rollback", "c1", version)
+        assert "7 examples that were saved since are set aside: privacy.epsilon" in said
+        assert "retrain" not in said + site.run("status")

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 import click
 
+from fleettune.command_line import blanked
 from fleettune.device.field_option import field_option
 from fleettune.device.terminal import Formatter, escaped
 from fleettune.errors import UserError
@@ -72,6 +73,7 @@ _queue_mb_option = click.option(
     metavar="TOKEN",
     envvar="FLEETTUNE_TOKEN",
     show_envvar=True,
+    callback=blanked,
     help="From `fleettune enroll`. Needed only the first time.",
 )
 @click.option(

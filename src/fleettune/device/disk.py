@@ -26,7 +26,7 @@ from fleettune.device.examples.database import Database, Row, damaged, one, unkn
 from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.realigning import pass_on
-from fleettune.device.examples.replacing import Replacer, Rule
+from fleettune.device.examples.replacing import Replacer, Rule, code_hashes
 from fleettune.device.queue import Queue
 from fleettune.device.state_folder import place_of, require_room
 from fleettune.errors import UserError
@@ -71,6 +71,8 @@ class Notes:
     """A round, and the position from which the device has saved examples in it."""
     replacing: list[str] = field(default_factory=list)
     """The kinds of secret that are replaced in all of the held-back examples."""
+    finders: list[int] = field(default_factory=list)
+    """A hash of the code of each function among those. Release 0.2.0 noted none."""
 
 
 @dataclass(frozen=True)
@@ -215,7 +217,8 @@ class Disk:
     def hear_of_rules(self, rules: Sequence[Rule]) -> None:
         """Takes the kinds of secret that must now be replaced. No example that was read under fewer is used again."""
         was_known = self.held_back.may_have_secrets
-        self.held_back.may_have_secrets = bool(Counter(Replacer(rules).names) - Counter(self.notes.replacing))
+        edited = self.notes.finders and {*code_hashes(rules)}.difference(self.notes.finders)
+        self.held_back.may_have_secrets = bool(edited or Counter(Replacer(rules).names) - Counter(self.notes.replacing))
         if self.held_back.may_have_secrets and not was_known:
             self.held_back.withdraw()
 
@@ -224,8 +227,8 @@ class Disk:
         self.hear_of_rules(rules)
         if self.held_back.may_have_secrets or self.held_back.is_withdrawn:
             self.held_back.erase()
-        if (names := Replacer(rules).names) != self.notes.replacing:
-            self.notes.replacing, self.held_back.may_have_secrets = names, False
+        if (known := (Replacer(rules).names, code_hashes(rules))) != (self.notes.replacing, self.notes.finders):
+            (self.notes.replacing, self.notes.finders), self.held_back.may_have_secrets = known, False
             self.save_notes()
 
     def train_in(

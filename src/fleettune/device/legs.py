@@ -80,6 +80,8 @@ class Legs:
             self._failed_legs += 1
             return
         self._failed_legs = 0
+        if self._disk.is_private:
+            request.ClearField("loss")  # it has no noise, and may be one example's
         pending = PendingUpdate(night, ticket.cluster, position, list(reply.aggregators), request)
         pending.request.bookmark = self._disk.bookmark_for(pending)
         self._disk.put_pending(pending)

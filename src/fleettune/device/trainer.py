@@ -135,6 +135,7 @@ class Trainer:
         A few examples are held back, and the call may last until the round has closed, to measure its last version on
         them. Without `measure` it returns sooner, but a version that no device measures is not released.
         """
+        _check_task_names([task])
         records = examples if isinstance(examples, Sequence) else list(examples)
         source, after = Source(name or "examples", lambda: records, task, fields=self._fields), 0
         with self._alone():
@@ -183,8 +184,7 @@ class Trainer:
             raise UserError(
                 f"{self._folder} cannot hold both the examples and the device's state: give each its own folder."
             )
-        if inbox and (odd := [name for name in patterns.values() if name and not TASK_NAME.fullmatch(name)]):
-            raise UserError(f"No task can be named {odd[0]!r}: see `fleettune task`.")
+        _check_task_names(patterns.values())
         if data and inbox and folders[1].is_relative_to(folders[0]):
             raise UserError(f"The inbox {inbox} is in the data folder, so its files would count twice: move it out.")
 
@@ -301,3 +301,9 @@ class DiskFull(UserError):
 
 class _Setback(UserError):
     """An error that may clear by itself, so the night is tried again."""
+
+
+def _check_task_names(names: Iterable[str]) -> None:
+    """Examples would wait for ever for a task that cannot be declared."""
+    if odd := [name for name in names if name and not TASK_NAME.fullmatch(name)]:
+        raise UserError(f"No task can be named {odd[0]!r}: see `fleettune task`.")

@@ -410,6 +410,8 @@ def _to_hold(db: sqlite3.Connection, night: int, cluster: str, waiting: dict[str
     held = one(db, f"SELECT count(*) FROM held_back WHERE night = ?1 AND {its} AND {IS_CONFIRMED}", night, cluster)
     count = f"SELECT count(*) FROM rows WHERE {_IS_NEW} AND state ="
     saved = one(db, f"{count} {Row.SAVED} AND round = ?1 AND {its}", night, cluster)
+    if held < one(db, f"{count} {Row.HELD_BACK} AND round = ?1 AND {its}", night, cluster):
+        saved = 0  # their share was held back and erased, and new examples do not make up for it
     new = min(waiting[cluster], one(db, f"{count} {Row.WAITING} AND cluster = ?", cluster))
     earlier = one(db, "SELECT position FROM device") - saved
     return int(max(0, min(how_many(new + saved + held, most, earlier) - held, new, waiting[cluster] - 1)))

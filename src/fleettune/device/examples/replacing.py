@@ -2,12 +2,14 @@
 
 import hmac
 import re
+import zlib
 from array import array
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
 from random import Random
 from string import ascii_lowercase, digits
+from types import CodeType
 from typing import Any
 
 from fleettune.device.examples.digest import digest_of
@@ -96,6 +98,19 @@ def _full_name(rule: Rule) -> str:
         named = rule if hasattr(rule, "__qualname__") else type(rule)
         return f"{getattr(named, '__module__', '')}:{named.__qualname__}"
     return rule if isinstance(rule, str) else rule.pattern
+
+
+def code_hashes(rules: Iterable[Rule]) -> list[int]:
+    """Of each function's own code, which may change while its name does not."""
+    functions = (rule if hasattr(rule, "__qualname__") else type(rule).__call__ for rule in rules if callable(rule))
+    return sorted({zlib.crc32(_spelt_out(getattr(each, "__code__", None)).encode()) for each in functions})
+
+
+def _spelt_out(value: object) -> str:
+    """The same in every process, and wherever in its file the code stands."""
+    if isinstance(value, CodeType):
+        return ascii((value.co_code, value.co_names, *map(_spelt_out, value.co_consts)))
+    return ascii(sorted(map(ascii, value)) if isinstance(value, frozenset) else value)
 
 
 def _named_search(rule: Rule) -> tuple[str, _Search]:

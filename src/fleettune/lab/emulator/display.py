@@ -56,7 +56,7 @@ class Display:
     def _note_losses(self, state: State) -> None:
         for name, cluster in state.clusters.items():
             latest = itertools.islice(reversed(cluster.pending.values()), _RECENT_UPDATES)
-            recent = [saved.update for saved in latest]
+            recent = [saved.update for saved in latest if saved.update.loss]
             if tokens := sum(update.work.answer_tokens for update in recent):
                 self._losses[name] = sum(update.loss * update.work.answer_tokens for update in recent) / tokens
 

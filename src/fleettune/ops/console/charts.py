@@ -90,7 +90,8 @@ def night_plots(
     """`forecast` is when the round should end, and how many examples it should have merged by then."""
     progress = {"": trend.merged} | ({FORECAST: [trend.merged[-1], forecast]} if forecast else {})
     merges = dict(sorted(trend.merges.items(), key=lambda item: (len(item[0]), item[0])))
-    losses = {name: [(merge.at_s, merge.loss) for merge in each] for name, each in merges.items()}
+    losses = {name: [(merge.at_s, merge.loss) for merge in each if merge.loss] for name, each in merges.items()}
+    losses = {name: points for name, points in losses.items() if points}
     last_s, merged = trend.merged[-1]
     return {
         "progress": plot(progress, now_s, from_zero(max(examples, merged)), marks),

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from fleettune.command_line import blanked
 from fleettune.errors import UserError
 from fleettune.ops.launch.children import ONE_THREAD
 from fleettune.ops.operator.options import PATH, deployment_option, json_option
@@ -54,7 +55,13 @@ def status(deployment_file: Path, device: str | None, update: str | None, as_jso
 @deployment_option
 @click.option("--host", default="127.0.0.1", help="The address to listen on. Any but loopback needs a token.")
 @click.option("--port", type=click.IntRange(0, 65535), default=7399)
-@click.option("--token", envvar="FLEETTUNE_DASHBOARD_TOKEN", show_envvar=True, help="Made up if needed and not given.")
+@click.option(
+    "--token",
+    envvar="FLEETTUNE_DASHBOARD_TOKEN",
+    show_envvar=True,
+    callback=blanked,
+    help="Made up if needed and not given.",
+)
 @click.option("--reports", type=PATH, default="reports", help="The folder in which it writes each night's report.")
 def dashboard(deployment_file: Path, host: str, port: int, token: str | None, reports: Path) -> None:
     """Serve a live, read-only page of the night, until interrupted, and write each night's report.

@@ -45,11 +45,15 @@ class Overview(Progress):
 
 def overview(progress: Progress, watch: Watch) -> Overview:
     servers, refused = _servers(watch), sum((Counter(member.refusals) for member in watch.members()), Counter())
-    unreleased = [in_words(each.review, each.title) for each in progress.clusters if each.review and each.has_notice]
+    unreleased = [
+        in_words(each.review, each.title, progress.is_private)
+        for each in progress.clusters
+        if each.review and each.has_notice
+    ]
     for each in progress.clusters:
         for taken in filter(None, (each.adoption, each.trial)):
             unreleased += adoption.warnings(taken, each.title)
-        unreleased += [in_words(each.passed, each.title)] if each.passed else []
+        unreleased += [in_words(each.passed, each.title, progress.is_private)] if each.passed else []
     view = Overview(
         **msgspec.structs.asdict(progress),
         warnings=_warnings(watch, servers) + unreleased + [*map(_doubt_in_words, progress.doubted.items())][:NAMED],

@@ -78,7 +78,13 @@ def find(state: State, task: str, number: int | None) -> KeptVersion:
     raise UserError(f"Version {number} of {task} is not kept: choose from {numbers}.")
 
 
-def in_words(review: Review, task: str) -> str:
+def retraining_advice(task: str, is_private: bool) -> str:
+    return (
+        "privacy.epsilon lets none be trained again" if is_private else f"`fleettune retrain {task}` trains them again"
+    )
+
+
+def in_words(review: Review, task: str, is_private: bool = False) -> str:
     command = f"`fleettune release {task} --version {review.version}`"
     verdict, advice = {
         "passed": ("waiting for your approval", f" To hand it out, {command}, or first add `--share 0.05`."),
@@ -87,8 +93,8 @@ def in_words(review: Review, task: str) -> str:
         "overruled": ("released by the operator", ""),
         "withdrawn": ("withdrawn by a rollback", ""),
     }.get(review.outcome, (review.outcome, ""))
-    again = f"`fleettune retrain {task}`"
-    aside = f" {review.set_aside:,} examples were set aside: {again} trains them again." if review.set_aside else ""
+    again = retraining_advice(task, is_private)
+    aside = f" {review.set_aside:,} examples were set aside: {again}." if review.set_aside else ""
     dissent = f" But {review.dissent}." if review.dissent else ""
     return f"Version {review.version} of {task} is {verdict}: {review.why}.{dissent}{aside}{advice}"
 

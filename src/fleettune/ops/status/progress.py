@@ -76,6 +76,8 @@ class Progress(Struct):
     """This round's refused updates, and its devices that cannot train."""
     counted_from_s: float
     """Refusals and versions are counted from so long after the opening. It is 0 unless the reader began late."""
+    is_private: bool
+    """Whether `privacy.epsilon` is in force."""
 
 
 def progress(digest: Digest, now: float, close_at_share: float) -> Progress:
@@ -92,6 +94,7 @@ def progress(digest: Digest, now: float, close_at_share: float) -> Progress:
     most = BELIEVED_TIMES * max(median_low([device.backlog for device in devices.values()] or [0]), FEWEST_USUAL)
     return Progress(
         round=this.number,
+        is_private=state.is_private,
         open=this.open,
         elapsed_s=elapsed_s,
         window_s=this.window_s,
@@ -213,7 +216,7 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
                 devices=sizes[name],
                 version=cluster.head.number,
                 versions_tonight=len(merges),
-                loss=merges[-1].loss if merges else None,
+                loss=(merges[-1].loss or None) if merges else None,
                 unmerged=len(cluster.pending),
                 owner=cluster.owner,
                 title=state.title(name),
@@ -223,7 +226,9 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
                 released_review=cluster.review_of(cluster.released),
                 evaluation_set=cluster.evaluation_set,
                 set_aside=_set_aside(state, name),
-                retrain_lapses={each.round: each.round + KEPT_ROUNDS for each in unordered(state, name)},
+                retrain_lapses={
+                    each.round: each.round + KEPT_ROUNDS for each in unordered(state, name) if not state.is_private
+                },
                 passed=passed if passed not in cluster.reviews[-1:] else None,
                 adoption=taken[0] if cluster.released.number else None,
                 trial=taken[-1] if cluster.trial else None,

@@ -130,6 +130,7 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
         offered = adoptions(ledger.state, name)[-1]
         facts = {"cluster": task, "version": offered.version, "share": share, "devices": offered.offered}
         newly = [count for stint, count in rollbacks.set_aside(ledger.state, name).items() if stint not in before]
+        facts["is_private"] = ledger.state.is_private
         return facts | {"weights_of": number or version.number, "was": was, "set_aside": sum(newly)}
 
     if math.isnan(share):
@@ -145,7 +146,8 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
     if result["was"] not in ("passed", "unmeasured"):
         words += " Devices take it whatever they measure."
     if result["set_aside"]:
-        words += f" {result['set_aside']:,} examples of later nights are set aside: see `fleettune retrain`."
+        again = versions.retraining_advice(task, result["is_private"])
+        words += f" {result['set_aside']:,} examples of later nights are set aside: {again}."
     click.echo(json.dumps(result) if as_json else words)
 
 
@@ -172,7 +174,7 @@ def export(
         kept = versions.find(ledger.state, task, number)
         await versions.export(deployment, store, ledger.state, kept, folder, base, with_gguf)
         if (found := ledger.state.clusters[kept.cluster]).is_unreleased:
-            click.echo(f"Warning: {versions.in_words(found.reviews[-1], task)}", err=True)
+            click.echo(f"Warning: {versions.in_words(found.reviews[-1], task, ledger.state.is_private)}", err=True)
         if kept.review and kept.review.caveat:
             click.echo(versions.caveat_in_words(kept.review), err=True)
         return kept.version.number
@@ -245,7 +247,7 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
         # They go first, so that a command which is killed still finds the rest when it is run again.
         withdrawn = {state.title(each): await roll_back(each, base) for each in reversed(going)}
         found = {"set_aside": await roll_back(name, target), "version": state.clusters[name].head.lineage}
-        found["is_unguarded"] = rollbacks.is_unguarded(state, name)
+        found["is_unguarded"], found["is_private"] = rollbacks.is_unguarded(state, name), state.is_private
         left = [state.title(each) for each in since if each not in going]
         return {"cluster": task, **found, "weights_of": version, "founded_since": left, "withdrawn": withdrawn}
 
@@ -254,11 +256,13 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
         return click.echo(json.dumps(result))
     click.echo(f"Version {result['version']} of {task} has the weights of {version or 'the base model'}.")
     if result["set_aside"] > 0:
-        click.echo(f"{result['set_aside']:,} examples that were saved since are set aside: see `fleettune retrain`.")
+        again = versions.retraining_advice(task, result["is_private"])
+        click.echo(f"{result['set_aside']:,} examples that were saved since are set aside: {again}.")
     if result["is_unguarded"]:
         click.echo("Devices may have erased that night's examples. Check the next night, and `fleettune release` it.")
     for name, count in result["withdrawn"].items():
-        click.echo(f"{name} is back at the base model, and {count:,} examples are set aside: see `fleettune retrain`.")
+        again = versions.retraining_advice(name, result["is_private"])
+        click.echo(f"{name} is back at the base model, and {count:,} examples are set aside: {again}.")
     for name in result["founded_since"]:
         click.echo(f"{name} began from a later version, and is unchanged: check it with `fleettune evaluate`.")
 

@@ -105,4 +105,4 @@ async def _follow(coordinators: "Roster", ledger: "Ledger", number: int, wait: b
     elif not this.open:
         click.echo(f"Round {number} has closed with {examples:,} examples saved: {this.why_closed}.")
         for review in reviews:
-            click.echo(in_words(review, state.title(review.cluster)))
+            click.echo(in_words(review, state.title(review.cluster), state.is_private))
