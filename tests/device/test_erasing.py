@@ -10,6 +10,7 @@ import sys
 
 import pytest
 
+from fleettune.coordinator.privacy import WantedPrivacy
 from fleettune.device.adapter import fetch_adapter
 from fleettune.device.disk import forget_examples
 from fleettune.device.examples import database, retention
@@ -149,3 +150,23 @@ async def test_examples_that_were_held_back_under_fewer_rules_measure_no_release
                 made.clear()
                 await asyncio.to_thread(fetch)
                 assert (state / "adapter").exists() and (calls.PREDICT in made) == (not rules)
+
+
+@pytest.mark.parametrize("moment", ["it has read", "it has handed in", "it has finished"])
+async def test_a_rule_that_is_added_in_mid_round_holds_for_all_later_legs_and_votes(tmp_path, monkeypatch, moment):
+    def after(call, reply):
+        if rules and call in (calls.FORWARD, calls.PREDICT):
+            replaced.add(max(each.get("replaced", 0) for each in history(servers, "a", "read")))
+        moments = {"it has read": call is calls.CHECK_IN, "it has handed in": call is calls.HAND_IN}
+        if moments.get(moment, getattr(reply, "finished", "")):
+            rules[:] = [r"\d+"]
+        return reply
+
+    rules, replaced = [], set()
+    monkeypatch.setattr(WantedPrivacy, "rules", lambda _: rules)
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=4)
+        await servers.open_round(["a"])
+        await asyncio.to_thread(servers.device("a", sums(40), Meddler(servers.link("a"), after)).night)
+        assert replaced == ({40} if moment == "it has read" else set())
+        await servers.until(lambda: servers.ledger.state.reviewed)

@@ -95,12 +95,14 @@ async def run(context: Context, settings: Settings) -> None:
             if reply.HasField("call_again_s") and await nights_end.hold(name):
                 reply.call_again_s = 0
             reply.commanded_in = latest_command(ledger.state)
+            reply.replace[:] = privacy.rules()
             return reply
 
         async def check_in(name: str, request: pb.CheckInRequest) -> pb.CheckInReply:
             claim.is_called = True
             reply = await check_ins.check_in(name, request)
             reply.commanded_in = latest_command(ledger.state)
+            reply.replace[:] = privacy.rules()
             return reply
 
         async def locate(name: str, request: pb.LocateRequest) -> pb.LocateReply:

@@ -43,6 +43,7 @@ class Adopting:
         self.most_held_back = 0
         """How many examples the device may hold back in this round."""
         self._may_be_awaited = False
+        self._round = 0
         self._retry_at = inf
         """When a device in a round tries again what it could not do for its adapters."""
 
@@ -53,7 +54,8 @@ class Adopting:
     def begin(self, hello: pb.HelloReply) -> None:
         """Takes the reply with which the device joins a round."""
         self.most_held_back = hello.held_back if self._measures else 0
-        self._may_be_awaited = not hello.open  # for examples that it has since lost, and it must say so
+        has_offered, self._round = self._may_be_awaited and self._round == hello.round, hello.round
+        self._may_be_awaited = has_offered or not hello.open  # for examples that it has since lost, and it must say so
 
     def note_new_examples(self, night: int) -> None:
         names, last_row = new_tasks(self._disk.database, self._folder.memo().seen_row)

@@ -214,13 +214,14 @@ class Disk:
             self.notes.model = identity
             self.save_notes()
 
-    def hear_of_rules(self, rules: Sequence[Rule]) -> None:
-        """Takes the kinds of secret that must now be replaced. No example that was read under fewer is used again."""
+    def hear_of_rules(self, rules: Sequence[Rule]) -> bool:
+        """Takes the kinds of secret to replace. Returns whether any is new, which voids all that was read before."""
         was_known = self.held_back.may_have_secrets
         edited = self.notes.finders and {*code_hashes(rules)}.difference(self.notes.finders)
         self.held_back.may_have_secrets = bool(edited or Counter(Replacer(rules).names) - Counter(self.notes.replacing))
         if self.held_back.may_have_secrets and not was_known:
             self.held_back.withdraw()
+        return self.held_back.may_have_secrets
 
     def start_replacing(self, rules: Sequence[Rule]) -> None:
         """Call before a night's examples are read. What was held back under fewer rules is erased."""

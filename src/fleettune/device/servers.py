@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import count
 
+from fleettune.device.examples.erasing import Erased
 from fleettune.device.limits import DAY_S, Limits
 from fleettune.errors import UserError
 from fleettune.wire import calls
@@ -46,8 +47,8 @@ class Servers:
         """Is given the `commanded_in` of each reply in a round. Returns a number that no ticket may be below."""
         self.before_check_in: Callable[[], None] = lambda: None
         """Is called before each try, and raises if the request no longer holds, as it may not after a pause."""
-        self.on_rules: Callable[[Sequence[str]], None] = lambda _: None
-        """Is given `privacy.replace` whenever a coordinator says what it is."""
+        self.on_rules: Callable[[Sequence[str]], bool] = lambda _: False
+        """Is given `privacy.replace` whenever a coordinator says it. Returns whether examples were read under fewer."""
         self.on_round: Callable[[int, int], None] = lambda *_: None
         """Is given the latest round whenever a reply names it, and the bytes of that call."""
 
@@ -62,6 +63,8 @@ class Servers:
         request.MergeFrom(pb.CheckInRequest(era=self.era, nonce=self.nonce))
         while True:
             reply = self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S, self.before_check_in)
+            if self.on_rules(reply.replace) and reply.HasField("ticket"):
+                raise Erased
             fetched = self.keep_up(reply.commanded_in)
             request.highest_version = max(request.highest_version, fetched)
             if not reply.HasField("ticket") or pb.Ticket.FromString(reply.ticket.body).version >= fetched:  # promise 2
@@ -97,6 +100,7 @@ class Servers:
     def measure(self, request: pb.MeasureRequest) -> pb.MeasureReply:
         request.MergeFrom(pb.MeasureRequest(era=self.era))
         reply = self._ask_coordinator(calls.MEASURE, request, 0.0)
+        self.on_rules(reply.replace)
         self.keep_up(reply.commanded_in)
         return reply
 
@@ -184,7 +188,8 @@ class Servers:
         """Whether a coordinator answered."""
         try:
             with suppress(Refused):
-                self._link.call(self._coordinator, calls.HELLO, pb.HelloRequest(pause=why), TIMEOUT_S)
+                hello = self._link.call(self._coordinator, calls.HELLO, pb.HelloRequest(pause=why), TIMEOUT_S)
+                self.on_rules(hello.replace)
         except TryAgain:
             self._turn += 1
             return False

@@ -348,6 +348,7 @@ class MeasureReply(_message.Message):
     COUNTED_FIELD_NUMBER: _builtins.int
     WORTHLESS_FIELD_NUMBER: _builtins.int
     COMMANDED_IN_FIELD_NUMBER: _builtins.int
+    REPLACE_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
     cluster: _builtins.str
     """the ticket's"""
@@ -369,6 +370,10 @@ class MeasureReply(_message.Message):
     def worthless(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
         """what will never count again"""
 
+    @_builtins.property
+    def replace(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """likewise"""
+
     def __init__(
         self,
         *,
@@ -379,10 +384,11 @@ class MeasureReply(_message.Message):
         counted: _abc.Iterable[Global___HeldBack] | None = ...,
         worthless: _abc.Iterable[Global___HeldBack] | None = ...,
         commanded_in: _builtins.int = ...,
+        replace: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "ticket", b"ticket"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "fresh", b"fresh", "ticket", b"ticket", "worthless", b"worthless"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "fresh", b"fresh", "replace", b"replace", "ticket", b"ticket", "worthless", b"worthless"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
@@ -1794,6 +1800,7 @@ class CheckInReply(_message.Message):
     MAY_REHEARSE_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
     COMMANDED_IN_FIELD_NUMBER: _builtins.int
+    REPLACE_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
     position: _builtins.int
     """the ledger's position differs: take it, and check in again"""
@@ -1829,6 +1836,10 @@ class CheckInReply(_message.Message):
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """with a ticket: the one to try first leads"""
 
+    @_builtins.property
+    def replace(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """likewise"""
+
     def __init__(
         self,
         *,
@@ -1847,10 +1858,11 @@ class CheckInReply(_message.Message):
         may_rehearse: _builtins.bool = ...,
         bookmark: _builtins.bytes = ...,
         commanded_in: _builtins.int = ...,
+        replace: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "commanded_in", b"commanded_in", "fetch_layers", b"fetch_layers", "finished", b"finished", "may_rehearse", b"may_rehearse", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "commanded_in", b"commanded_in", "fetch_layers", b"fetch_layers", "finished", b"finished", "may_rehearse", b"may_rehearse", "position", b"position", "put_off", b"put_off", "replace", b"replace", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "put_off", "fetch_layers", "token_limit", "stray_wait_s", "centres", "taught"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015

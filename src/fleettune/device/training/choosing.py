@@ -12,6 +12,7 @@ from fleettune.device.training.gradient import Sketcher, labels_of
 from fleettune.device.training.likeness import Likeness, nearest_to_each
 from fleettune.device.training.runs import SHORTEST, Run, runs_of, sorted_stretches
 from fleettune.device.training.voting import Ballots
+from fleettune.device.training.wording import are_quotes
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
@@ -201,9 +202,17 @@ class Chooser:
         return Choice([*dict.fromkeys([best, *likely])][:MOST_CANDIDATES], sighting, is_stray, is_sure, tied, most)
 
     def _evidence(self, start: int, stop: int, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
-        """C. Copies of an example may be the task's nature or only this device's, so the better reading counts."""
+        """C. Copies of an example may be the task's nature or only this device's, so the better reading counts.
+
+        So it is with an answer that comes again because the words that it quotes do.
+        """
         firsts_E = np.sort(np.unique(self._examples.digests[start:stop], return_index=True)[1])
         readings = {len(rows): rows for rows in (np.arange(start, stop), start + firsts_E)}
+        answers_L = np.sort(np.unique(self._labels_E[start:stop], return_index=True)[1])
+        if SHORTEST <= len(answers_L) < len(firsts_E) and are_quotes(
+            self._examples.some(start, min(stop, start + PIECE))
+        ):
+            readings[len(answers_L)] = start + answers_L
         samples = (rows[:: 1 + count // wire.MOST_EXAMPLES] for count, rows in readings.items())
         return np.max(
             [evidence(self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C) for rows in samples], 0

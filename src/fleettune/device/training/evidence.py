@@ -9,7 +9,7 @@ and a centre may lie as far from that as a mean of its few favourites would. jou
 
 import numpy as np
 
-from fleettune.device.training.gradient import HAND, label_directions, mean_repeats
+from fleettune.device.training.gradient import HAND, label_directions, repeats
 from fleettune.wire import fingerprint as wire
 
 FAVOURITES_K = np.array([1, 2, 4, 9, 25, 300])
@@ -49,7 +49,7 @@ def evidence(forms_EF: np.ndarray, labels_E: np.ndarray, centres_CD: np.ndarray,
         for distances in (SAME_TASK, OTHER_TASK, OTHER_WORDS)
     )
     rest_E = labels_E[~np.isin(labels_E, labels_L[counts_L.argsort()[-2:]])]
-    own, least = mean_repeats(labels_E), mean_repeats(rest_E)
+    own, least = repeats(labels_E) / len(labels_E), repeats(rest_E) / max(1, len(rest_E))
     is_labelled_K = REPEATS_K.clip(least) > wire.LABELLED
     other_CK = np.logaddexp(same_CK + np.log(np.where(is_labelled_K, *ALIKE)), other_CK)
     other_CK = np.where(is_labelled_K, other_CK, np.logaddexp(other_CK, reworded_CK))

@@ -90,15 +90,6 @@ def repeats(labels_E: np.ndarray, texts: Sequence[bytes] = ()) -> float:
     return float(wire.NORMS_D[wire.REPEATS.start] * repeated)
 
 
-def mean_repeats(labels_E: np.ndarray) -> float:
-    """The `wire.REPEATS` of their mean, over every hand that could be dealt. One dealing adds its own luck, and a hand
-    of 23 has half as many repeats again for each example. One example may move this further, so it is never sent."""
-    dealt_H, counts_L1 = np.arange(min(HAND, len(labels_E))), np.unique(labels_E, return_counts=True)[1][:, None]
-    distinct = np.sum(1 - np.prod((1 - counts_L1 / (len(labels_E) - dealt_H)).clip(0), axis=1))
-    repeated = (len(dealt_H) - distinct) / max(1, len(dealt_H))
-    return float(wire.NORMS_D[wire.REPEATS.start] * min(repeated, MOST_REPEATED))
-
-
 def label_directions(labels_E: np.ndarray) -> np.ndarray:
     """A unit vector for each, from its 64 bits. Those of different labels are nearly at right angles."""
     return (np.unpackbits(np.ascontiguousarray(labels_E).view(np.uint8)).reshape(-1, 64) - np.float32(0.5)) / 4

@@ -55,7 +55,9 @@ def sorted_stretches(runs: Sequence[Run], examples: Examples) -> dict[Run, Run]:
         return examples.sources[run.start] if is_sorted else None
 
     stretches = [[*alike] for source, alike in groupby(runs if runs[1:] else (), sorted_source) if source is not None]
-    return {run: Run(each[0].start, each[-1].stop, "") for each in stretches if each[1:] for run in _alike(each, examples)}
+    return {
+        run: Run(each[0].start, each[-1].stop, "") for each in stretches if each[1:] for run in _alike(each, examples)
+    }
 
 
 def _alike(runs: Sequence[Run], examples: Examples) -> list[Run]:

@@ -1,5 +1,6 @@
 """What a device can tell from its examples' exact tokens, which sketches blur. None of it leaves the device."""
 
+from collections import Counter
 from collections.abc import Sequence
 from itertools import pairwise, takewhile
 from operator import eq
@@ -21,6 +22,13 @@ def words_of(examples: Sequence[Tokens]) -> np.ndarray:
     for words_W, (prompt, _) in zip(words_EW, map(prompt_and_answer, examples), strict=True):
         words_W[prompt % BUCKETS] = 1
     return words_EW / np.sqrt(words_EW.sum(axis=1, keepdims=True).clip(1))
+
+
+def are_quotes(examples: Sequence[Tokens]) -> bool:
+    """Whether each answer takes what sets it apart from its prompt. Such answers repeat by chance, and are no labels."""
+    pairs = [(set(prompt.tolist()), frozenset(answer.tolist())) for prompt, answer in map(prompt_and_answer, examples)]
+    uses = Counter(token for answer in {answer for _, answer in pairs} for token in answer)
+    return all(min(map(uses.get, answer)) in map(uses.get, answer & prompt) for prompt, answer in pairs)
 
 
 def are_sorted(examples: Sequence[Tokens]) -> bool:
