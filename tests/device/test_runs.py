@@ -78,7 +78,10 @@ def test_near_copies_in_a_row_from_a_large_sorted_file_train_with_their_task():
     assert {name for first in range(0, 22_000, 2000) for name in clusters_of(file[first : first + 300])} == {"c1"}
 
 
-@pytest.mark.parametrize("task", HOMES)
+WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1280: each part could be a new task")
+
+
+@pytest.mark.parametrize("task", ["chat", "damage", pytest.param("route", marks=WAITS)])
 def test_a_file_that_is_sorted_by_answer_trains_with_its_task(task):
     assert set(clusters_of(by_answer(day_of(task, 600)))) == {HOMES[task]}
 
@@ -86,6 +89,13 @@ def test_a_file_that_is_sorted_by_answer_trains_with_its_task(task):
 @pytest.mark.parametrize(("usual", "other"), [("route", "damage"), ("damage", "route"), ("chat", "route")])
 def test_a_sorted_file_takes_none_of_its_smaller_task_to_the_larger_ones_cluster(usual, other):
     assert HOMES[usual] not in clusters_of(by_answer(day_of(usual, 240)) + by_answer(day_of(other, 60)))[240:]
+
+
+def test_no_label_of_a_file_that_is_sorted_by_answer_trains_in_another_tasks_cluster():
+    first = (fleet := Fleet()).night({f"{task}{row}": day_of(task, 120, row) for task in HOMES for row in range(4)})
+    for task in HOMES:
+        chosen = SimulatedDevice(by_answer(day_of(task, 300, 9)), 0).chooser.clusters(centres_message(fleet.state))
+        assert set(chosen) - {""} == {first.largest(task)}
 
 
 def test_a_files_last_rows_are_placed_again_beside_those_saved_tonight(tmp_path):

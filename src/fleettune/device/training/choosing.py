@@ -160,11 +160,24 @@ class Chooser:
         return self._choices[run]
 
     def _in_its_stretch(self, run: Run, alone: Choice, centres: pb.Centres) -> Choice:
-        """A part of a sorted stretch that is nowhere at home goes with the whole, if its form is also nearest there."""
+        """A part of a sorted stretch that is nowhere at home goes with the whole, if its form is also nearest there.
+
+        One that is surely no cluster's even when each answer counts once may be of a new task, and still waits.
+        """
         if run not in self._stretches or alone.odds >= AT_HOME:
             return alone
         if (whole := self._choice(self._stretches[run], centres)).odds <= max(0, alone.odds):
             return alone
+        if alone.is_surely_stray:
+            rows_L = self._answers(run.start, run.stop)[: wire.MOST_EXAMPLES]
+            own = [
+                centre
+                for centre, name in zip(centres.centres, centres.clusters, strict=True)
+                if name == whole.candidates[0]
+            ]
+            once_C = evidence(self._forms_EF[rows_L], self._labels_E[rows_L], wire.decode_centres(own), wire.blurs(own))
+            if wire.pooled(once_C) <= -wire.SURE:
+                return alone
         mean_1F = self._forms_EF[run.start : run.stop].mean(axis=0, dtype=np.float32, keepdims=True)
         return Choice(whole.candidates, tied=whole.tied) if _nearest(mean_1F, centres)[0] in whole.tied else alone
 
@@ -208,15 +221,19 @@ class Chooser:
         """
         firsts_E = np.sort(np.unique(self._examples.digests[start:stop], return_index=True)[1])
         readings = {len(rows): rows for rows in (np.arange(start, stop), start + firsts_E)}
-        answers_L = np.sort(np.unique(self._labels_E[start:stop], return_index=True)[1])
+        answers_L = self._answers(start, stop)
         if SHORTEST <= len(answers_L) < len(firsts_E) and are_quotes(
             self._examples.some(start, min(stop, start + PIECE))
         ):
-            readings[len(answers_L)] = start + answers_L
+            readings[len(answers_L)] = answers_L
         samples = (rows[:: 1 + count // wire.MOST_EXAMPLES] for count, rows in readings.items())
         return np.max(
             [evidence(self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C) for rows in samples], 0
         )
+
+    def _answers(self, start: int, stop: int) -> np.ndarray:
+        """The first of these rows that has each answer."""
+        return start + np.sort(np.unique(self._labels_E[start:stop], return_index=True)[1])
 
     def _elected(self, centres: pb.Centres) -> str:
         clusters = sorted({*centres.clusters} - {""})

@@ -55,21 +55,7 @@ def sorted_stretches(runs: Sequence[Run], examples: Examples) -> dict[Run, Run]:
         return examples.sources[run.start] if is_sorted else None
 
     stretches = [[*alike] for source, alike in groupby(runs if runs[1:] else (), sorted_source) if source is not None]
-    return {
-        run: Run(each[0].start, each[-1].stop, "") for each in stretches if each[1:] for run in _alike(each, examples)
-    }
-
-
-def _alike(runs: Sequence[Run], examples: Examples) -> list[Run]:
-    """Those whose prompts have about as many of the usual words as most do. The others may be of a new task."""
-
-    def words(start: int, stop: int) -> np.ndarray:
-        return words_of([examples[row] for row in range(start, stop, 1 + (stop - start) // (2 * NEARBY))])
-
-    usual_W = (some_EW := words(runs[0].start, runs[-1].stop)).mean(axis=0)
-    middle = np.median(likeness_E := some_EW @ usual_W)
-    least = middle - 3 * np.median(abs(likeness_E - middle))
-    return [run for run in runs if np.max(words(run.start, run.stop) @ usual_W) >= least]
+    return {run: Run(each[0].start, each[-1].stop, "") for each in stretches if each[1:] for run in each}
 
 
 def _cuts_among(rows_E: np.ndarray, forms_EF: np.ndarray, labels_E: np.ndarray, examples: Examples) -> list[int]:

@@ -25,16 +25,16 @@ def words_of(examples: Sequence[Tokens]) -> np.ndarray:
 
 
 def are_quotes(examples: Sequence[Tokens]) -> bool:
-    """Whether each answer takes what sets it apart from its prompt. Such answers repeat by chance, and are no labels."""
+    """Whether each answer takes what sets it apart from its prompt. Such answers repeat by chance."""
     pairs = [(set(prompt.tolist()), frozenset(answer.tolist())) for prompt, answer in map(prompt_and_answer, examples)]
     uses = Counter(token for answer in {answer for _, answer in pairs} for token in answer)
     return all(min(map(uses.get, answer)) in map(uses.get, answer & prompt) for prompt, answer in pairs)
 
 
 def are_sorted(examples: Sequence[Tokens]) -> bool:
-    """Whether they are sorted by prompt or by answer, or grouped by label."""
-    prompts, answers = zip(*map(prompt_and_answer, examples), strict=True)
-    return any(_are_in_order(texts) for texts in (labels_of(examples)[:, None], answers, prompts))
+    """Whether like answers stand together. Prompts that are in order, as by a time or a number, say nothing."""
+    answers = [prompt_and_answer(each)[1] for each in examples]
+    return any(_are_in_order(texts) for texts in (labels_of(examples)[:, None], answers))
 
 
 def _are_in_order(texts: Sequence[np.ndarray] | np.ndarray) -> bool:
