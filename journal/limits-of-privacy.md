@@ -25,8 +25,12 @@ Knocks that serve once and cannot be linked would do both. Servers would have to
 
 **A server's key reads and writes the whole store, and cannot be revoked alone.** Not tried, and not impossible: the gate could limit each role's records, and the ledger could list revoked certificates. A split server's key would still get the text of the devices that are sent to it.
 
-**Under ε an example can be trained twice.** A file that returns to a wiped disk and a new file look the same, as above (bug 450). Parking both would park every later night. Lost steps, losses without noise and rounding were not tried.
+**Under ε an example can be trained twice.** A file that returns to a wiped disk and a new file look the same, as above (bug 450). Parking both would park every later night. Losses are no longer sent (bug 1287).
+A step that a failover loses has changed the live weights, on which other devices have made passes. Its examples must then be trained again, and so be seen twice, or never, and so be lost. That is an argument: the first was chosen, and no version holds them twice. Sending sums in 32 bits would end the rounding, at twice the traffic between machines, and was not tried.
 
 **What a revoked device taught stays.** Bug 10 has the trial, and shows that no design can take its passes out and keep the others'.
 
-**Monitor ports and the dashboard are plain HTTP, and a token on a command line can be read.** Not tried. Both could be mended, by TLS that every scraper must then be set up for, and by dropping `--join` for `FLEETTUNE_TOKEN`. Each breaks what the manual of 0.2.0 shows.
+**Monitor ports and the dashboard are plain HTTP.** Not tried. TLS would mend it, but every scraper that follows the manual of 0.2.0 would stop. A token on a command line is now overwritten (bug 1288). A fast store clock that expires tokens early [has no fix](known-faults.md).
+
+**`privacy.replace` misses names, addresses, parts of numbers, and digits straight after a letter.** No built-in rule can have them, by argument. "Ann Street" is a customer or a stop that the answer needs, "0134" the end of a phone number or a bay, and `KF1234567` a parcel or initials and a number.
+Each pair is the same text, and to replace both is bug 1077 for every label and place. The application knows its customers, and gives a function.

@@ -73,7 +73,8 @@ def play(names: tuple[str, ...], data: Path, folder: Path, seed: int) -> Counter
         device = SimulatedDevice(day, seed, model=model)
         chosen = device.chooser.clusters(centres)
         wrong = sum(name not in ("", homes.get(task)) for task, name in zip(device.tasks, chosen, strict=True))
-        cells = 1, wrong > 0, wrong >= 8, wrong, "" in chosen, chosen.count("")
+        waiting = sum(task in homes and not name for task, name in zip(device.tasks, chosen, strict=True))
+        cells = 1, wrong > 0, wrong >= 8, wrong, waiting > 0, waiting
         counts.update({(kind, column): int(cell) for column, cell in zip(COLUMNS, cells, strict=True)})
     return counts
 

@@ -22,3 +22,5 @@ Odds without copies alone would turn a task of a dozen distinct examples away fr
 A labelling task on the same chats has the same sketches, so the device keeps them and says so. Loss under the release might tell the two apart, but only by a threshold, and was not tried.
 
 **Tests.** `test_a_device_whose_examples_recur_trains_them_in_their_tasks_cluster`, `test_a_cluster_founded_on_recurring_examples_takes_the_rest_of_their_task`.
+
+**Later.** A sorted stretch is now also judged as a whole (bug 1280). Slices of Kestrel's easy tasks then wait in 1 of 72 draws, not 12. Those of the default workload still do in 44, not 45: letting them through mixed new tasks in ([the trials](../awkward-queues.md)).

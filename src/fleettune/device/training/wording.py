@@ -28,7 +28,7 @@ def are_quotes(examples: Sequence[Tokens]) -> bool:
     """Whether each answer takes what sets it apart from its prompt. Such answers repeat by chance."""
     pairs = [(set(prompt.tolist()), frozenset(answer.tolist())) for prompt, answer in map(prompt_and_answer, examples)]
     uses = Counter(token for answer in {answer for _, answer in pairs} for token in answer)
-    return all(min(map(uses.get, answer)) in map(uses.get, answer & prompt) for prompt, answer in pairs)
+    return all(min(uses[each] for each in answer) in map(uses.get, answer & prompt) for prompt, answer in pairs)
 
 
 def are_sorted(examples: Sequence[Tokens]) -> bool:

@@ -1,0 +1,15 @@
+# 1282. A small device waited, since its free answers repeated by chance
+
+**Found by.** A simulated fleet of 200. It was a known issue.
+
+**Showed.** Two devices with 17 and 23 questions about routes were refused on the first night.
+
+**Cause.** Answers that repeat are taken for labels. These repeated because the places that they quote did.
+
+**Fix.** If every answer takes its rarest token from its own prompt, the run is also read with each answer once, and the better reading counts. Four fixes that only allowed for chance each mixed more tasks ([the trials](../awkward-queues.md)).
+
+**Left.** None was measured.
+
+**Test.** Free answers that quote nothing can still repeat by chance. Such a device keeps its examples.
+
+**Cost.** `test_no_small_device_waits_for_a_cluster`.
