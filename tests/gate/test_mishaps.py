@@ -479,3 +479,23 @@ def test_retraining_a_former_task_does_not_decide_the_link(fleet, tmp_path, is_a
     assert fleet["d0"].folder.preferred() == "c2"
     train([5], "c1"), fleet.night(held=0)
     assert fleet["d0"].folder.preferred() == "c1"
+
+
+@pytest.mark.parametrize("weights", ["undone", "withdrawn", "a stand-in"])
+def test_new_keys_do_not_move_the_link_to_another_task_though_its_weights_must_go(fleet, d0, weights):
+    fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
+    good, backup = fleet.c1.released, back_up(fleet)
+    fleet.night(RIGHT, {"d0": ""}), fleet.night(RIGHT, {"d0": ""})
+    restore(fleet, backup) if weights == "undone" else fleet.propose(r.Rollback("c1", good.number))
+    if weights == "a stand-in":
+        d0.set_cap(True), d0.wake(), d0.set_cap(False)
+    fleet.propose(r.Holdings("d0", {})), d0.device.disk.distrust_servers(), d0.restart(), d0.wake()
+    assert d0.serves == good.sha256
+
+
+def test_a_rollback_that_only_ends_a_trial_overrides_no_finding_against_the_release(fleet, d0):
+    fleet.night(RIGHT, SPOILT)
+    fleet.needs_approval, release = True, fleet.c1.released
+    fleet.night(RIGHT, {"d0": ""}), fleet.release(share=0.99), fleet.morning()
+    fleet.propose(r.Rollback("c1", release.number)), fleet.morning()
+    assert d0.device.knows(RARE) and fleet["d1"].has() == release.sha256

@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from fleettune.coordinator.releases.own_metrics import named_for
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ops.operator.versions import find, in_words
@@ -212,3 +213,10 @@ def test_a_growing_trial_keeps_its_devices_and_has_exactly_its_share_of_those_th
             reached = set(filter(fleet.c1.trial.includes, fleet.devices))
             assert len(reached) == tenths and before <= reached
             before = reached
+
+
+def test_a_renamed_task_keeps_its_metrics_until_another_takes_the_name(fleet):
+    fleet.propose(r.NameCluster("c1", "damage")), fleet.propose(r.NameCluster("c1", "parcels"))
+    assert named_for(["damage=checks:is_valid"], *fleet.state.names_of("c1")) == ["checks:is_valid"]
+    fleet.propose(r.NameCluster(fleet.found("c1"), "damage"))
+    assert not named_for(["damage=checks:is_valid"], *fleet.state.names_of("c1"))

@@ -270,7 +270,7 @@ class AdapterFolder:
                 for path in self._own().get(cluster, []):
                     if path != doubted and not (path == link and link.is_symlink()):
                         remove(path)
-                if not doubted.exists():
+                if not (doubted.exists() or link.is_symlink()):  # a link that awaits a release goes on doing so
                     self._drop(cluster)
         if not self.in_use.is_symlink() and _is_own(self.in_use):
             remove(self.in_use)
@@ -285,7 +285,10 @@ class AdapterFolder:
             if Facts.read(doubted) != facts:  # another process has seen to it
                 return
             if not offer.kept_version or offer.model != facts.model:
-                self._drop(cluster)
+                if _has_successor(offer, facts) and link.is_symlink():
+                    remove(doubted)
+                else:
+                    self._drop(cluster)
                 log.warning("Its adapter of %s is deleted, since the ledger does not vouch for it.", cluster)
                 return
             version = min(facts.version, offer.kept_version)
@@ -321,8 +324,7 @@ class AdapterFolder:
                         with suppress(OSError):  # a full disk: it asks again
                             facts._replace(era=era).write(link)
                         continue
-                    is_same_task = facts.era in offer.eras or offer.label in ("", facts.cluster)
-                    if fits and offer.is_released and is_same_task and link.is_symlink():
+                    if _has_successor(offer, facts) and link.is_symlink():
                         self.empty(cluster)
                     else:
                         self._drop(cluster)
@@ -418,6 +420,12 @@ class AdapterFolder:
             if _DOWNLOAD.fullmatch(path.name) or (CLUSTER_NAME.fullmatch(path.name) and _is_own(path)):
                 own.setdefault(path.name.partition(".")[0], []).append(path)
         return own
+
+
+def _has_successor(offer: pb.AdapterReply, lost: Facts) -> bool:
+    """Whether the task of those weights still has a release, for which their links should stay."""
+    is_same_task = offer.is_rolled_back or lost.era in offer.eras or offer.label in ("", lost.cluster)
+    return offer.model == lost.model and offer.is_released and is_same_task
 
 
 def _is_own(link: Path) -> bool:

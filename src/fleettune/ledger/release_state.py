@@ -116,6 +116,8 @@ class Versions(Struct):
     """Until the operator gives another, or removes it."""
     stand_in: str | None = None
     """Weights that have taken a lost baseline's place. They lack what it had learnt, so to beat them is not enough."""
+    former_labels: tuple[str, ...] = ()
+    """The deployment file may still name it by one of these."""
 
     @property
     def is_unconfirmed(self) -> bool:

@@ -126,6 +126,7 @@ def name_cluster(state: State, record: NameCluster) -> str | None:
             if not other.ended:
                 return f"{name} is called {record.label}"
             other.label = ""
+    cluster.former_labels = tuple(sorted({*cluster.former_labels, cluster.label} - {"", record.label}))
     cluster.label = record.label
     state.grouping += 1
     return None
@@ -250,6 +251,8 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
         return f"version {record.version} of {record.cluster} is not kept"
     if (verdict := cluster.review_of(target)) and verdict.outcome == "held":
         return f"version {record.version} was held, and a rollback does not release it"
+    only_ends_trial = bool(cluster.trial and cluster.released.number) and target.weights == cluster.released.weights
+    is_order = cluster.imposed == target.weights if only_ends_trial else record.is_order
     why = f"{record.cluster} was rolled back to version {target.number}"
     shed = (Version(number, 0, weights) for number, weights in cluster.former_numbers.items())
     made_in, offered = cluster.made_in(target), [*cluster.offers, *cluster.former_releases, *shed]
@@ -271,7 +274,7 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
     cluster.former_releases = [each for each in cluster.former_releases if each.weights not in unsound]
     cluster.commanded_in = state.number
     cluster.ordered_weights = None  # a rollback brings no device from another cluster
-    cluster.imposed = cluster.imposed if record.is_order else None
+    cluster.imposed = cluster.imposed if is_order else None
     return None
 
 

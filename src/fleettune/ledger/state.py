@@ -410,6 +410,11 @@ class State(Struct):
         """The cluster's name as it is shown to a person."""
         return self.clusters[cluster].label or cluster
 
+    def names_of(self, cluster: str) -> list[str]:
+        """With those that it has had, and that no other has now."""
+        own, taken = self.clusters[cluster], {each.label for each in self.clusters.values()}
+        return [cluster, own.label, *(each for each in own.former_labels if each not in taken)]
+
     def steady_copy(self) -> "State":
         """A copy for another thread to walk while the ledger goes on. Its devices and legs are still the live ones."""
         clusters = {name: replace(each, pending=dict(each.pending)) for name, each in self.clusters.items()}

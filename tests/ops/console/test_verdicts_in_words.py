@@ -7,13 +7,15 @@ from unittest.mock import AsyncMock
 
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from fleettune.cli import main
 from fleettune.device.training import measuring
 from fleettune.ledger import records as r
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.ops.console.overview import explain_round
-from fleettune.ops.operator import session, versions
+from fleettune.ops.operator import retirements, session, versions
+from fleettune.ops.status import data_health
 from fleettune.ops.status.explain import explain_device
 from fleettune.ops.transcript import lines
 from tests.support.gate import RIGHT, WRONG, Fleet
@@ -34,7 +36,7 @@ def status(fleet, console_of):
 @pytest.fixture
 def command(fleet, monkeypatch):
     def run(*words, held_back=8):
-        deployment = SimpleNamespace(coordinator=SimpleNamespace(held_back=held_back))
+        deployment = SimpleNamespace(coordinator=SimpleNamespace(held_back=held_back, discover_tasks=True))
         monkeypatch.setattr(session, "on_ledger", lambda _, work: fleet.run(work(deployment, None, fleet)))
         return CliRunner().invoke(main, words, catch_exceptions=False).output
 
@@ -87,3 +89,14 @@ def test_removing_an_evaluation_set_says_what_decides_in_its_place(fleet, comman
     assert "released unmeasured" in command("evaluation-set", "c1", "--remove", held_back=0)
     monkeypatch.setattr(type(fleet.state), "is_private", True)
     assert "waits for `fleettune release`" in command("evaluation-set", "c1", "--remove", held_back=0)
+
+
+def test_retire_and_status_say_that_examples_which_name_a_retired_task_wait(fleet, command, monkeypatch):
+    monkeypatch.setattr(retirements, "note", lambda _: None)
+    fleet.night(), fleet.propose(r.NameCluster("c1", "damage"))
+    assert "Examples that name damage wait" in command("retire", "damage")
+    fleet.propose(r.Retire("c1", "by hand"))
+    device = fleet.state.devices["d0"]
+    device.backlog_report = replace(device.backlog_report, lines=r.LineCounts(unknown_task=3), unknown_tasks=["damage"])
+    said = data_health.fleet_in_words("unknown_task", data_health.problems(fleet.state)["unknown_task"])
+    assert "brings its adapter back" in said and "No task is called" not in said

@@ -81,6 +81,17 @@ async def test_evaluate_advises_no_rollback_that_is_refused(tmp_path, monkeypatc
         assert "was held" in warning and "rollback" not in warning
 
 
+async def test_evaluate_advises_no_withdrawn_version_and_sees_a_bad_release_behind_a_sound_night(tmp_path, monkeypatch):
+    nights = after("released", "released", "unmeasured")
+    first, second, third = nights.task.reviews
+    losses = {first.weights: 2.0, second.weights: 3.0, third.weights: 1.0}
+    warning = await warning_of(nights, losses, tmp_path, monkeypatch)
+    assert warning.startswith(f"Version {second.version} ") and warning.endswith(f" {first.version}`.")
+    nights.write(r.Rollback(TASK, first.version))
+    warning = await warning_of(nights, losses, tmp_path, monkeypatch)
+    assert "withdrawn" in warning and "rollback" not in warning
+
+
 @pytest.mark.parametrize("loss", [1.0, 3.0])
 async def test_evaluate_judges_an_unmeasured_version_though_the_release_has_a_higher_number(
     tmp_path, monkeypatch, loss

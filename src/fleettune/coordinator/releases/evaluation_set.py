@@ -53,7 +53,7 @@ class EvaluationSets:
             if not len(new.losses_E):
                 return UNUSABLE_SET
             decide = partial(by_results, blob, new, released, base, trusted)
-            return await self._with_own_metrics(decide, (new, released), name, cluster.label)
+            return await self._with_own_metrics(decide, (new, released), *self._state.names_of(name))
         finally:
             del self.progress[name]
 

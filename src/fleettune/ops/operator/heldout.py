@@ -94,9 +94,11 @@ async def evaluate(
     name = versions.resolve(state, name) if name else choose(sketcher, some, centres_message(state))
     listed = versions.kept_versions(state, name)
     kept = [each.version for each in listed]
-    held = {each.version.number for each in listed if each.review and each.review.outcome == "held"}
+    cluster = state.clusters[name]
+    unsound = {each.number: "withdrawn" for each in kept if each.weights in cluster.withdrawn}
+    unsound |= {each.version.number: "held" for each in listed if each.review and each.review.outcome == "held"}
     newest = next(each.version.number for each in listed if each.is_newest)  # the release may have a higher number
-    own, results = own_metrics(deployment.coordinator.metrics, name, state.title(name)), dict[str, Results]()
+    own, results = own_metrics(deployment.coordinator.metrics, *state.names_of(name)), dict[str, Results]()
     for version in (*reversed(kept), Version(0, 0)):  # the newest first, before a running round replaces it
         if version.weights not in results:
             marker = Marker.for_sets(base, await versions.read(deployment, store, base, version))
@@ -104,9 +106,13 @@ async def evaluate(
     of, title = {version.number: results[version.weights] for version in kept}, state.title(name)
     by_version = {number: each.losses_E / each.tokens_E for number, each in of.items()}
     scores, base_E = {number: x.score(x.measured(own)) for number, x in of.items()}, results[""].losses_E
-    before = next((number for number in reversed(of) if number not in held and of[number] is not of[newest]), None)
+    before = next((number for number in reversed(of) if number not in unsound and of[number] is not of[newest]), None)
     previous = results[""] if before is None else of[before]
-    labels, warning = recalls(of[newest], previous), _warn(title, newest, by_version, base_E / previous.tokens_E, held)
+    labels, base_E = recalls(of[newest], previous), base_E / previous.tokens_E
+    warning = _warn(title, newest, by_version, base_E, unsound)
+    if not warning and (release := cluster.released).number:  # a sound night may wait behind a bad release
+        older = {x.number: by_version[x.number] for x in kept if cluster.made_in(x) <= cluster.made_in(release)}
+        warning = _warn(title, release.number, older, base_E, unsound)
     if lost := collapsed(of[newest], previous):
         collapse = f"In version {newest} of {title} a label has collapsed: {labels[lost[0]].in_words(lost[0])}."
         warning = f"{warning} {collapse}" if warning else collapse
@@ -122,13 +128,17 @@ async def evaluate(
     )
 
 
-def _warn(name: str, newest: int, by_version: dict[int, np.ndarray], base_E: np.ndarray, held: set[int]) -> str | None:
-    """A rollback to a version that was held is refused, so it is never advised."""
+def _warn(
+    name: str, newest: int, by_version: dict[int, np.ndarray], base_E: np.ndarray, unsound: Mapping[int, str]
+) -> str | None:
+    """It advises no rollback to a version that is `unsound`: "held" or "withdrawn"."""
     better = [number for number in by_version if is_worse(by_version[newest], by_version[number])]
     if better:
-        best = min(better, key=lambda number: (number in held, by_version[number].mean()))
+        best = min(better, key=lambda number: (number in unsound, by_version[number].mean()))
         advice = f": to go back, `fleettune rollback {name} {best}`"
-        if best in held:
+        if unsound.get(best) == "withdrawn":
+            advice = ", which you have withdrawn: `fleettune retrain` trains its examples again"
+        elif best in unsound:
             advice = ", which was held: `fleettune release` takes it until a later night has trained"
         return f"Version {newest} of {name} is worse than version {best}{advice}."
     if is_worse(by_version[newest], base_E):

@@ -44,6 +44,8 @@ class Problem(Struct):
     """Of unsure examples, those whose files were rewritten. The rest are parked."""
     tasks: Sequence[str] = ()
     """The unknown names that the most devices give."""
+    retired: Sequence[str] = ()
+    """The names of the tasks that have ended."""
 
 
 _counts_of = attrgetter(*PROBLEMS.keys() & set(LineCounts.__struct_fields__))
@@ -68,9 +70,21 @@ def problems(state: State) -> dict[str, Problem]:
             task for name in said if (seen := state.devices[name].backlog_report) for task in seen.unknown_tasks
         )
         unknown.tasks = [task for task, _ in given.most_common(NAMED)]
+        unknown.retired = retired_names(state)
     if names := [name for name, each in state.devices.items() if each.twins and twins.unfinished(each)]:
         found["twin"] = Problem(len(names), len(names), dict.fromkeys(names[:NAMED], 1))
     return found
+
+
+def retired_names(state: State) -> list[str]:
+    return [each.label for each in state.clusters.values() if each.ended and each.label]
+
+
+def after_retiring(task: str) -> str:
+    return (
+        f"Examples that name {task} wait until you declare it again, which brings its adapter back. For a new adapter, "
+        f"first give the retired cluster another name: `fleettune name {task} NAME`."
+    )
 
 
 def fleet_in_words(kind: str, problem: Problem) -> str:
@@ -81,12 +95,13 @@ def fleet_in_words(kind: str, problem: Problem) -> str:
         names = f"{', '.join(problem.worst)}{more}"
         return f"{plural(problem.devices, 'device')} {PROBLEMS[kind]}: {names}. {advice}"
     said = f"{plural(problem.examples, 'file' if kind == 'unread' else 'example')} {PROBLEMS[kind]}, on {worst}{more}."
-    causes = _causes(problem.examples, problem.rewritten) if kind == "unsure" else _unknown(problem.tasks)
-    return " ".join([said, *causes])
+    causes = _causes(problem.examples, problem.rewritten) if kind == "unsure" else ()
+    return " ".join([said, *causes, *_unknown(problem.tasks, problem.retired)])
 
 
-def _unknown(tasks: Sequence[str]) -> Iterator[str]:
-    if tasks:
+def _unknown(names: Sequence[str], retired: Sequence[str]) -> Iterator[str]:
+    yield from (f"The task {name} is retired. {after_retiring(name)}" for name in names if name in retired)
+    if tasks := [name for name in names if name not in retired]:
         yield (
             f"No task is called {' or '.join(tasks)}: declare it with `fleettune task`, or name a cluster so with "
             "`fleettune name`. If the name is misspelt, declare it and run `fleettune retire NAME --into TASK`."
@@ -108,8 +123,8 @@ def _causes(unsure: int, rewritten: int) -> Iterator[str]:
         )
 
 
-def device_in_words(lines: LineCounts, unknown_tasks: Sequence[str] = ()) -> list[str]:
-    causes = [*_causes(lines.unsure, lines.rewritten), *_unknown(unknown_tasks)]
+def device_in_words(lines: LineCounts, unknown_tasks: Sequence[str] = (), retired: Sequence[str] = ()) -> list[str]:
+    causes = [*_causes(lines.unsure, lines.rewritten), *_unknown(unknown_tasks, retired)]
     said = [
         f"{n:,} {PROBLEMS[kind]}" for kind, n in asdict(lines).items() if n and kind in PROBLEMS.keys() - {"unread"}
     ]
