@@ -113,3 +113,25 @@ def test_a_column_that_is_named_as_the_messages_holds_json(tmp_path):
 def test_a_tsvs_cell_with_tabs_and_line_breaks_does_not_show_that_its_writer_quotes(tmp_path, rows):
     with pytest.raises(OSError, match="two ways"):
         read(tmp_path, "day.tsv", f"text\tlabel\n{rows}".encode())
+
+
+def test_a_row_above_the_header_is_broken_and_a_title_is_passed_over(tmp_path):
+    (line, why), below = read(tmp_path, "day.csv", b"Notes,\nBag soaked.,drying\ntext,label\nTube torn.,repack\n")
+    assert (line, below) == (2, (4, {"text": "Tube torn.", "label": "repack"})) and "above the header" in why
+
+
+@pytest.mark.parametrize("second", ["label,text", "Label,id,Text", "completion,prompt"])
+def test_joined_tables_whose_columns_differ_are_refused(tmp_path, second):
+    with pytest.raises(OSError, match="line 3 heads another table"):
+        read(tmp_path, "day.csv", f"text,label\nBox crushed.,claims\n{second}\ndrying,Bag soaked.\n".encode())
+
+
+@pytest.mark.parametrize(
+    ("record", "is_sound"),
+    [({}, True), ({"bay": ""}, True), ({"desk": " ", "bay": ""}, False), ({"note": ""}, False)],
+)
+def test_a_template_makes_no_prompt_or_answer_of_empty_fields(record, is_sound):
+    fields = Fields({"prompt": "Note: {note}", "completion": "Send it to {desk}{bay}."})
+    record = {"note": "Bag soaked.", "desk": "drying", "bay": 0} | record
+    assert bool(fields.example_in(record)) == is_sound
+    assert fields.in_0_2.example_in(record)

@@ -9,11 +9,12 @@ from itertools import islice, tee
 from typing import Any, NamedTuple, TextIO
 
 from fleettune.model.fields import Fields, Reread
-from fleettune.model.shapes import SHAPES, example_of
+from fleettune.model.shapes import REPLY_FIELDS, SHAPES, example_of
 
 _DELIMITERS = ",;\t|"
 _ROWS_ABOVE_HEADER = 20
 _JSON_COLUMNS = ("messages", "conversations", "tools", "chat_template_kwargs")
+_OWN_COLUMNS = {"prompt", "completion", "instruction", "text", "label", *REPLY_FIELDS}
 _INDENTED = re.compile(r'(?! *")(\t|\s\s)\s*\S')
 
 
@@ -26,6 +27,7 @@ class _Header(NamedTuple):
     delimiter: str
     line: int
     text: str
+    above: list[str]
 
     @property
     def width(self) -> int:
@@ -43,6 +45,11 @@ def read_table(file: TextIO, fields: Fields, longest: int) -> Iterator[tuple[int
     """
     csv.field_size_limit(longest)
     header, (lines, same_lines) = _header(file, fields, longest), tee(file)
+    for number, text in enumerate(header.above, 1):
+        cells = [cell.strip() for cell in next(csv.reader([text], delimiter=header.delimiter), [])]
+        if len(cells) >= header.width > 1 and fields.example_in(_named(header, cells, fields)):
+            yield number, text, "it is above the header (move the header to the top, and remove any title)"
+    own_columns = _OWN_COLUMNS.union(header.names) - {""}
     rows = csv.reader(lines, delimiter=header.delimiter, skipinitialspace=True, strict=True)
     lines_read, first_in_doubt, quotes_cells = 0, 0, '"' in header.text
     try:
@@ -58,7 +65,9 @@ def read_table(file: TextIO, fields: Fields, longest: int) -> Iterator[tuple[int
             elif quoted and len(row) >= header.width:
                 quotes_cells = True
             cells = [quoted.get(at, cell.strip()) for at, cell in enumerate(row)]
-            if any(map(str.strip, cells)) and _columns(cells, fields) != header.names:
+            if any(map(str.strip, cells)) and (names := _columns(cells, fields)) != header.names:
+                if len(own_columns.intersection(names)) > 1 and _has_a_shape(names, fields):
+                    raise OSError(f"line {number} heads another table, with other columns: give it a file of its own")
                 yield number, text, _record(header, cells, written, fields)
     except csv.Error:
         number = header.line + lines_read + 1
@@ -84,6 +93,7 @@ def _may_be_unquoted(row: str, header: _Header) -> bool:
 
 def _header(file: TextIO, fields: Fields, longest: int) -> _Header:
     """The first row that names an example's fields. Titles may precede it."""
+    above = list[str]()
     for number in range(1, _ROWS_ABOVE_HEADER + 1):
         line, headers = file.readline(longest), []
         for delimiter in _DELIMITERS:
@@ -92,7 +102,8 @@ def _header(file: TextIO, fields: Fields, longest: int) -> _Header:
             header, delimiter = max(known, key=lambda each: len(each[0]))
             if twice := [name for name in header if name and header.count(name) > 1]:
                 raise OSError(f'two columns are named "{twice[0]}": rename one')
-            return _Header(header, delimiter, number, line)
+            return _Header(header, delimiter, number, line, above)
+        above.append(line)
     if fields.sources:
         raise OSError(f"no row names the columns of an example, with {', '.join(sorted(fields.sources))}")
     raise OSError(f"no row names the columns of an example: head them {SHAPES}; or name yours with --field")
