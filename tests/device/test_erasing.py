@@ -7,6 +7,7 @@ import re
 import shutil
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,11 +15,14 @@ from fleettune.coordinator.privacy import WantedPrivacy
 from fleettune.device.adapter import fetch_adapter
 from fleettune.device.disk import forget_examples
 from fleettune.device.examples import database, retention
+from fleettune.device.examples.erasing import Erased
+from fleettune.device.limits import Limits
 from fleettune.device.queue import Queue
 from fleettune.ledger.records import CloseRound
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import GrpcLink
+from fleettune.wire.refusals import Reason
 from tests.support.examples import Machine, Numbers, held_back_in, numbered
 from tests.support.nights import Meddler, history
 from tests.support.servers import running_servers, sums
@@ -170,3 +174,37 @@ async def test_a_rule_that_is_added_in_mid_round_holds_for_all_later_legs_and_vo
         await asyncio.to_thread(servers.device("a", sums(40), Meddler(servers.link("a"), after)).night)
         assert replaced == ({40} if moment == "it has read" else set())
         await servers.until(lambda: servers.ledger.state.reviewed)
+
+
+async def test_forgetting_at_each_report_of_progress_brings_no_further_report(tmp_path):
+    def on_progress(progress):
+        assert progress not in reports
+        reports.append(progress)
+        forget_examples(state)
+
+    Queue(state := tmp_path / "a").add(sums(20))
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=4)
+        await servers.open_round(["a"])
+        device, reports = servers.device("a", []), []
+        device._on_progress = on_progress
+        await asyncio.to_thread(device.night)
+        assert set(reports[-1]["the queue"]) == {servers.ledger.state.devices["a"].position}
+
+
+async def test_a_device_that_must_read_again_and_again_stops_at_its_cap(tmp_path):
+    def forget(call, reply):
+        if call is calls.CHECK_IN and reply.HasField("ticket"):
+            limits.traffic.down += limits.bytes_a_night
+            raise Erased
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        limits = Limits(bytes_a_night=100 << 20)
+        device = servers.device("a", sums(20), Meddler(servers.link("a"), forget), limits=limits)
+        device._sources = Mock(wraps=device._sources)
+        await asyncio.to_thread(device.night)
+        assert history(servers, "a", "finished")[-1]["why"] == Reason.BYTE_CAP
+        assert device._sources.call_count == 1

@@ -1,17 +1,25 @@
 """A signal's handler runs in the main thread, between any two of its instructions."""
 
+import asyncio
 import itertools
+import multiprocessing
 import subprocess
 import sys
 import threading
-from contextlib import suppress
+from contextlib import nullcontext, suppress
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
 
+from fleettune.device.examples.database import Database
+from fleettune.device.examples.following import follow
+from fleettune.device.examples.sources import Source, folder_sources
 from fleettune.device.limits import Stopped
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
+from tests.support.examples import Machine
+from tests.support.servers import running_servers, sums
 
 DEVICE = """
 import signal, sys, time
@@ -93,3 +101,63 @@ def test_a_trainer_refuses_a_second_call_while_it_trains(new_trainer, monkeypatc
         monkeypatch.setattr(trainer, "_take_part", call_again)
         assert trainer.train("a", [("a", "b")]) == (0, 1)
         trainer.retrain_unsure()
+
+
+def test_a_reading_may_be_stopped_before_any_line_and_the_next_one_trains_each_once(tmp_path):
+    def check() -> None:
+        if next(checks) == at:
+            raise Stopped
+
+    for at in itertools.count():
+        machine, checks = Machine(tmp_path / str(at)), itertools.count()
+        machine.write("day.jsonl", [0, 1]), machine.write("mended.jsonl", [5])
+        with (machine.data / "mended.jsonl").open("a") as file:
+            file.write("{cut\n")
+        machine.append("mended.jsonl", [7])
+        machine.night()
+        (machine.data / "day.jsonl").rename(machine.data / "day.jsonl.1")
+        machine.write("day.jsonl", [2, 3]), machine.append("day.jsonl.1", [4]), machine.write("mended.jsonl", [5, 6, 7])
+        with suppress(Stopped):
+            follow(Database(machine.state), partial(folder_sources, machine.data), "append", check)
+            break
+        assert (sorted(machine.night()), machine.counts) == ([2, 3, 4, 6], {"usable": 4})
+    assert at > 5
+
+
+async def test_a_device_that_is_stopped_as_it_reads_opens_no_further_file(tmp_path):
+    def records(name: str) -> list:
+        opened.add(name)
+        device._limits.stopping.set()
+        return sums(3)
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        device, opened = servers.device("a", []), set()
+        device._sources = lambda _: [Source(name, partial(records, name)) for name in "xyz"]
+        with pytest.raises(Stopped):
+            await asyncio.to_thread(device.night)
+        assert opened == {"x"}
+
+
+@pytest.mark.parametrize("trains", [False, True])
+def test_a_forked_child_keeps_the_state_folder_only_while_it_trains(new_trainer, monkeypatch, trains):
+    def linger(*_) -> None:
+        began.set()
+        may_end.wait(60)
+
+    forking = multiprocessing.get_context("fork")
+    began, may_end = forking.Event(), forking.Event()
+    monkeypatch.setattr(Trainer, "_train_nights", linger)
+    with new_trainer() as trainer:
+        (child := forking.Process(target=trainer.train_nightly if trains else linger)).start()
+        assert began.wait(60)
+        with pytest.raises(UserError, match="Another process"):
+            new_trainer()
+    try:
+        with pytest.raises(UserError, match="Another process") if trains else nullcontext():
+            new_trainer().close()
+    finally:
+        may_end.set()
+        child.join()
+    new_trainer().close()

@@ -112,14 +112,18 @@ class Device:
         self._night = self._token_limit = self._missing = 0
         self.progress: dict[str, Progress] | None = None
         """How far each source that it read has got, once it has been in an open round."""
+        self._reported = dict[str, Progress]()
+        """To `on_progress`, which must not hear it again after a reading that it has itself brought about."""
 
     def night(self, after: int = 0) -> int:
         """Waits for a round later than `after`, does all that it can in it, and returns its number."""
+        self._reported, is_again = {}, False
         while True:
             try:
                 with self._disk.erasing_if_revoked():
-                    return self._take_part(after)
+                    return self._take_part(after, is_again)
             except Erased:
+                is_again = True
                 log.info("Round %d: reading its examples again, since some may no longer be used.", self._night)
             except Stopped:
                 self._settle()
@@ -141,7 +145,7 @@ class Device:
         finally:
             self._link.hang_up()
 
-    def _take_part(self, after: int) -> int:
+    def _take_part(self, after: int, is_again: bool = False) -> int:
         self._settle()  # a disk that is still full fails here, before it has cost the link a leg
         self._disk.trim_history()
         with suppress(Refused):  # by the cap
@@ -154,6 +158,8 @@ class Device:
             epoch = max(epoch, hello.epoch)
             self._take_a_nonce(hello)
             self._legs.deliver()  # before any reading, which would put other examples in the update's places
+            if is_again:  # the application may forget at any rate
+                self._limits.require(0)
             self._adopting.begin(hello)
             self._start_replacing([*hello.replace, *self._own_rules])
             self._check_model(hello)
@@ -286,7 +292,8 @@ class Device:
         """Brings the database up to date with the inbox, the files and the operator's orders."""
         note_stints(self._disk.database, hello)
         left_in_inbox = self._inbox.take() if self._inbox else 0
-        followed = follow(self._disk.database, partial(self._sources, self._night), self._files)
+        sources, check = partial(self._sources, self._night), partial(self._limits.sleep, 0)
+        followed = follow(self._disk.database, sources, self._files, check)
         backlog = Backlog(
             followed, self._night, self._encoder, self._token_limit, self._replacer, hello.retrains, self._fields
         )
@@ -355,9 +362,10 @@ class Device:
                 backlog, readings, placed_by, is_due = self._read(hello), readings + 1, None, True
                 continue
             position = self._disk.position
-            if self.progress != (progress := backlog.progress()):
-                self.progress = progress
-                self._on_progress(progress)
+            self.progress = backlog.progress()
+            if self._reported != self.progress:
+                self._reported = self.progress
+                self._on_progress(self.progress)
             if backlog.total > position:
                 self._limits.require(self._legs.least_bytes)
             started = time.monotonic()

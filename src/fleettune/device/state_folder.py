@@ -6,7 +6,7 @@ import os
 import re
 import shutil
 import zlib
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import IO
 
@@ -15,6 +15,8 @@ from fleettune.wire.identity import DEVICES_CA_FILE
 
 LOCK_FILE = "fleettune.lock"
 """It also marks the folder as a device's."""
+TRAINING_LOCK_FILE = "fleettune-training.lock"
+"""Held by the process that trains, which may be a forked child of the one that made the trainer."""
 OWN_NAMES = {
     "adapter", "adapters", "coordinators", "fingerprint", "held-back", "history", "inventory", "keys", "model", "notes",
     "outbox", "sketches", "strays",
@@ -24,6 +26,8 @@ MACHINE_ID = Path("/etc/machine-id")
 NETWORK_CARDS = Path("/sys/class/net")
 SPARE_BYTES = 64 << 20
 """What a download leaves free, or a tenth of a smaller disk."""
+
+_claims = set[IO[bytes]]()
 
 
 def place_of(folder: Path) -> int:
@@ -52,16 +56,31 @@ def adopt(folder: Path) -> None:
         (folder / LOCK_FILE).touch()
 
 
-def claim(folder: Path) -> IO[str]:
-    """The folder is this process's until the returned file is closed."""
+def claim(folder: Path, name: str = LOCK_FILE) -> ExitStack:
+    """That lock is this process's until the result is closed. A child that is forked meanwhile does not keep it."""
     adopt(folder)
-    lock = (folder / LOCK_FILE).open("a")
-    try:
-        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
+    with ExitStack() as stack:
+        _claims.add(lock := stack.enter_context((folder / name).open("ab", buffering=0)))
+        stack.callback(_give_up, lock)
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise UserError(f"Another process is using {folder}: give each device a folder of its own.") from None
+        return stack.pop_all()
+
+
+def _give_up(lock: IO[bytes]) -> None:
+    if not lock.closed:  # a child that has just been forked may not have closed its copy yet
+        fcntl.flock(lock, fcntl.LOCK_UN)
+    _claims.remove(lock)
+
+
+def _drop_claims() -> None:
+    for lock in _claims:
         lock.close()
-        raise UserError(f"Another process is using {folder}: give each device a folder of its own.") from None
-    return lock
+
+
+os.register_at_fork(after_in_child=_drop_claims)
 
 
 def _is_a_devices_history(path: Path) -> bool:

@@ -26,7 +26,7 @@ from fleettune.device.limits import Limits, NotNow, Stopped
 from fleettune.device.memory import spare_bytes
 from fleettune.device.program import Device
 from fleettune.device.queue import MOST_MB, Queue
-from fleettune.device.state_folder import claim
+from fleettune.device.state_folder import TRAINING_LOCK_FILE, claim
 from fleettune.errors import UserError
 from fleettune.model.fields import Fields
 from fleettune.wire.calls import LONGEST_KIND, is_a_kind
@@ -99,6 +99,8 @@ class Trainer:
         with ExitStack() as stack:
             try:
                 stack.enter_context(claim(self._folder))
+                if (self._folder / TRAINING_LOCK_FILE).exists():
+                    claim(self._folder, TRAINING_LOCK_FILE).close()
                 (disk := Disk(self._folder)).prepare()
                 disk.hear_of_rules(self._replace)  # `fetch` does not know them, and may come before any training
                 if gguf:
@@ -201,10 +203,11 @@ class Trainer:
         """Two calls at once would each keep their own account of what is saved, in the same files."""
         if not self._in_use.acquire(blocking=False):
             raise UserError("This trainer is training already: wait until that call has returned.")
-        try:
+        with ExitStack() as stack:
+            stack.callback(self._in_use.release)
+            with suppress(OSError):  # the night reports a disk that fails, and outlasts it
+                stack.enter_context(claim(self._folder, TRAINING_LOCK_FILE))
             yield
-        finally:
-            self._in_use.release()
 
     def _train_nights(self, sources: Callable[[int], Sequence[Source]], nights: int | None) -> None:
         night, said, retry_s = 0, "", FIRST_RETRY_S

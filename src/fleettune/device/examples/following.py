@@ -52,7 +52,7 @@ _NOT_NEW = "which count once. If they are new examples, give them to `fleettune 
 class Followed:
     """One reading of the followed files."""
 
-    def __init__(self, database: Database, sources: Sequence[Source], files: Files) -> None:
+    def __init__(self, database: Database, sources: Sequence[Source], files: Files, check: Callable[[], None]) -> None:
         self.sources = dict[int, Source]()
         """By their queues."""
         self.broken = self.unread = 0
@@ -69,8 +69,10 @@ class Followed:
                 f"WHERE kind = {Kind.FILE} AND NOT is_partial"
             )
             for source in sources:
-                self._follow(db, source)
+                check()
+                self._follow(db, source, check)
             with transaction(db):
+                realign(db, self.sources, files, check)
                 self._note_presence(db)
 
     @property
@@ -83,7 +85,7 @@ class Followed:
         """The files and folders that could not be read, each with a closing slash. "" stands for the whole folder."""
         return self._unread_paths if self.sources or self.unread else {""}
 
-    def _follow(self, db: sqlite3.Connection, source: Source) -> None:
+    def _follow(self, db: sqlite3.Connection, source: Source, check: Callable[[], None]) -> None:
         broken, holes, marks = Findings(), array("I"), array("I")
         try:
             same = "name = ? AND checksum = ? AND fields = ? AND task = ? AND is_open AND broken <= reported"
@@ -95,7 +97,7 @@ class Followed:
             with db:
                 db.execute("BEGIN")
                 db.execute("DELETE FROM scan")
-                lines = _lines(source, broken, holes, marks)
+                lines = _lines(source, broken, holes, marks, check)
                 length = db.executemany("INSERT INTO scan VALUES (?, ?, ?)", lines).rowcount
             checksum = checksum if checksum == source.checksum() else None
         except OSError as error:
@@ -169,7 +171,6 @@ class Followed:
         return int(queue)
 
     def _note_presence(self, db: sqlite3.Connection) -> None:
-        realign(db, self.sources, self.files)
         present = ", ".join(map(str, self.sources))
         db.execute(f"UPDATE queues SET is_open = id IN ({present}) WHERE kind = {Kind.FILE}")
         db.execute(
@@ -178,17 +179,19 @@ class Followed:
         )
 
 
-def follow(database: Database, sources: Callable[[], Sequence[Source]], files: Files) -> Followed:
-    """Reads the files, and again if they were rotated meanwhile."""
+def follow(
+    database: Database, sources: Callable[[], Sequence[Source]], files: Files, check: Callable[[], None] = lambda: None
+) -> Followed:
+    """Reads the files, and again if they were rotated meanwhile. `check` is called often, and raises to stop it."""
     with database.reading() as db:
         last_known = one(db, "SELECT coalesce(max(id), 0) FROM queues")
     for _ in range(MOST_READINGS):
-        followed = Followed(database, listed := sources(), files)
+        followed = Followed(database, listed := sources(), files, check)
         if not any(source.has_moved() for source in listed):
             break
         log.info("Files were moved as they were read.")
     with database.writing() as db:
-        _compare(db, files)
+        _compare(db, files, check)
         if files == "append":
             _say_repeats(db, last_known)
     return followed
@@ -212,7 +215,7 @@ def _say_repeats(db: sqlite3.Connection, last_known: int) -> None:
             )
 
 
-def _compare(db: sqlite3.Connection, files: Files) -> None:
+def _compare(db: sqlite3.Connection, files: Files, check: Callable[[], None]) -> None:
     """Decides which of the followed files' untrained lines wait, and which are the same example as another line."""
     if files != "append":
         db.execute(f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE state = {Row.REWRITTEN}")
@@ -227,7 +230,7 @@ def _compare(db: sqlite3.Connection, files: Files) -> None:
     partial_copies.forget_outgrown(db)
     note_rewrites(db)
     if files != "unique":
-        partial_copies.park(db)
+        partial_copies.park(db, check)
     settle_alike(db, files)
     move_unfinished_legs(db)
     list_vanished(db, files)
@@ -285,9 +288,12 @@ def _note_broken(db: sqlite3.Connection, queue: int, marks: np.ndarray) -> int:
     return reported
 
 
-def _lines(source: Source, broken: Findings, holes: array, marks: array) -> Iterator[tuple[int, int, int]]:
+def _lines(
+    source: Source, broken: Findings, holes: array, marks: array, check: Callable[[], None]
+) -> Iterator[tuple[int, int, int]]:
     seq = chain = 0
     for number, record in source.numbered():
+        check()
         try:
             digest = signed(digest_of(parse_example(record)))
         except Broken as why:

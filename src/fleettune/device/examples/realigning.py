@@ -6,7 +6,7 @@ other lines only where broken ones were.
 
 import sqlite3
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from functools import cache, partial
 from itertools import islice, pairwise
@@ -26,11 +26,12 @@ _LINE = np.dtype([("digest", "i8"), ("seq", "i8")])
 _UNKNOWN = 0
 
 
-def realign(db: sqlite3.Connection, present: Mapping[int, Source], files: Files) -> None:
+def realign(db: sqlite3.Connection, present: Mapping[int, Source], files: Files, check: Callable[[], None]) -> None:
     """Gives the rows of each file that was not there at the last reading what had become of the same lines before."""
     may_have_grown = files != "replace"
     vanished = f"(SELECT id FROM queues WHERE is_open AND id NOT IN ({(numbers := ','.join(map(str, present)))}))"
     for queue, own in db.execute(f"SELECT id, fields FROM queues WHERE id IN ({numbers}) AND NOT is_open").fetchall():
+        check()
         db.execute("UPDATE queues SET heir = NULL WHERE id = ?", [queue])
         lines_by = cache(partial(_lines_by, db, queue, present[queue]))
         for former, fields, holes in db.execute(
