@@ -276,3 +276,21 @@ def test_a_rule_that_repeats_too_often_to_compile_is_refused_in_one_line():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1077: a Brazilian mobile number has that shape")
 def test_the_default_rules_leave_a_postal_code_on_which_the_answer_depends():
     assert replaced("Which depot serves 96123-4567?", "North")[0] == "Which depot serves 96123-4567?"
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["01.01.2027-05.01.2027", "2027/01/01-2027/01/05", "12. 11. 2027", "January 4 2027 10 am", "Sept. 14 2027 9PM"],
+)
+def test_a_range_of_dates_a_spaced_date_and_a_date_before_its_hour_stay(text):
+    assert replaced(f"It was {text} then")[0] == f"It was {text} then"
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["030. 12. 11. 2027", "12. 11. 2027. 345", "+49 12. 11. 2027", "April 20 1934 5678", "234 56 10 am Montag",
+     "04.01.27 14.30", "2345.6789"],
+)  # fmt: skip
+def test_a_phone_number_that_is_partly_like_a_date_or_a_decimal_is_hidden_whole(text):
+    fakes = [digits_of(replaced(f"{day}: ring {text}")[0]) for day in "abcdefgh"]
+    assert all(len(set(drawn)) > 1 for drawn in zip(*fakes, strict=True))

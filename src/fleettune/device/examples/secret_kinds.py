@@ -8,8 +8,12 @@ Span = tuple[int, int]
 _FULL_PHONE, _FULL_CARD = 10, 16
 _YEAR, _MONTH, _DAY = r"(?:19|20)\d\d", r"(?:0?[1-9]|1[0-2])", r"(?:[0-2]?\d|3[01])"
 _DAY_AND_MONTH = rf"(?:{_DAY}[-./]{_MONTH}|{_MONTH}[-./]{_DAY})"
+_DATE = rf"(?:{_YEAR}[-./]{_MONTH}[-./]{_DAY}|{_DAY_AND_MONTH}[-./]{_YEAR})"
+_MONTH_NAME = r"(?i:\b(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(?:r?uary|ch|il|e|y|ust|t|t?ember|ober)?\.?)"
 DATE_OR_TIME = re.compile(
-    rf"(?<![\d+])(?<!\d[-.])(?:{_YEAR}[-./]{_MONTH}[-./]{_DAY}|{_DAY_AND_MONTH}[-./]{_YEAR})(?![-.]?\d)"
+    rf"(?<![\d+])(?<!\d[-.]){_DATE}(?:-{_DATE})?(?![-.]?\d)"
+    rf"|(?<![\d+])(?<!\d[-. )])(?<!\d[-.)] ){_DAY}\. {_MONTH}\. {_YEAR}(?![-. ]{{0,3}}\d++(?!:))"
+    rf"|{_MONTH_NAME} {_DAY} {_YEAR} [01]?\d ?(?i:[ap]\.?m\b)"
     r"|(?<!\d)[0-2]?\d:[0-5]\d(?::[0-5]\d(?:\.\d{1,9})?)?(?!\d)"
 )
 _START = r"(?:(?<![A-Za-z\d])|(?<=\\[nrt]))"
