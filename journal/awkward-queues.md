@@ -55,3 +55,23 @@ Of 96 small fleets of Kestrel's tasks, those that trained over 16 examples in an
 | **Answers that quote their prompt may count once** | 30 | 21 |
 
 The average also misplaced 7,857 examples for 7,813, in 138 fleets of fresh text with 30 examples a device. It is the better estimate, but any doubt that it adds lets a run train.
+
+## Whole fleets
+
+Uneven devices on the fresh text, with queues in random order, over three nights. None cut a task in two, before or now. So the changes gain in awkward queues, and elsewhere change little, either way.
+
+| Examples misplaced | Before | Now |
+| --- | --- | --- |
+| 12 fleets of 6 | 28 | 28 |
+| 12 of 10 and 3 of 40, of which 30% change task each night | 114 | 101 |
+| 120 of 10, with 30 examples each | 7,358 | 7,371 |
+| 18 of 40, likewise | 442 | 442 |
+| 3 of 300, likewise | 159 | 168 |
+
+Of 48 fleets of 200 with 25 of Kestrel's easy examples each, 5 cut a task in two, and none does now. Examples waited after the first night in 6, and now in 5, and after the second in 6, and now in 3.
+
+## A second labelling task
+
+A device's second labelling task still joins its first where the centre's noise feigns a shared label: 1 of 300 draws. Its odds are then only a little against.
+The device could remember what it trained there, and keep out a run that has none of those labels, at any odds under even. That catches the one draw.
+But a device whose one task brought seven labels on the first night and three others on the second was then cut off in 67 of 80 draws of banking77 and HWU64, where 9 are now. The rule was applied to the odds, and not built.

@@ -104,3 +104,18 @@ Nor was anything new tried for the depot with long labels of its own.
 Their 17 and 23 free answers repeat by chance, and pass for labels. "Try widening a short run's repeats at every level" mended that, but 15 labels then trained with free answers.
 "Allow for chance in a short run's repeats" used a Poisson variance and passed every test of clustering. Fleets of 200 with a waiting device fell from 3 of 24 to 1.
 I landed it before judging it on fresh seeds, where `--easy` fleets mixed on night 3 rose from 7 of 112 to 18. It was taken out, since a device that waits loses nothing.
+
+## Two fleets that look the same
+
+Forty devices have 100 examples each. Twenty have "Sort box 7." with answers like "the red box is at the north gate", and twenty have "Find box 7." with "the red box is on the north gate".
+
+| | The operator's view | Right |
+| --- | --- | --- |
+| One fleet | Sorting and finding are two tasks | Two clusters |
+| The other | One task, which says where a box is. Two depots word it differently | One cluster |
+
+Every byte on every device is the same, so no fingerprint, however exact, and no loss can get both right. Nor is a lower threshold the better guess.
+Without noise these two are 0.09 apart in form, and 0.11 in their prompts. Two depots of one public task of free text are up to 0.10 to 0.19 apart in form, and 0.21 to 0.28 in prompts (DialogSum, XQuAD, SciTLDR and WebQuestions, eight depots each).
+Whatever distance parts them also cuts each of those four.
+
+That does not cover the old sketches of an upgraded deployment, which hide a difference that new ones show. Their centres cannot be converted, and founding anew at the upgrade was not tried.

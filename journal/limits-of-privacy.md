@@ -5,7 +5,7 @@ These known limits were looked at again for 0.3.0. Each says whether it rests on
 **A split server can rebuild the text.** No fix within split learning, by argument. The server has the base model and the version, so it can test any guess at a token against the activations. To fail that test they must say little of the text, and then its layers cannot learn from it.
 A deeper cut and a coarser codec [protected nothing](leakage.md), and noise [either left the text readable or stopped the learning](planted-secrets.md). It now rebuilds made-up phone numbers by default.
 
-**A coordinator that makes up centres can draw out an example.** Closed for examples that name their task, of which nothing is now said. For others three attempts failed (bug 80), and no new one was made.
+**A coordinator that makes up centres can draw out an example.** Closed for examples that name their task, of which nothing is now said. For others four attempts failed (bug 80).
 A choice that does not depend on any one example needs noise, and that much noise misplaces 9 to 42% of small devices.
 
 **A cloned or wiped disk puts an example in a second fingerprint.** Closed for examples that name their task. For others, a wiped disk with 40 examples that it has described, and one with 40 new ones, have the same disk and the same ledger. One must stay silent, and the other must speak, or its task is never found.

@@ -10,6 +10,6 @@
 
 **Left.** None was measured.
 
-**Test.** Free answers that quote nothing can still repeat by chance. Such a device keeps its examples.
+**Test.** Free answers that quote nothing can still repeat by chance. Such a device keeps its examples. On fresh seeds some examples still waited out the first night in 5 of 48 fleets, as in 6 before. Those were not traced.
 
 **Cost.** `test_no_small_device_waits_for_a_cluster`.

@@ -40,6 +40,9 @@ favourite label must depend on single answers, or depots would be taken for task
 A budget of questions was measured too. An honest first night of 28 devices that call in waves asks seven, and with 48 centres in each, five to eight found a name
 among a thousand in four tries of twelve.
 
+[The noised vote](../voting.md) was tried for runs of every length, on public text. It placed all 138 runs of 300 rightly, but 19 of 1,242 runs of 16 to 32 wrongly, where the odds misplace 9.
+And it would close only the choice. A vote cannot say that a run fits no cluster, so founding would still need the odds for each centre, which tell more. It was not kept.
+
 **Test.** `test_made_up_centres_tell_one_example_from_another_no_better_than_a_fingerprint`, an expected failure.
 
 **Cost.** None.
