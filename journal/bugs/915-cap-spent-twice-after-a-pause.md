@@ -10,4 +10,4 @@
 
 **Test.** `test_a_download_that_outlasts_a_round_keeps_to_the_next_rounds_cap` and the test after it, in `tests/device/test_byte_cap.py`.
 
-**Cost.** A field in four replies. An update that waited in the outbox is still handed in before the device has heard of the round, and counts against the former one.
+**Cost.** A field in four replies. Bug 1357 has the rest.

@@ -117,6 +117,16 @@ def test_fetch_mends_a_damaged_file(state, monkeypatch, name):
     assert (state / name).read_bytes() == sound
 
 
+@pytest.mark.parametrize("name", ["config.json", "layer-0.safetensors"])
+def test_fetch_mends_a_deleted_file(state, monkeypatch, name):
+    shutil.rmtree(state / "adapters")
+    (coordinator := Coordinator(state)).release("c1", 5), coordinator.pretend_to_be_called(monkeypatch)
+    with asking.calling(state) as (servers, *_):
+        coordinator.catalogue, coordinator.fetch = servers.catalogue, servers.fetch
+    (state / "model" / name).unlink()
+    assert fetch_adapter(state).version == 5 and (state / "model" / name).exists()
+
+
 @pytest.mark.parametrize("calls_before", range(3))
 def test_two_downloads_of_the_model_at_once_both_end_well(state, calls_before):
     def fetch_with_another_between(request):

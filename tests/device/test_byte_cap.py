@@ -10,7 +10,7 @@ import pytest
 from fleettune.device import adapter
 from fleettune.device import servers as servers_module
 from fleettune.device.adapter_folder import AdapterFolder
-from fleettune.device.disk import Disk
+from fleettune.device.disk import Disk, PendingUpdate
 from fleettune.device.limits import DAY_S, Limits, Stopped
 from fleettune.device.program import Device
 from fleettune.device.servers import Servers
@@ -314,3 +314,33 @@ def test_a_download_keeps_to_the_cap_on_a_link_that_drops_its_hellos_too():
     limits.sleep = sleep_until_tomorrow
     with pytest.raises((Refused, Stopped)):
         Servers(Mock(call=drop), ["one", "two", "three"], "a", limits).fetch(pb.FetchRequest())
+
+
+def capped_device(folder, answer) -> Device:
+    (keys := Mock(bookmark_key=bytes(32), key_pem=b"key")).name = "a"
+    limits = Limits(bytes_a_night=CAP)
+    return Device(keys, ["coordinator"], folder, None, lambda _: [], 1 << 25, "scanner", Mock(call=answer), limits)
+
+
+@pytest.mark.parametrize(("epoch", "spent"), [(0, 1000), (1, 0)], ids=["lagging", "restored"])
+def test_word_of_the_former_round_starts_the_count_again_only_after_a_restore(tmp_path, epoch, spent):
+    said = [pb.HelloReply(protocol=calls.PROTOCOL, epoch=its, round=x) for its, x in ((0, 2), (epoch, 1), (epoch, 2))]
+    device = capped_device(tmp_path, Mock(side_effect=said))
+    device._servers.hello(), device._disk.draw_nonce(0, 2)
+    device._limits.traffic.up += 1000
+    device._servers.hello(), device._servers.hello()
+    assert device._limits.spending == (2, spent)
+
+
+def test_an_update_that_has_waited_over_a_restart_counts_against_the_round_in_which_it_is_sent(tmp_path):
+    def answer(_address, call, *_):
+        if call is calls.HAND_IN:
+            raise Stopped
+        return pb.HelloReply(protocol=calls.PROTOCOL, round=2)
+
+    device = capped_device(tmp_path, answer)
+    device._limits.count_from(1)
+    device._disk.put_pending(PendingUpdate(1, "c1", 0, ["aggregator"], pb.HandInRequest()))
+    with pytest.raises(Stopped):
+        device.night()
+    assert device._limits.spending[0] == 2

@@ -14,6 +14,7 @@ from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.adopting import Adopting
 from fleettune.device.disk import Disk
 from fleettune.device.limits import Limits
+from fleettune.device.memo import Finding
 from fleettune.device.state_folder import claim
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
@@ -203,3 +204,23 @@ def test_a_release_for_which_a_quota_has_no_room_is_downloaded_ever_more_rarely(
     for _ in range(31):
         wake()
     assert coordinator.offsets.count(0) == 5
+
+
+def test_a_download_that_is_cut_and_keeps_its_progress_goes_on_at_each_call(coordinator, monkeypatch):
+    def cut_every_second_piece(_reply):
+        if len(coordinator.offsets) % 2 == 0:
+            raise UserError("The adapter does not arrive.")
+
+    monkeypatch.setattr("fleettune.coordinator.releases.adapter_downloads.PIECE_BYTES", 1000)
+    coordinator.release("c1", 5)
+    coordinator.meddle, wake = cut_every_second_piece, subscribed(coordinator, Limits())
+    for _ in range(6):
+        wake()
+    assert coordinator.offsets[-1] == 6000
+
+
+def test_a_device_with_more_adapters_than_it_can_report_names_those_that_need_the_operator(tmp_path):
+    with (folder := AdapterFolder(tmp_path)).changing_memo() as memo:
+        memo.findings = {f"c{number}": Finding(is_worse=number == 9) for number in range(1, 50)}
+        memo.unmeasured = {"c8": "ab" * 32}
+    assert {"c8", "c9"} <= {each.cluster for each in folder.holdings(0).holdings}

@@ -12,7 +12,7 @@ from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import EvaluationSets
 from fleettune.coordinator.releases.measurements import HIGHEST_LOSS
 from fleettune.coordinator.releases.reviews import review_nights
-from fleettune.coordinator.releases.verdict import Verdict
+from fleettune.coordinator.releases.verdict import UNUSABLE_SET, Verdict
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records as r
 from fleettune.ledger.panel import PANEL_SIZE, is_drawn, may_be_asked
@@ -378,6 +378,22 @@ def test_devices_have_time_to_vote_after_an_outage_that_outlasts_the_window(bega
 
     assert not enough(1112, voted=3) and enough(1210, voted=3)
     assert not enough(1209) and enough(1210) and enough(1100, troubled_at=None)
+
+
+def test_votes_have_time_after_an_outage_if_the_evaluation_set_is_unusable(fleet):
+    fleet.work(WRONG)
+    fleet.now = fleet.state.round.ends_at + 30
+    ledger = Mock(state=fleet.state, now=lambda: fleet.now, changed=lambda *_: asyncio.sleep(0))
+    ledger.propose, ledger.latest = AsyncMock(side_effect=fleet.propose), AsyncMock()
+    context, sets = Mock(needs_approval=False, token_limit=64), Mock(judge=AsyncMock(return_value=UNUSABLE_SET))
+
+    async def look_often() -> None:
+        async with running(review_nights(context, ledger, Settings(), sets, lambda: True, lambda: 0.0)):
+            for _ in range(20):
+                await asyncio.sleep(0)
+
+    fleet.run(look_often())
+    assert fleet.judge(by_set=UNUSABLE_SET) == "held"
 
 
 def test_the_loss_shown_is_the_mean_of_all_the_examples_and_devices_are_told_the_usual_one(new_fleet):

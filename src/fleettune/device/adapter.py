@@ -80,7 +80,7 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "", gg
 @contextmanager
 def calling(state: Path) -> Iterator[tuple[Servers, GrpcLink, Disk, Limits]]:
     """For the application's own calls, beside a device that may be running. They count against its cap."""
-    if not (state / "model" / "config.json").exists():
+    if not ((state / "model").is_dir() and (state / "coordinators").exists()):
         raise UserError(f"No device has trained with {state} as its state folder: run `fleettune device` first.")
     credentials, limits = Credentials.load(state / "keys"), Limits()
     link = GrpcLink(credentials, limits.traffic)
@@ -127,6 +127,8 @@ class Adapters:
         self._folder, self._comparer = folder, comparer
         self.has_downloaded = False
         """Set whenever a piece of an adapter has come."""
+        self.has_discarded = False
+        """Set whenever a failure has cost it a draft."""
         self.may_spend_all = False
         """Whether it begins a download that the cap has no room to finish, which would leave none for training."""
         self.commanded_in = 0
@@ -318,6 +320,7 @@ class Adapters:
                         return False
                     if sha256_of(draft) != offer.sha256:
                         remove(draft)
+                        self.has_discarded = True
                         if is_resumed:  # a power cut leaves zeros in place of what had not reached the disk
                             return False
                         raise UserError(f"Version {offer.version} did not arrive as it was released: try again.")
@@ -327,6 +330,7 @@ class Adapters:
                     self._put_in_use(offer)
             log.info("Version %d of %s is in %s.", offer.version, offer.cluster, self._folder.link_of(offer.cluster))
         except OSError:
+            self.has_discarded = True
             with self._folder.alone():
                 remove(draft)
                 if not Facts.read(folder):

@@ -181,7 +181,8 @@ class AdapterFolder:
         memo = self.memo()
         request = pb.HoldingsRequest(era=era, moves=memo.moves % 2**32, location=location_of(self.copies.parent))
         clusters = self._own().keys() | memo.findings.keys() | memo.unmeasured.keys()
-        for cluster in sorted(clusters, key=lambda each: (each != self.preferred(), each))[:MOST_HOLDINGS]:
+        behind = memo.unmeasured.keys() | {name for name, each in memo.findings.items() if each.is_worse}
+        for cluster in sorted(clusters, key=lambda x: (x != self.preferred(), x not in behind, x))[:MOST_HOLDINGS]:
             unmeasured = memo.unmeasured.get(cluster)
             finding = Finding(unmeasured) if unmeasured else memo.findings.get(cluster, Finding())
             found = finding._asdict() | {"offered_sha256": bytes.fromhex(finding.offered_sha256)}

@@ -99,12 +99,13 @@ def _append(draft: Path, offset: int, piece: bytes, size: int) -> int:
 
 
 def has_damage(folder: Path, only: str = "") -> bool:
-    """Whether any file that is here, or that one, is not as it was downloaded. Release 0.2.0 kept no hashes."""
+    """Whether any file that is here or is always needed, or that one, is unsound. Release 0.2.0 kept no hashes."""
     if not (folder / _HASHES_FILE).exists():
         return False
     try:
         hashes = {**json.loads((folder / _HASHES_FILE).read_bytes())}
-        names = {only} if only else {SETTINGS_FILE, *(name for name in hashes if (folder / name).exists())}
+        here = (name for name in hashes if (folder / name).exists())
+        names = {only} if only else {SETTINGS_FILE, *COMMON_PARTS, part_name(len(COMMON_PARTS)), *here}
         return any(sha256_of(folder / name).hex() != hashes.get(name) for name in names)
     except (FileNotFoundError, ValueError, TypeError):
         return True

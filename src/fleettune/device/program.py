@@ -149,6 +149,8 @@ class Device:
         self._settle()  # a disk that is still full fails here, before it has cost the link a leg
         self._disk.trim_history()
         with suppress(Refused):  # by the cap
+            if self._limits.bytes_a_night is not None and self._disk.pending():
+                self._servers.hello()  # which says the round that the update counts against
             self._legs.deliver()
         self._night, epoch = after + 1, self._notes.epoch
         self._legs.begin_night()
@@ -251,7 +253,8 @@ class Device:
         return hello
 
     def _hear_of_round(self, round: int, spent: int) -> None:
-        if round != self._limits.spending[0]:
+        is_stale = (self._servers.epoch, round + 1) == tuple(self._notes.nonce[:2])  # from a coordinator that lags
+        if round != self._limits.spending[0] and not is_stale:
             self._limits.count_from(round, spent)
             self._notes.capped = 0, None  # after a restore that round's number comes again
 

@@ -142,7 +142,8 @@ class Subscription:
         if goal.is_reached or goal.calls_to_skip:
             goal.calls_to_skip = max(0, goal.calls_to_skip - 1)
             return goal.is_reached
-        title, trouble, adapters.has_downloaded = cluster or hello.cluster, "", False
+        title, trouble = cluster or hello.cluster, ""
+        adapters.has_downloaded = adapters.has_discarded = False
         try:
             goal.is_reached = attempt()
         except Unmeasured:
@@ -151,7 +152,7 @@ class Subscription:
             if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                 raise
             trouble = f"The release of {title} is not fetched yet: {error}"
-            if adapters.has_downloaded:  # as under a quota, which shows only once the bytes are spent
+            if adapters.has_downloaded and adapters.has_discarded:  # a quota shows only once the bytes are spent
                 goal.calls_to_skip, goal.wasted_downloads = 2**goal.wasted_downloads - 1, goal.wasted_downloads + 1
         before, goal.premises = goal.premises, (self.commanded_in, premises())
         if trouble and trouble != goal.trouble:

@@ -39,6 +39,8 @@ class Servers:
         """To the next scheduled opening, which renews the byte cap. 0 if none is known."""
         self.era: int | None = None
         """That in which the device's night began. A coordinator refuses to go on with it in a later one."""
+        self.epoch = 0
+        """As in the latest hello."""
         self.nonce = 0
         """The state folder's, in this round."""
         self.on_pause: Callable[[str], None] | None = None
@@ -216,6 +218,7 @@ class Servers:
     def _try(self, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
         _, before = self._limits.spending
         reply = self._link.call(self._coordinator, call, request, timeout_s)
+        self.epoch = reply.epoch if isinstance(reply, pb.HelloReply) else self.epoch
         if (round := getattr(reply, "round", 0)) or call is calls.HELLO:
             self.on_round(round, self._limits.spending[1] - before)
         return reply

@@ -7,6 +7,7 @@ from typing import NoReturn
 
 from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import EvaluationSets
+from fleettune.coordinator.releases.verdict import UNUSABLE_SET
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.release_records import Reviewed
 from fleettune.ledger.state import Cluster
@@ -45,7 +46,7 @@ async def review_nights(
                     ledger.now(),
                     longest_s,
                     state.round.ends_at,
-                    None if by_set else troubled_at(),
+                    troubled_at() if by_set in (None, UNUSABLE_SET) else None,
                 ):
                     verdict = judging.review(
                         state,
