@@ -1,4 +1,8 @@
+from copy import deepcopy
+
 from fleettune.ledger import records as r
+from fleettune.ledger import rules
+from fleettune.ledger.clusters import declare
 from fleettune.ledger.rebasing import rebase
 from fleettune.ledger.state import Cluster, Device, Round, State, Version
 from tests.support.states import Script
@@ -32,3 +36,19 @@ def test_only_a_rise_of_the_rank_with_no_other_change_keeps_the_clusters():
 
     others = r.Terms("old", 4), r.Terms("new", 16), r.Terms("old", 16, cut=2), r.Terms("old", 16, epsilon=4.0)
     assert keeps_them(r.Terms("old", 16)) and not any(map(keeps_them, others))
+
+
+def test_no_clusters_id_is_given_again_after_a_rebase_or_a_restore():
+    def found(state: State, *before: r.AnyRecord) -> str:
+        for record in before:
+            assert rules.apply(state, state.sequence + 1, 0.0, r.Envelope(record, 0, None)) is None
+        assert declare(state, r.Declare(state.grouping, f"task-{len(given)}", b"centre", None)) is None
+        return [*state.clusters][-1]
+
+    given, state = [], State(terms=r.Terms("old", 8))
+    given.append(found(state))
+    backup = deepcopy(state)
+    given.append(found(state))
+    given.append(found(state, r.Rebase(r.Terms("new", 8))))
+    given += [found(deepcopy(backup), r.Restored(epoch, store="first")) for epoch in (1, 2)]
+    assert given == ["c1", "c2", "c3", "c1002", "c2002"]

@@ -237,7 +237,7 @@ def test_a_rebase_turns_it_on_and_examples_then_go_only_to_the_task_that_they_na
         site.write("van/kilos-1.jsonl", 7)
         site.write("van/2.jsonl", 5)
         assert site.json("open", "--wait")["examples"] == 7
-        assert site.history("van", "sent")[-1]["cluster"] == "c2"
+        assert site.history("van", "sent")[-1]["cluster"] == "c3"
         assert "must name one of the tasks" in site.history("van", "refused")[-1]["why"]
 
 

@@ -26,11 +26,12 @@ class Fleet(Script):
         self.open()
         if not self.state.clusters:
             self.found()
-        self.report_backlog("ann", examples, "c1"), self.report_backlog("bob", late, "c1")
-        leg, update = self.leg("ann", "c1", examples), None
+        name = next(iter(self.state.clusters))
+        self.report_backlog("ann", examples, name), self.report_backlog("bob", late, name)
+        leg, update = self.leg("ann", name, examples), None
         if late:
-            update = self.train(leg := self.assign("bob", "c1"), late)
-        self.publish("c1"), self.close()
+            update = self.train(leg := self.assign("bob", name), late)
+        self.publish(name), self.close()
         return leg, update
 
     def judge(self, outcome: str) -> Review:

@@ -22,6 +22,8 @@ def begin_round(device: Device) -> None:
         elif device.position >= seen.total:
             device.unplaced_nights = 0
 
+IDS_AN_EPOCH = 1000
+
 
 def regroup(state: State, record: Regroup) -> str | None:
     named = {*record.kept, *(new.parent for new in record.founded if new.parent)}
@@ -64,7 +66,12 @@ def declare(state: State, record: Declare) -> str | None:
 
 
 def next_name(state: State) -> str:
-    return f"c{len(state.clusters) + 1}"
+    return f"c{state.skipped_ids + len(state.clusters) + 1}"
+
+
+def skip_lost_ids(state: State) -> None:
+    """A backup cannot know which ids were given after it, so each epoch has its own."""
+    state.skipped_ids = max(state.skipped_ids, state.epoch * IDS_AN_EPOCH)
 
 
 def _branch(state: State, parent: str | None) -> Cluster:

@@ -29,6 +29,7 @@ def rebase(state: State, record: Rebase) -> str | None:
     if state.terms and state.terms.model != record.terms.model:  # devices then drop their fingerprints
         state.old_sketches = False
     state.left_out = [*state.left_out, *legs_set_aside(state)]
+    state.skipped_ids += len(state.clusters)
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []
     state.retrains = {}
     state.wishes = {name: replace(wish, guarantee=None) for name, wish in state.wishes.items()}  # this one is later

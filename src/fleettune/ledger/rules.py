@@ -357,6 +357,8 @@ def _restore(state: State, record: r.Restored) -> Verdict:
     lost = (each for each in record.set_aside if (each.cluster, each.start) not in known)
     state.left_out = [*dict.fromkeys([*state.left_out, *lost])]
     state.epoch, state.invitations, state.origin = record.epoch, {}, state.origin or record.store
+    if record.store:  # or only blobs were given up
+        clusters.skip_lost_ids(state)
     for name in record.revoked:
         state.devices.setdefault(name, Device()).revoked = True
         releases.strike_off(state, name)

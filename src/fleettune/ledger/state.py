@@ -353,6 +353,8 @@ class State(Struct):
     """The machine that has each one's name."""
     wishes: dict[str, PrivacyWish] = {}
     """Each coordinator's latest, if it asks for anything."""
+    skipped_ids: int = 0
+    """Of clusters: those that a rebase has dropped, or that the history which a restore undid may have given."""
 
     def has_replaced(self, coordinator: str, term: ServerTerm) -> bool:
         return term.machine < self.coordinators.get(coordinator, 0)

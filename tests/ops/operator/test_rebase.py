@@ -26,7 +26,7 @@ def test_devices_stay_enrolled_and_train_their_examples_again_on_the_new_model(t
         site.run("open", "--wait")
         until(lambda: any(line["night"] == number for line in site.history("van", "finished")) or van.poll())
         assert van.poll() is None, site.log("van")
-        site.run("export", "c1", f"night-{number}")
+        site.run("export", f"c{number}", f"night-{number}")
         sent = [line for line in site.history("van", "sent") if line["night"] == number]
         return sent[0]["position"], sum(line["examples"] for line in sent)
 

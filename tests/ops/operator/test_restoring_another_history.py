@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 
+from fleettune.device.adapter_files import Facts
 from tests.support.site import restore, running_site, until
 
 
@@ -89,3 +90,21 @@ def test_a_night_that_was_rolled_back_waits_for_the_devices_user_while_the_other
         assert night() == trained_again
         site.run("queue", "train", "--state", next(tmp_path.rglob("examples.db")).parent)
         assert night() == 24
+
+
+def test_a_cluster_that_a_restore_undid_gets_another_id_and_its_device_the_new_adapter(tmp_path):
+    def in_use() -> str:
+        return getattr(Facts.read(tmp_path / "van/.fleettune/adapter"), "cluster", "")
+
+    with running_site(tmp_path) as site:
+        site.write("van/monday.jsonl", 40)
+        site.device("van")
+        site.run("backup", "sunday")
+        assert examples_of_a_night(site) == 40
+        until(lambda: in_use() == "c1")
+        restore(site, "sunday")
+        assert examples_of_a_night(site) == 40
+        [cluster] = {each["cluster"] for each in site.json("versions")}
+        assert cluster != "c1" and cluster in site.run("export", "c1", "gone", code=1)
+        until(lambda: in_use() == cluster)
+        site.run("audit")

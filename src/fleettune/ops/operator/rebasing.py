@@ -102,10 +102,7 @@ async def _is_backed_up(store: Store, state: State, folder: Path) -> bool:
 
 
 async def _delete_old_blobs(store: Store, state: State) -> None:
-    """No sweep can tell them from the new clusters' next versions, since names and generations begin again.
-
-    So no server starts until the mark, which goes last, is gone.
-    """
+    """No sweep deletes those of a cluster that the ledger lacks. No server starts until the mark has gone, last."""
     for key in sorted(await store.blobs.keys(), key=lambda key: Label.of(key).kind == REBASING):
         if Label.of(key).kind not in (RESTORING, SNAPSHOT) and key not in needed_blobs(state):
             await store.blobs.delete(key)

@@ -43,7 +43,7 @@ def retirements_since(deployment: Deployment, state: State) -> list[Retire]:
 
 
 def _identity(state: State, name: str) -> str:
-    """A name alone is given again after a restore or a rebase."""
+    """Earlier releases gave a name again after a restore or a rebase."""
     return f"{name} of {state.clusters[name].founded_at!r}"
 
 
