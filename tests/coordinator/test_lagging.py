@@ -98,6 +98,6 @@ async def test_a_new_key_that_has_just_joined_is_not_refused_and_a_replaced_one_
 async def test_a_device_of_another_release_cannot_join_since_it_does_not_say_its_former_names(monkeypatch):
     monkeypatch.setattr("fleettune.coordinator.enrollment.is_caller_of_another_release", lambda: True, raising=False)
     async with following(LateLog([invite(digest(b"fresh"))], heard=1)) as ledger:
-        with pytest.raises(Refused, match="another release"):
+        with pytest.raises(Refused, match=r"another release.*this token again"):
             await joining(ledger).join("", JOINING)
         assert not ledger.state.devices

@@ -64,6 +64,8 @@ def as_of_0_2(machine: Machine) -> None:
         db.execute("DROP TABLE forgotten_legs")
         db.execute("DROP TABLE vanished")
         db.execute("DROP TABLE stints")
+        db.execute("DROP TRIGGER forget_undone")
+        db.execute("DROP TABLE undone")
         db.execute("DROP TABLE unsaved_passes")
         db.execute("DROP TABLE forgotten")
         db.execute("PRAGMA user_version = 3")

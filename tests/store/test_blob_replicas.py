@@ -14,6 +14,7 @@ import pytest
 from fleettune.store.blobs import folder, quorum, replica
 from fleettune.store.blobs.calls import Reply, Status
 from fleettune.store.blobs.node import blobs_health
+from fleettune.store.disk_probe import LEAST_ROOM
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.identity import join_store
 from fleettune.store.server import BLOBS_VOUCHED_FILE
@@ -201,6 +202,27 @@ async def test_a_nearly_full_disk_takes_a_snapshot_and_no_other_blob(nodes, monk
     await nodes.client().put("state.1", b"frees the log")
     with pytest.raises(StoreFull):
         await nodes.client().put("half.1", b"frees nothing")
+
+
+async def test_three_nodes_on_one_disk_do_not_take_the_logs_room_between_them(tmp_path, monkeypatch):
+    def free(_=None):
+        taken = 0
+        for path in tmp_path.glob("*/*/**/*"):
+            with suppress(FileNotFoundError):
+                taken += path.stat().st_size * path.is_file()
+        return SimpleNamespace(free=LEAST_ROOM + (8 << 20) - taken)
+
+    async def pieces():
+        await all_have_begun.wait()
+        yield bytes(3 << 20)
+
+    monkeypatch.setattr(folder.shutil, "disk_usage", free)
+    all_have_begun, folders = asyncio.Barrier(3), [folder.Folder(tmp_path / name, name) for name in "abc"]
+    for each in folders:
+        each.create()
+    await asyncio.gather(*(each.put("store/state.1", 3 << 20, pieces()) for each in folders), return_exceptions=True)
+    assert len([*tmp_path.glob("*/store/state.1")]) <= 1
+    await until(lambda: free().free > LEAST_ROOM)
 
 
 async def test_an_old_disk_does_not_spread_the_blobs_of_a_store_that_was_replaced(nodes):

@@ -6,7 +6,9 @@ import signal
 import psutil
 import pytest
 
+from fleettune.errors import UserError
 from fleettune.ledger import records
+from fleettune.ops.operator import session
 from fleettune.ops.operator.upgrading import OtherLedger, _holds_the_ledger_of
 from fleettune.store.follower import Ledger
 from fleettune.upgrade.staging import KEPT
@@ -59,3 +61,15 @@ def test_the_nodes_old_files_are_upgraded_again_where_no_backup_was_left(tmp_pat
         site.run("upgrade")
         site.up()
         assert_is_as_reported(site, "store")
+
+
+@pytest.mark.parametrize("release", FROZEN)
+def test_a_command_from_another_machine_says_that_running_servers_need_the_upgrade(tmp_path, release, monkeypatch):
+    with stored_site(release, tmp_path) as site:
+        site.command = FROZEN[release]
+        site.up("--only", "store")
+        site.edit('data = "servers"', 'data = "elsewhere"')
+        if release == "0.1.0":  # whose store never answers
+            monkeypatch.setattr(session, "PATIENCE_S", 1)
+        with pytest.raises(UserError, match="stop every server and run `fleettune upgrade`"):
+            session.on_ledger(tmp_path / "cluster.toml", None)

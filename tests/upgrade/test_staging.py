@@ -2,11 +2,16 @@
 
 from itertools import count
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
 from fleettune.errors import UserError
+from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.operator import session, upgrading
+from fleettune.store.errors import StoreFull
 from fleettune.upgrade.staging import KEPT, Staging, check_is_not_swapping
+from tests.upgrade.fixture import unpack
 
 
 class Killed(Exception):
@@ -54,3 +59,11 @@ def test_a_swap_killed_at_any_step_keeps_servers_out_and_is_finished_by_the_next
             old = {f"{KEPT}/store-a1/{name}": "old" for name in ("place", "data/store-a1")}
             assert files == old | {"place": "new", "data/store-b2": "new"}
     assert last == 10
+
+
+@pytest.mark.parametrize("error", [ExceptionGroup("", [StoreFull("The disk is full.")]), OSError("The disk is full")])
+def test_an_upgrade_onto_a_bad_disk_ends_with_advice_that_can_be_followed(tmp_path, monkeypatch, error):
+    deployment = Deployment.load(unpack("0.2.0", tmp_path) / "cluster.toml")
+    monkeypatch.setattr(upgrading, "_fill_new_store", AsyncMock(side_effect=error))
+    with pytest.raises(UserError, match=r"^The disk is full. Mend that, and run `fleettune upgrade` again.$"):
+        session.run(upgrading.upgrade(deployment, "127.0.0.1", None))

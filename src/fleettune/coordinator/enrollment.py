@@ -35,7 +35,8 @@ class EnrollmentService:
     async def join(self, _: str, request: pb.JoinRequest) -> pb.JoinReply:
         """A repeat, after a lost reply, gets the same name and uses up nothing."""
         if is_caller_of_another_release():  # it would not say which names it has had
-            raise Refused(Reason.WRONG_MODEL, "it runs another release of Fleettune, and needs the servers' first")
+            why = "it runs another release of Fleettune. Install the servers', and give this token again. If that fails"
+            raise Refused(Reason.WRONG_MODEL, why)  # every release goes on with ": ask the operator for a new token."
         if digest(request.secret) not in self._ledger.state.invitations:
             await self._ledger.up_to_date()
         state, token, key_digest = self._ledger.state, digest(request.secret), digest(request.public_key)

@@ -18,7 +18,7 @@ class OtherRules(UserError):
         advice = (
             "install the new release on this machine"
             if ledger_rules > RULES
-            else "go back to the release that wrote it, or start a new deployment"
+            else "stop every server and run `fleettune upgrade`, or go back to the release that wrote it"
         )
         super().__init__(f"The ledger follows rules version {ledger_rules} and this release {RULES}: {advice}.")
 

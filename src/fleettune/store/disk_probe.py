@@ -4,15 +4,34 @@ import os
 import shutil
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager
 from pathlib import Path
+from typing import TypeVar
 
+T = TypeVar("T")
+
+HUNG_AFTER_S = 3.0
 LEAST_ROOM = 64 << 20
 IS_FULL, TAKES_NO_WRITES = "its disk is full", "its disk takes no writes"
 _PROBE_FILE = "probe"
 _PAUSE_S = 1.0
 _WINDOW_S = 4.0
+
+
+def in_time(look: Callable[[Path], T], folder: Path) -> T:
+    """For a look at a disk that may hang, and then must hold up nobody. `TimeoutError` is an `OSError`."""
+    outcome = Future[T]()
+
+    def run() -> None:
+        try:
+            outcome.set_result(look(folder))
+        except Exception as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return outcome.result(HUNG_AFTER_S)
 
 
 class DiskProbe:

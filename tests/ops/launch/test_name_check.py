@@ -65,7 +65,7 @@ async def replaced_server(folder, monkeypatch, is_up):
             raise Replaced.of("a")
         await asyncio.Future()
 
-    store = Mock(bus=Bus(), close=AsyncMock())
+    store = Mock(bus=Bus(), close=AsyncMock(), log=AsyncMock(), blobs=Mock(keys=AsyncMock(return_value=[])))
     monkeypatch.setattr(name_check.Store, "connect", AsyncMock(return_value=store))
     monkeypatch.setattr(name_check, "is_reached", AsyncMock(return_value=False))
     supervised = Mock(folder=folder, server=Server("split", "a", "a.test", 1))
@@ -90,3 +90,13 @@ async def test_up_keeps_a_replaced_server_stopped_only_while_another_has_its_nam
             successor.cancel()
         await asyncio.sleep(16)
         assert starts.call_count == 2
+
+
+@in_simulated_time
+async def test_a_replaced_server_does_not_start_on_a_store_that_was_emptied_for_a_restore(tmp_path, monkeypatch):
+    async with replaced_server(tmp_path, monkeypatch, is_up=True) as (starts, successor):
+        last_sequence = name_check.Store.connect.return_value.log.last_sequence
+        successor.cancel()
+        for last_sequence.return_value, expected in (0, 1), (9, 2):
+            await asyncio.sleep(600)
+            assert starts.call_count == expected

@@ -311,3 +311,21 @@ def test_a_rollback_whose_command_was_killed_has_noted_the_legs_that_it_set_asid
     command = r.Envelope(r.Rollback("c1", fleet.good.number), 1, None)
     rollbacks.note(deployment, "c1", fleet.good.weights).add_in_advance(fleet.state, command)
     assert len(rollbacks.set_aside_since(deployment, backup)) == 1
+
+
+def test_a_restore_leaves_out_what_an_earlier_releases_rollbacks_had_set_aside(tmp_path):
+    def left_out(target) -> list[bool]:
+        roll_back(fleet, deployment, target)
+        (tmp_path / "rollback-stints.jsonl").unlink()
+        ranges = [range(each.start, each.stop) for each in rollbacks.set_aside_since(deployment, backup)]
+        return [any(leg in each for each in ranges) for leg in legs]
+
+    def night():
+        legs.append(fleet.night(8)[0].number), fleet.judge("released")
+        return fleet.cluster.released
+
+    fleet, deployment, legs = Fleet(), SimpleNamespace(authority=tmp_path), []
+    backup, tuesday, wednesday = deepcopy(fleet.state), night(), night()
+    assert left_out(tuesday) == [False, True]
+    night()
+    assert left_out(wednesday) == [False, False, True]

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from fleettune.errors import UserError
 from fleettune.ops.launch.deployment import LOOPBACK, Deployment, Server
+from fleettune.store.disk_probe import in_time
 from fleettune.store.folder_format import FORMAT, format_of
 from fleettune.store.server import DATA_FOLDER
 from fleettune.wire.files import replace_file
@@ -17,6 +18,8 @@ _DISK_NOTE = "disk.txt"
 
 def check_node_has_not_moved(deployment: Deployment, node: Server) -> None:
     """For each start of a node's process, since the file may have been edited since `up` checked it."""
+    with suppress(OSError):
+        format_of(deployment.folder(node))  # its own disk is the only one for which it waits
     if former := _noted_disks([deployment.keys_of(node) / _DISK_NOTE]) - {deployment.folder(node).resolve()}:
         check_no_disk_is_left_out(deployment, [node])
         raise UserError(
@@ -32,7 +35,7 @@ def check_no_disk_is_left_out(deployment: Deployment, servers: Sequence[Server])
     disks = _noted_disks(list(deployment.keys.glob(f"*/*/{_DISK_NOTE}")))
     for folder in deployment.data.glob("*"):
         with suppress(OSError):
-            disks |= {folder} if (folder / DATA_FOLDER).exists() else set()
+            disks |= {folder} if in_time(Path.exists, folder / DATA_FOLDER) else set()
     empty = [each for each in servers if each.role == "store" and deployment.folder(each) not in disks]
     if empty and (left_out := sorted(disks - named)):
         raise UserError(
@@ -60,8 +63,12 @@ def check_bucket_is_its_own(deployment: Deployment, servers: Sequence[Server]) -
     for node in (each for each in servers if each.role == "store" and store.blobs.startswith("s3://")):
         folder, note = deployment.folder(node), deployment.data / f"{node.name}.bucket"
         host = socket.gethostname() if node.host in (LOOPBACK, "localhost") else node.host
-        place = f"{folder.resolve()} at {host}:{node.port}, with the bucket at {store.s3_endpoint or 'Amazon'}"
-        if format_of(folder) == FORMAT and note.exists() and (before := note.read_text(errors="replace")) != place:
+        try:
+            folder, found = in_time(Path.resolve, folder), in_time(format_of, folder)
+        except OSError:  # the node checks this again, once its disk answers
+            continue
+        place = f"{folder} at {host}:{node.port}, with the bucket at {store.s3_endpoint or 'Amazon'}"
+        if found == FORMAT and note.exists() and (before := note.read_text(errors="replace")) != place:
             raise UserError(
                 f"{node.name} last ran from {before}. A copy of a deployment would delete the original's blobs: make "
                 f"one by backup and restore. If this is the only one, and that is the same bucket, remove "
@@ -75,6 +82,7 @@ def _noted_disks(notes: Sequence[Path]) -> set[Path]:
     disks = set()
     for note in notes:
         with suppress(OSError):
-            if ((former := (note.parent / note.read_text()).resolve()) / DATA_FOLDER).is_dir():
+            former = in_time(Path.resolve, note.parent / note.read_text())
+            if in_time(Path.is_dir, former / DATA_FOLDER):
                 disks.add(former)
     return disks

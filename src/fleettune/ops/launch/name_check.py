@@ -6,12 +6,16 @@ The machine's own resolver cannot tell: its hosts file may have its name, and be
 import asyncio
 import time
 from contextlib import closing, suppress
+from pathlib import Path
 from typing import NoReturn
 
+from fleettune.errors import UserError
 from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.store.bus import Bus
 from fleettune.store.client import Store
+from fleettune.store.errors import StoreUnavailable
 from fleettune.store.presence import BEAT_S, Roster
+from fleettune.store.snapshots import check_is_whole
 
 CALL_S = 1.0
 _SUBJECT = "name-checks"
@@ -63,6 +67,20 @@ async def wait_for_name(deployment: Deployment, server: Server, silent_s: float)
                 heard_at = time.monotonic()
     finally:
         await store.close()
+    await wait_for_a_ledger(deployment.store_addresses, deployment.keys_of(server))
+
+
+async def wait_for_a_ledger(addresses: list[list[str]], keys: Path) -> None:
+    """A server that began afresh at once would write a new ledger into a store that was emptied for a restore."""
+    while True:
+        with suppress(StoreUnavailable, UserError):
+            store = await Store.connect(addresses, keys)
+            try:
+                if await store.log.last_sequence():
+                    return await check_is_whole(store)
+            finally:
+                await store.close()
+        await asyncio.sleep(BEAT_S)
 
 
 async def _greet(server: Server) -> None:

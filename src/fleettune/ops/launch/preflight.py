@@ -12,6 +12,7 @@ from fleettune.ops.launch.serve import Wiring, context_of, store_node_of
 from fleettune.split.server import pool_for
 from fleettune.store.client import Store
 from fleettune.store.context import check_terms
+from fleettune.store.disk_probe import in_time
 from fleettune.store.folder_format import check_format
 from fleettune.store.follower import Ledger
 from fleettune.store.node import check_place
@@ -38,7 +39,7 @@ def check_stored_formats(deployment: Deployment, servers: Sequence[Server]) -> N
     check_is_not_swapping(deployment.data)
     for node in (server for server in servers if server.role == "store"):
         with suppress(OSError):  # the node reports a disk that cannot be read, and checks it once it can
-            check_format(deployment.folder(node))
+            in_time(check_format, deployment.folder(node))
 
 
 async def _check_against_ledger(deployment: Deployment, servers: Sequence[Server]) -> None:

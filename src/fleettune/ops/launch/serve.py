@@ -23,7 +23,7 @@ from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment, Server
 from fleettune.ops.launch.disks import check_node_has_not_moved
 from fleettune.ops.launch.logs import log_to_stderr
 from fleettune.ops.launch.monitor import Monitor
-from fleettune.ops.launch.name_check import call_names, callers, is_reached
+from fleettune.ops.launch.name_check import call_names, callers, is_reached, wait_for_a_ledger
 from fleettune.ops.launch.pool import publish_settings
 from fleettune.ops.launch.recording import has_its_name, record_settings, report_nights
 from fleettune.ops.launch.vitals import examine_server, examine_store_node
@@ -31,11 +31,9 @@ from fleettune.ops.status.questions import answer_questions
 from fleettune.store.client import Store
 from fleettune.store.context import Context, Joining, running
 from fleettune.store.disk_probe import DiskProbe
-from fleettune.store.errors import OtherStore, StoreUnavailable
+from fleettune.store.errors import OtherStore
 from fleettune.store.link import Link
 from fleettune.store.node import UPGRADING_FROM, StoreNode, run_store_node
-from fleettune.store.presence import BEAT_S
-from fleettune.store.snapshots import check_is_whole
 from fleettune.store.succession import Replaced, stop_when_replaced, take_term
 from fleettune.store.tls import tls_context
 from fleettune.threads import WatchedThreads, exit_if_the_loop_hangs
@@ -103,7 +101,10 @@ async def _run(deployment: Deployment, server: Server, wiring: Wiring, monitor: 
             await _run_role(deployment, server, wiring, monitor)
         except* OtherStore:
             loop.add_signal_handler(signal.SIGTERM, task.cancel)
-            await _wait_for_a_ledger(wiring, keys)
+            log.warning(
+                "The store has been emptied or restored. This server starts afresh once that store holds a ledger."
+            )
+            await wait_for_a_ledger(wiring.store, keys)
 
 
 async def _run_role(deployment: Deployment, server: Server, wiring: Wiring, monitor: Monitor) -> None:
@@ -127,20 +128,6 @@ async def _run_role(deployment: Deployment, server: Server, wiring: Wiring, moni
             await role.run(context, getattr(deployment, server.role))
     finally:
         await context.store.close()
-
-
-async def _wait_for_a_ledger(wiring: Wiring, keys: Path) -> None:
-    """A server that began afresh at once would write a new ledger into a store that was emptied for a restore."""
-    log.warning("The store has been emptied or restored. This server starts afresh once that store holds a ledger.")
-    while True:
-        with suppress(StoreUnavailable, UserError):
-            store = await Store.connect(wiring.store, keys)
-            try:
-                if await store.log.last_sequence():
-                    return await check_is_whole(store)
-            finally:
-                await store.close()
-        await asyncio.sleep(BEAT_S)
 
 
 def _coordinators_duties(context: Context, deployment: Deployment, server: Server) -> list[Coroutine[Any, Any, object]]:

@@ -1,6 +1,7 @@
 """`fleettune up`: keeps one machine's servers running as the deployment file says, and restarts them in turn."""
 
 import asyncio
+import errno
 import fcntl
 import logging
 import os
@@ -235,20 +236,24 @@ def _lock_file(deployment: Deployment, host: str) -> Path:
 
 @contextmanager
 def claimed(deployment: Deployment, host: str, advice: str) -> Iterator[None]:
+    """A disk that has turned read-only can still be locked, and only store nodes need to write to it."""
+    path = _lock_file(deployment, host)
     try:
         deployment.data.mkdir(parents=True, exist_ok=True)
-        lock = _lock_file(deployment, host).open("a")
+        lock = path.open("a")
     except OSError as error:
-        raise UserError(
-            f"Cannot write in {deployment.data} ({error.strerror}): set `data` to another folder."
-        ) from None
+        if not (error.errno == errno.EROFS and path.exists()):
+            why = f"Cannot write in {deployment.data} ({error.strerror}): set `data` to another folder."
+            raise UserError(why) from None
+        lock = path.open()
     with lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise UserError(f"`fleettune up` already runs here: {advice}.") from None
-        lock.truncate(0)
-        print(os.getpid(), file=lock, flush=True)
+        with suppress(OSError):
+            os.ftruncate(lock.fileno(), 0)
+            os.write(lock.fileno(), b"%d\n" % os.getpid())
         yield
 
 
@@ -258,5 +263,12 @@ def _supervisor(deployment: Deployment, host: str) -> psutil.Process:
         try:
             fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:
-            return psutil.Process(int(lock.read()))
+            for link in Path("/proc", pid := lock.read().strip()).glob("fd/*"):
+                with suppress(OSError):
+                    if link.readlink() == Path(lock.name):
+                        return psutil.Process(int(pid))
+            raise UserError(
+                f"{lock.name} does not name a `fleettune up` of yours. If that disk took no writes as `up` started, "
+                "mend it, and stop `up` and start it again."
+            ) from None
     raise UserError(f"`fleettune up` is not running for {host} on this machine: start it.")

@@ -1,9 +1,10 @@
 """The operator's rollbacks: what they leave in other clusters, and how a restore keeps them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from copy import deepcopy
 from itertools import takewhile
 from pathlib import Path
+from typing import Any
 
 from fleettune.ledger import releases
 from fleettune.ledger.records import Legs
@@ -97,8 +98,21 @@ def rollbacks_since(deployment: Deployment, state: State) -> list[Rollback]:
 
 def set_aside_since(deployment: Deployment, state: State) -> list[Legs]:
     """What the commands since a backup's state have left set aside, or have brought back."""
-    notes = notes_since(_stints_file(deployment), state)
-    return [*{(name, each[0]): Legs(name, *each) for _, legs, _, _, name, *_ in notes for each in legs}.values()]
+    notes = [*notes_since(_stints_file(deployment), state)]
+    noted = {(name, each[0]): Legs(name, *each) for _, legs, _, _, name, *_ in notes for each in legs}
+    detailed = [each[3:] for each in notes]
+    bare = (facts for facts in notes_since(_file(deployment), state) if facts not in detailed)
+    return [*_legs_by_numbers(bare, state), *noted.values()]
+
+
+def _legs_by_numbers(rollbacks: Iterable[list[Any]], state: State) -> list[Legs]:
+    """For the notes of earlier releases, which name no legs. Each rollback sets aside all since its target was made,
+    beside what was set aside then. The backup's own stints know those before it."""
+    after: dict[str, dict[int, list[Legs]]] = {}
+    for _, name, _, made_in, number in rollbacks:
+        own = after.setdefault(name, {0: []})
+        own[number] = [*own[max(at for at in own if at <= made_in)], Legs(name, max(made_in, state.number), number)]
+    return [legs for own in after.values() for legs in own[max(own)]]
 
 
 def _bears_on(cluster: Cluster, made_in: int, stints: Sequence[int]) -> bool:

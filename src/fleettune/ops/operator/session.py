@@ -11,11 +11,11 @@ from fleettune.errors import UserError, first_of
 from fleettune.ledger.records import AnyRecord, Envelope
 from fleettune.ledger.rules import Rejected, Verdict
 from fleettune.ops.launch.deployment import Deployment, Server
-from fleettune.ops.launch.health import reported_troubles
+from fleettune.ops.launch.health import reported_troubles, troubles
 from fleettune.ops.operator.notes import Note, drop_void_advances
 from fleettune.store.client import Store
 from fleettune.store.context import running
-from fleettune.store.disk_probe import IS_FULL, TAKES_NO_WRITES
+from fleettune.store.disk_probe import IS_FULL, TAKES_NO_WRITES, in_time
 from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.folder_format import check_format
 from fleettune.store.follower import Ledger
@@ -36,7 +36,7 @@ async def store_of(deployment: Deployment, disk_troubles: set[str] | None = None
         raise UserError(f"There is no {deployment.operator_keys}: run this where you ran `fleettune init`.")
     for node in deployment.of_role("store"):
         with suppress(OSError):  # the other nodes do without one whose disk cannot be read
-            check_format(deployment.folder(node))
+            in_time(check_format, deployment.folder(node))
     try:
         async with running(*(_note_disk_troubles(node, disk_troubles) for node in deployment.of_role("store"))):
             connecting = Store.connect(deployment.store_addresses, deployment.operator_keys)
@@ -59,6 +59,11 @@ async def _note_disk_troubles(node: Server, sentences: set[str]) -> NoReturn:
 async def _why_no_store(deployment: Deployment) -> str:
     if not (unwell := await reported_troubles(deployment.of_role("store"))):
         nodes = ", ".join(deployment.store_addresses[0])
+        if not await troubles(deployment.of_role("store"), host=""):
+            return (
+                f"The store does not answer at {nodes}, though its nodes say that they are well. If they run an "
+                "earlier release, stop every server and run `fleettune upgrade`. Otherwise check the keys and ports."
+            )
         return f"The store does not answer at {nodes}: run `fleettune up` on its machines."
     reports = " ".join(f"{name} runs, but {trouble}." for name, trouble in unwell.items())
     return f"The store does not answer. {reports} See docs/runbook.md."

@@ -11,13 +11,13 @@ import fcntl
 import logging
 import secrets
 import tempfile
-from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
-from fleettune.errors import UserError
+from fleettune.errors import UserError, first_of
 from fleettune.ledger import records
 from fleettune.ledger.versioning import OtherRules
 from fleettune.ops.launch.deployment import Deployment, Server
@@ -30,7 +30,7 @@ from fleettune.store import backup, snapshots
 from fleettune.store.blobs.calls import FOLDER
 from fleettune.store.client import Store
 from fleettune.store.context import running
-from fleettune.store.errors import BlobMissing, StoreUnavailable
+from fleettune.store.errors import BlobMissing, StoreFull, StoreUnavailable
 from fleettune.store.node import UPGRADING_FROM
 from fleettune.store.server import BLOBS_FOLDER
 from fleettune.upgrade.backups import in_this_format
@@ -54,7 +54,7 @@ class OtherLedger(UserError):
 async def upgrade(deployment: Deployment, host: str | None, archive: Path | None) -> str:
     """Returns what it did. `host` is None on an operator's machine that runs no server."""
     nodes = [server for server in deployment.of_role("store") if server.host == host]
-    with claimed(deployment, host or "operator", advice="stop it, on every machine"):
+    with claimed(deployment, host or "operator", advice="stop it, on every machine"), _advising_another_run():
         if was_swapping := (interrupted := _staging(deployment, nodes)).is_swapping:
             interrupted.swap()  # an earlier release may have begun it, so there may be more to do
         if release := await old_store.release_of(deployment, nodes):
@@ -67,6 +67,18 @@ async def upgrade(deployment: Deployment, host: str | None, archive: Path | None
         f"The store is upgraded. Next, run `fleettune up` on every machine, and then upgrade the devices.\n"
         f"The folders named {KEPT} under {deployment.data} have the old store: keep them until a night has gone well."
     )
+
+
+@contextmanager
+def _advising_another_run() -> Iterator[None]:
+    """The usual advice for a full store is `trim`, which cannot run until the upgrade has finished."""
+    try:
+        yield
+    except* (StoreFull, OSError) as errors:
+        why = str(first_of(errors)).removesuffix(".")
+    else:
+        return
+    raise UserError(f"{why}. Mend that, and run `fleettune upgrade` again.")
 
 
 def _staging(deployment: Deployment, nodes: Sequence[Server]) -> Staging:

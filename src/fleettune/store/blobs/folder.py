@@ -62,7 +62,7 @@ class Folder:
                 if sum(map(len, batch)) >= PIECE_BYTES:
                     await self.write(file.writelines, batch)
                     batch = []
-            await self.write(self._commit, file, batch, draft, self.root / name)
+            await self.write(self._commit, file, batch, draft, self.root / name, kept_free)
         except BaseException:
             self._writers.submit(_discard, file, draft)
             raise
@@ -101,18 +101,22 @@ class Folder:
         if not self.is_marked:
             raise OSError(f"{self.root} is gone")
 
+    def _check_room(self, room: int) -> None:
+        if shutil.disk_usage(self.root).free < room:
+            raise OSError(errno.ENOSPC, f"the disk of {self.root.resolve()} is full; free space on it")
+
     def _begin(self, draft: Path, room: int) -> BinaryIO:
         self._check_is_there()
-        if shutil.disk_usage(self.root).free < room:
-            raise OSError(errno.ENOSPC, f"the disk of {self.root} is full; free space on it")
+        self._check_room(room)
         self._drafts.mkdir(parents=True, exist_ok=True)
         return draft.open("xb")
 
-    def _commit(self, file: BinaryIO, rest: list[bytes], draft: Path, path: Path) -> None:
+    def _commit(self, file: BinaryIO, rest: list[bytes], draft: Path, path: Path, kept_free: int) -> None:
         with file:
             file.writelines(rest)
             file.flush()
             os.fsync(file.fileno())
+        self._check_room(kept_free)  # other nodes on this disk may have counted on the same room
         if path.parent not in self._synced or not path.parent.exists():
             path.parent.mkdir(exist_ok=True)
             sync_folder_of(path.parent)
