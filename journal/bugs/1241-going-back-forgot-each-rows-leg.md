@@ -2,11 +2,11 @@
 
 **Found by** a model testing the operator's tools.
 
-**How it showed.** After a rebase and a restore of its backup, `retrain` trained 285 of 570 examples in silence. A second rebase trained a held night of wrong labels, and released it at 31% accuracy. With many batches, new ones were parked too.
+**How it showed.** After a rebase and a restore of its backup, `retrain` trained 285 of 570 examples in silence. A second rebase trained a held night of wrong labels, and released it at 31% accuracy.
 
 **Cause.** A new era erased each row's leg. The restored ledger's bookmark tells only that a row is saved.
 
-**Fix.** The device keeps what a new era undoes, with the era in which it happened (`device/examples/undone.py`). It puts back all that a later ledger's history has. Its position follows if those rows account for every example, and the bookmark is still read.
+**Fix.** The device keeps what a new era undoes, with the era in which it happened (`device/examples/undone.py`). It puts back all that a later ledger's history has. The bookmark is still read.
 
 **Test.** `tests/device/test_going_back_from_a_rebase.py`.
 

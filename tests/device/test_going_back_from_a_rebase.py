@@ -1,8 +1,11 @@
 """A restore that goes back to a history which a device had left finds each row as it was there."""
 
+import random
+
 import pytest
 
 from fleettune.device.examples.database import Database
+from fleettune.device.examples.retention import erase_texts, forget_oldest_batch
 from fleettune.device.examples.set_aside import note_stints
 from fleettune.wire import fleet_pb2 as pb
 from tests.device.test_retraining import order_for
@@ -32,11 +35,16 @@ def test_a_night_is_still_known_by_its_legs(tmp_path, leaves_by, then):
         assert machine.night() == [1, 2, 5]
 
 
-def test_no_batch_is_parked_though_the_bookmark_has_forgotten_the_older_ones(tmp_path):
+@pytest.mark.parametrize("rows_are_forgotten", [False, True])
+def test_no_batch_is_parked_though_the_bookmark_has_forgotten_the_older_ones(tmp_path, rows_are_forgotten):
     ledger = (machine := Machine(tmp_path)).ledger
     for number in range(60):
         machine.queue.add(numbered([number]), batch=f"day-{number}")
     machine.night()
+    if rows_are_forgotten:
+        erase_texts(Database(machine.state), "id = 1")
+        with Database(machine.state).writing() as db:
+            assert forget_oldest_batch(db)
     backup = ledger.backup()
     ledger.rebase(), machine.night(), ledger.restore(backup), machine.queue.add(numbered([60]))
     assert (machine.night(), machine.counts["unsure"]) == ([60], 0)
@@ -54,3 +62,22 @@ def test_a_device_that_is_killed_as_it_goes_back_keeps_the_two_histories_apart(t
     assert machine.night() == [3, 4]
     away.rename(machine.data / "monday.jsonl"), ledger.restore(new_model)
     assert machine.night() == [1, 2]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_no_order_of_rebases_and_restores_loses_doubles_or_parks_an_example(tmp_path, seed):
+    dice, ledger = random.Random(seed), (machine := Machine(tmp_path, leg_size=5, held_back=1)).ledger
+    backups = [ledger.backup()]
+    for turn in range(14):
+        for number in range(4 * turn, 4 * turn + 4):
+            machine.write(f"{number}.jsonl", [number]) if number % 2 else machine.queue.add(
+                numbered([number]), batch=f"{number}"
+            )
+        machine.night(
+            most_legs=dice.choice([0, 1, 99, 99]), killed=dice.choice(["", "", "in mid-leg", "before sending"])
+        )
+        backups.append(ledger.backup())
+        if dice.random() < 0.5:
+            ledger.rebase() if dice.random() < 0.3 else ledger.restore(dice.choice(backups))
+    machine.night()
+    assert sorted(ledger.trained + ledger.held_back) == [*range(56)]

@@ -276,7 +276,7 @@ class Queue:
             return int(one(db, f"PRAGMA {what}") * one(db, "PRAGMA page_size"))
 
         while measure("page_count") - measure("freelist_count") + size > self._most_bytes:
-            ways = erase_oldest_texts, forget_oldest_batch, old_batches.shrink_oldest, undone.forget_oldest
+            ways = erase_oldest_texts, forget_oldest_batch, old_batches.shrink_oldest, undone.forget
             if not any(frees_room(db) for frees_room in ways):
                 raise self._full()
         require_room(self._folder, max(0, size - measure("freelist_count")))

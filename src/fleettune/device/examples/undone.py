@@ -1,49 +1,52 @@
 """What a new era has undone of the rows, kept in case a restore goes back to that history.
 
-The bookmark would tell again which rows were saved, but not by which leg. A rollback or a hold goes by that.
+The bookmark would tell only of the latest files, and not by which leg. A rollback or a hold goes by that.
 """
 
 import sqlite3
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 
+from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import UNSURE, Row, one
 
 _FATE = "state, cluster, round, leg, position, since"
+_WHOLE = 0
+"""In place of a row. Its position is the one up to which the disk had accounted for every example of that era."""
 
 
-def keep(db: sqlite3.Connection, position: int, eras: Iterable[tuple[int, int]]) -> None:
+def keep(db: sqlite3.Connection, position: int, eras: Sequence[tuple[int, int]]) -> None:
     """Call before the rows are rewound to that position. `eras` has this disk's position at the end of each."""
+    if one(db, f"SELECT 1 FROM undone WHERE row = {_WHOLE} AND era = ?", eras[-1][0]):
+        return  # the device was killed before it noted the new era, whose rows these are
+    sought = Bookmark.from_bytes(one(db, "SELECT sought FROM device"))
+    known = 0 if sought.spans or sought.forgotten_through else eras[-1][1]
+    later = f"FROM rows WHERE state > {Row.SKIPPED} AND position > ?"
     for era, end in eras:
         db.execute(
-            f"""INSERT OR REPLACE INTO undone SELECT id, ?, {_FATE} FROM rows
-            WHERE state > {Row.SKIPPED} AND position > ? AND position <= ? AND NOT EXISTS (
-                SELECT 1 FROM undone WHERE row = id AND undone.position = rows.position AND undone.leg IS rows.leg
-            )""",  # it has just been brought back, if the device was killed before it noted the new era
-            [era, position, end],
+            f"INSERT OR REPLACE INTO undone SELECT id, ?, {_FATE} {later} AND position <= ?", [era, position, end]
         )
+        whole = min(known, end, one(db, f"SELECT coalesce(min(since), ?) {later}", end, end))
+        db.execute(f"INSERT OR IGNORE INTO undone (row, era, position) VALUES ({_WHOLE}, ?, ?)", [era, whole])
         position = max(position, end)
 
 
 def bring_back(db: sqlite3.Connection, era_positions: Mapping[int, int]) -> None:
-    """Call after the rewind, with the ledger's position at the end of each era that led to its own.
-
-    The disk's position follows only if the rows account for every example up to there.
-    """
-    before, changes = one(db, "SELECT position FROM device"), db.total_changes
+    """Call after the rewind, with the ledger's position at the end of each era that led to its own."""
     its = f"""FROM undone WHERE row = id AND era = ?1 AND undone.position <= ?2
         AND NOT (undone.state IN {UNSURE} AND is_called_new)"""
-    db.executemany(
+    for statement in (
         f"""UPDATE rows SET ({_FATE}) = (SELECT {_FATE} {its})
         WHERE (+state < {Row.DROPPED} OR position < 0) AND EXISTS (SELECT 1 {its})""",
-        era_positions.items(),
-    )
-    if db.total_changes > changes:
-        saved = f"SELECT count(*), max(position) FROM rows WHERE state = {Row.SAVED} AND position > ?"
-        count, end = db.execute(saved, [before]).fetchone()
-        if end == before + count:
-            db.execute("UPDATE device SET position = ?", [end])
+        f"""UPDATE device SET position = max(position, min(
+            ?2,
+            coalesce((SELECT position FROM undone WHERE row = {_WHOLE} AND era = ?1), 0),
+            (SELECT coalesce(min(since), ?2) FROM undone WHERE era = ?1 AND position > ?2)
+        ))""",
+    ):
+        db.executemany(statement, era_positions.items())
 
 
-def forget_oldest(db: sqlite3.Connection) -> bool:
-    """To make room. False if nothing is kept."""
-    return bool(db.execute("DELETE FROM undone WHERE era = (SELECT min(era) FROM undone)").rowcount)
+def forget(db: sqlite3.Connection) -> bool:
+    """To make room. False if no row is kept."""
+    db.execute(f"UPDATE undone SET position = 0 WHERE row = {_WHOLE}")
+    return bool(db.execute(f"DELETE FROM undone WHERE row != {_WHOLE}").rowcount)
