@@ -9,8 +9,8 @@ from fleettune.ledger.state import Cluster, State
 
 
 def oldest_round(state: State, kept_rounds: int) -> int:
-    """Devices keep no text of earlier ones."""
-    return state.round.number - kept_rounds + 1
+    """Devices keep no text of earlier ones, or have no sure note of their examples."""
+    return max(state.round.number - kept_rounds, state.upgraded_in) + 1
 
 
 def order(state: State, record: Retrain, kept_rounds: int) -> str | None:
@@ -20,11 +20,11 @@ def order(state: State, record: Retrain, kept_rounds: int) -> str | None:
         return "privacy.epsilon allows an example to be trained only once"
     if record.cluster not in state.clusters:
         return f"there is no cluster {record.cluster}"
-    if not max(1, oldest) <= record.round <= state.round.number - state.round.open:
-        return f"round {record.round} is not one of the last {kept_rounds} that have closed"
-    if record.round <= state.upgraded_in:
+    if 0 < record.round <= state.upgraded_in:
         how = "give its files to `fleettune add` on each device"
         return f"devices did not note which examples a round had until the upgrade, so for round {record.round}, {how}"
+    if not oldest <= record.round <= state.round.number - state.round.open:
+        return f"round {record.round} is not one of the last {kept_rounds} that have closed"
     stints_then = [each for each in state.clusters[record.cluster].stints if each.round == record.round]
     if not any(each.examples and each.why_set_aside for each in stints_then):
         return f"no example that {record.cluster} saved in round {record.round} has been set aside"

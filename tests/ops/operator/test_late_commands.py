@@ -20,10 +20,13 @@ from fleettune.ledger import records as r
 from fleettune.ledger import rules
 from fleettune.ledger.state import Version
 from fleettune.ops.operator import fleet, rollbacks, session
+from fleettune.ops.operator.commands.retraining import retrain
 from fleettune.ops.operator.commands.tasks import retire
 from fleettune.ops.operator.notes import drop_void_advances
 from fleettune.ops.operator.retirements import note_retirements, retirements_since
 from fleettune.ops.operator.rollbacks import rollbacks_since
+from fleettune.ops.status.digest import Digest
+from fleettune.ops.status.progress import progress
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire.fingerprint import WIDTH, encode_centre
 from tests.support.set_aside import Fleet
@@ -329,3 +332,19 @@ def test_a_restore_leaves_out_what_an_earlier_releases_rollbacks_had_set_aside(t
     assert left_out(tuesday) == [False, True]
     night()
     assert left_out(wednesday) == [False, False, True]
+
+
+def test_retrain_and_status_both_call_a_round_from_before_the_first_upgrade_too_old(monkeypatch):
+    released_night(fleet := Fleet())
+    fleet.state.upgraded_in = 2
+    released_night(fleet), fleet.propose(r.Rollback("c1", fleet.good.number))
+    assert progress(Digest(fleet.state), fleet.now, 1).clusters[0].retrain_lapses == {2: 2, 3: 3 + rules.KEPT_ROUNDS}
+
+    async def propose(record):
+        return rules.apply(fleet.state, fleet.state.sequence + 1, 0.0, r.Envelope(record, 0, None))
+
+    ledger = SimpleNamespace(state=fleet.state, propose=propose)
+    monkeypatch.setattr(session, "on_ledger", lambda _, work: asyncio.run(work(None, None, ledger)))
+    done = CliRunner().invoke(retrain, ["c1"])
+    assert not done.exit_code and "Rounds up to 2 are too old" in done.output
+    assert [each.round for each in fleet.state.retrains.values()] == [3]

@@ -227,7 +227,9 @@ def _clusters(state: State, trend: Trend) -> list[ClusterView]:
                 evaluation_set=cluster.evaluation_set,
                 set_aside=_set_aside(state, name),
                 retrain_lapses={
-                    each.round: each.round + KEPT_ROUNDS for each in unordered(state, name) if not state.is_private
+                    each.round: each.round + KEPT_ROUNDS * (each.round > state.upgraded_in)
+                    for each in unordered(state, name)
+                    if not state.is_private
                 },
                 passed=passed if passed not in cluster.reviews[-1:] else None,
                 adoption=taken[0] if cluster.released.number else None,
