@@ -6,6 +6,8 @@ from fleettune.ledger.records import Declare, Regroup, Retire
 from fleettune.ledger.state import Cluster, Device, State, Version
 from fleettune.wire.refusals import Reason
 
+IDS_AN_EPOCH = 1000
+
 
 def side_clusters(state: State) -> dict[str, list[str]]:
     """Each with its members. One that the operator has named is open to all, and so are all if no other is left."""
@@ -21,8 +23,6 @@ def begin_round(device: Device) -> None:
             device.unplaced_nights += 1
         elif device.position >= seen.total:
             device.unplaced_nights = 0
-
-IDS_AN_EPOCH = 1000
 
 
 def regroup(state: State, record: Regroup) -> str | None:
