@@ -25,6 +25,9 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
+_UPGRADE_FIRST = "it runs another release of Fleettune. Install the servers', and give this token again. If that fails"
+"""Every release's device goes on with the advice to ask for a new token."""
+
 
 class EnrollmentService:
     def __init__(self, ledger: Ledger, signer: Signer) -> None:
@@ -35,8 +38,7 @@ class EnrollmentService:
     async def join(self, _: str, request: pb.JoinRequest) -> pb.JoinReply:
         """A repeat, after a lost reply, gets the same name and uses up nothing."""
         if is_caller_of_another_release():  # it would not say which names it has had
-            why = "it runs another release of Fleettune. Install the servers', and give this token again. If that fails"
-            raise Refused(Reason.WRONG_MODEL, why)  # every release goes on with ": ask the operator for a new token."
+            raise Refused(Reason.WRONG_MODEL, _UPGRADE_FIRST)
         if digest(request.secret) not in self._ledger.state.invitations:
             await self._ledger.up_to_date()
         state, token, key_digest = self._ledger.state, digest(request.secret), digest(request.public_key)
