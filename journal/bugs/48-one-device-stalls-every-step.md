@@ -58,3 +58,6 @@ A slow device's steps count for half, and are cautious in so small a cluster. So
 
 The last column is the cost. On real servers, twelve devices kept 0.87 of their passes beside such a dawdler, against 0.66 (`benchmarks.robustness.idlers`, one run of 45 s each).
 It stays **open** where under eight share a lane: there a dawdler looks like an honest device that is up to three times slower.
+
+**That was tried again with real servers, and failed.** Of four devices, three answered in 0.35 s, and an honest one with labels of its own in 0.85 s. Judging the last of four cut the others' night from 35 s to 22 s.
+But that device then got 0 of its 32 labels right, against 32, in three nights each. No server can tell it from a dawdler, so this waits for [bug 1304](1304-a-slow-devices-own-labels-are-not-learnt.md).

@@ -157,3 +157,17 @@ async def test_each_epoch_is_trained_and_an_example_is_acknowledged_and_counted_
             assert state.devices["ann"].position == 120 * night
             assert await servers.ledger.propose(records.SetEpochs(*state.clusters, 3)) is None
             passed.clear()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1304: a slow device has a few short steps")
+async def test_a_slow_device_of_a_small_cluster_is_taught_its_own_labels(tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        "fleettune.split.slot.Slot.turnaround_s", property(lambda slot: 1.0 if slot.ticket.device == "slow" else 0.01)
+    )
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=8, discover_tasks=False, quorum=3)
+        await servers.open_round(["slow", *FLEET], window_s=36_000)
+        nights = [start(servers, name, notes(COMMON, 300, seed)) for seed, name in enumerate(FLEET)]
+        await asyncio.gather(start(servers, "slow", notes(COMMON | OWN, 160, 7)), *nights)
+        share = await share_right(servers, OWN)
+    assert share >= 0.75

@@ -26,7 +26,7 @@ async def test_a_restart_loses_no_leg_whose_only_step_went_with_its_aggregator(t
         with monkeypatch.context() as patch:
             patch.setattr(Cadence, "is_due", lambda *_, **__: False)
             training = asyncio.create_task(night(limited(servers, "a", 40, after_a_step)[0]))
-            await asyncio.to_thread(has_stepped.wait, 300)
+            await servers.until(has_stepped.is_set)
             servers.contexts["aggregator"].stopping.set()
             await servers.tasks["aggregator"]
         servers.contexts["split"].stopping.set(), is_restarting.set()
