@@ -17,6 +17,7 @@ They were judged on the default workload, HWU64, SciTLDR and WebQuestions. That 
 | 300 from a sorted file of 22,000 | 7, 731 | 6, 678 | 51, 6,205 | 49, 6,232 |
 
 Waiting counts only tasks that have a cluster. 600 lines of a public file, in its own order, were misplaced in 13 of 72 draws, and now in 10.
+On SmolLM2, which shaped nothing, the examples misplaced fell from 1,443 to 95 with 10 amid 300, from 86 to 70 with 20, and from 686 to 279 in files sorted by answer.
 A sorted task with no cluster is still mostly trained in another's, since a run of one label never waits.
 
 ## Sorted files

@@ -6,10 +6,10 @@
 
 **Cause.** Answers that repeat are taken for labels. These repeated because the places that they quote did.
 
-**Fix.** If every answer takes its rarest token from its own prompt, the run is also read with each answer once, and the better reading counts. Four fixes that only allowed for chance each mixed more tasks ([the trials](../awkward-queues.md)).
+**Fix.** If every answer has a token of its own prompt that most prompts lack, the run is also read with each answer once, and the better reading counts. Four fixes that only allowed for chance each mixed more tasks ([the trials](../awkward-queues.md)).
 
 **Left.** None was measured.
 
-**Test.** Free answers that quote nothing can still repeat by chance. Such a device keeps its examples. On fresh seeds some examples still waited out the first night in 5 of 48 fleets, as in 6 before. Those were not traced.
+**Test.** Free answers that quote nothing can still repeat by chance. Such a device keeps its examples. One of 9,600 did so on fresh seeds, with 24 examples.
 
-**Cost.** `test_no_small_device_waits_for_a_cluster`.
+**Cost.** `test_no_small_device_waits_for_a_cluster`. The first fix took labels that every prompt lists for quotes: `test_labels_that_every_prompt_lists_do_not_pass_for_quotes`.

@@ -10,11 +10,12 @@ from fleettune.coordinator.clusters.clustering import centres_message
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import labels_of
 from fleettune.device.training.runs import runs_of
+from fleettune.device.training.wording import are_quotes
 from fleettune.lab.workloads import kestrel
 from tests.support.examples import Machine
 from tests.support.fleets import ENCODER, SKETCHER, Day, Fleet, SimulatedDevice, desks
 from tests.support.placing import chats
-from tests.support.tasks import day_of, declare
+from tests.support.tasks import day_of, declare, tokens
 
 HOMES = {"chat": "c1", "damage": "c2", "route": "c3"}
 DRAWS = [(seed, *tasks) for seed in range(10) for tasks in permutations(("chat", "damage", "route"), 2)]
@@ -111,3 +112,10 @@ def test_a_files_last_rows_are_placed_again_beside_those_saved_tonight(tmp_path)
     machine.backlog.place(place)
     machine.backlog.select(0)
     assert seen == [*range(100, 132), *range(200, 240)] and machine.backlog.waiting == {"c2": 42}
+
+
+def test_labels_that_every_prompt_lists_do_not_pass_for_quotes():
+    labels, dice = [f" {each}" for each in ("cat", "dog", "sun", "box", "van", "red", "tea", "map", "key")], Random(0)
+    listed = [("", (f"Is note {row} one of{''.join(labels)}?", dice.choice(labels))) for row in range(24)]
+    quoted = [("", (f"Note {row} has the word{word}. Which?", word)) for row, (_, (_, word)) in enumerate(listed)]
+    assert [are_quotes(tokens(day)) for day in (listed, quoted)] == [False, True]

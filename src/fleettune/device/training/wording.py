@@ -25,10 +25,10 @@ def words_of(examples: Sequence[Tokens]) -> np.ndarray:
 
 
 def are_quotes(examples: Sequence[Tokens]) -> bool:
-    """Whether each answer takes what sets it apart from its prompt. Such answers repeat by chance."""
-    pairs = [(set(prompt.tolist()), frozenset(answer.tolist())) for prompt, answer in map(prompt_and_answer, examples)]
-    uses = Counter(token for answer in {answer for _, answer in pairs} for token in answer)
-    return all(min(uses[each] for each in answer) in map(uses.get, answer & prompt) for prompt, answer in pairs)
+    """Whether each answer has a token of its own prompt that most prompts lack. Such answers repeat by chance."""
+    pairs = [(set(prompt.tolist()), answer.tolist()) for prompt, answer in map(prompt_and_answer, examples)]
+    uses = Counter(token for prompt, _ in pairs for token in prompt)
+    return all(any(2 * uses[each] < len(pairs) for each in prompt.intersection(answer)) for prompt, answer in pairs)
 
 
 def are_sorted(examples: Sequence[Tokens]) -> bool:
