@@ -1,6 +1,7 @@
 """Text that is erased is in no file, and is never used again."""
 
 import asyncio
+import json
 import os
 import random
 import re
@@ -13,11 +14,14 @@ import pytest
 
 from fleettune.coordinator.privacy import WantedPrivacy
 from fleettune.device.adapter import fetch_adapter
+from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.disk import forget_examples
 from fleettune.device.examples import database, retention
+from fleettune.device.examples.database import Database
 from fleettune.device.examples.erasing import Erased
 from fleettune.device.limits import Limits
 from fleettune.device.queue import Queue
+from fleettune.device.training.evaluation import losses_under
 from fleettune.ledger.records import CloseRound
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
@@ -160,13 +164,25 @@ async def test_examples_that_were_held_back_under_fewer_rules_measure_no_release
 async def test_a_rule_that_is_added_in_mid_round_holds_for_all_later_legs_and_votes(tmp_path, monkeypatch, moment):
     def after(call, reply):
         if rules and call in (calls.FORWARD, calls.PREDICT):
+            assert not held_back() & unreplaced
+        if rules and call is calls.FORWARD:
             replaced.add(max(each.get("replaced", 0) for each in history(servers, "a", "read")))
         moments = {"it has read": call is calls.CHECK_IN, "it has handed in": call is calls.HAND_IN}
-        if moments.get(moment, getattr(reply, "finished", "")):
+        if not rules and moments.get(moment, getattr(reply, "finished", "")):
+            unreplaced.update(held_back())
             rules[:] = [r"\d+"]
         return reply
 
-    rules, replaced = [], set()
+    def held_back():
+        with Database(tmp_path / "a").reading() as db:
+            return set(db.execute("SELECT tokens FROM held_back"))
+
+    def measure(link, base, ticket, examples, *rest):
+        assert not rules or not any(json.loads(old)[0] == list(ids) for (old,) in unreplaced for ids, *_ in examples)
+        return losses_under(link, base, ticket, examples, *rest)
+
+    rules, replaced, unreplaced = [], set(), set()
+    monkeypatch.setattr("fleettune.device.training.measuring.losses_under", measure)
     monkeypatch.setattr(WantedPrivacy, "rules", lambda _: rules)
     async with running_servers(tmp_path) as servers:
         await servers.start_all(held_back=4)
@@ -208,3 +224,27 @@ async def test_a_device_that_must_read_again_and_again_stops_at_its_cap(tmp_path
         await asyncio.to_thread(device.night)
         assert history(servers, "a", "finished")[-1]["why"] == Reason.BYTE_CAP
         assert device._sources.call_count == 1
+
+
+async def test_after_a_new_rule_a_release_waits_for_the_examples_that_are_held_back_again(tmp_path):
+    async def night(examples, rules):
+        await servers.open_round(["a"])
+        device = servers.device("a", sums(examples), replace=rules)
+        await asyncio.to_thread(device.night, state.round.number - 1)
+        await servers.until(lambda: state.reviewed)
+        return device
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=4)
+        state, folder = servers.ledger.state, AdapterFolder(tmp_path / "a")
+        await asyncio.to_thread((await night(40, [])).morning, in_turn=False)
+        await night(80, [])
+        assert (own := folder.sha256_of("c1")) not in ("", state.clusters["c1"].released.sha256)
+        device = servers.device("a", sums(80), replace=["email"])
+        (hello := await asyncio.to_thread(device._hello)).fetch_in_s = 0
+        while not hello.released:
+            (hello := await asyncio.to_thread(device._hello)).fetch_in_s = 0
+        await asyncio.to_thread(device._adopting.fetch_if_due, hello, servers.base)
+        assert not held_back_in(tmp_path / "a") and folder.sha256_of("c1") == own
+        await night(160, ["email"])
+        assert state.clusters["c1"].reviews[-1].losses["earlier"].examples == 4

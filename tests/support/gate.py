@@ -57,6 +57,8 @@ def packed(mark: int) -> bytes:
 
 
 class HeldBack:
+    may_have_secrets = False
+
     def __init__(self) -> None:
         self.nights: list[SimpleNamespace] = []
 

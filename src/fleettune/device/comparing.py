@@ -21,7 +21,7 @@ LINK_NIGHTS = 3
 
 
 class Unmeasured(Exception):
-    """No split server would measure for the device just now."""
+    """No split server would measure for the device just now, or it has yet to read its examples again."""
 
 
 class _Gone(Unmeasured):
@@ -44,11 +44,13 @@ class Comparer:
 
     def held(self) -> list[pb.HeldBack]:
         """The nights of its examples, and of its findings, which last though their examples are erased."""
-        return self._measurer.held(self._folder.objections())
+        return self._measurer.held(self._folder.objections() | self._measurer.awaited())
 
     def nights(self, offer: pb.AdapterReply) -> set[int]:
-        """Those on whose examples it can compare the release."""
-        return {each.night for each in self._examples(offer)}
+        """Those on whose examples it can compare the release, now or once it has read them again."""
+        awaited = self._measurer.awaited() if self._folder.version_of(offer.cluster) else set()
+        awaited &= {(each.night, offer.cluster) for each in offer.counted}
+        return {each.night for each in self._examples(offer)} or {night for night, _ in awaited}
 
     def _examples(self, offer: pb.AdapterReply) -> list[Example]:
         return self._measurer.examples(each for each in offer.counted if each.cluster == offer.cluster)
@@ -56,6 +58,8 @@ class Comparer:
     def compare(self, offer: pb.AdapterReply, own_sha256: str) -> None:
         """Notes how the release measures beside these weights."""
         if not (examples := self._examples(offer)):
+            if self._measurer.awaited():
+                raise Unmeasured
             return
         new_E, own_E = self._losses(offer.sha256.hex(), examples), self._own_losses(own_sha256, examples)
         tokens_E, nights_E = np.array([(each.scored, each.night) for each in examples]).T
@@ -92,6 +96,8 @@ class Comparer:
         counted = self._measurer.examples(offer.counted)
         if offer.is_unconfirmed and all(each.cluster != self._folder.preferred() for each in counted):
             return False
+        if not counted and self._measurer.awaited():
+            raise Unmeasured
         if not counted:
             return self._folder.memo().declined != offer.cluster
         nights = sorted({each.night for each in counted})[0 if offer.is_unconfirmed else -LINK_NIGHTS :]

@@ -25,6 +25,7 @@ from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
 from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import HeldBack
+from fleettune.device.examples.holding_again import lacking_nights
 from fleettune.device.examples.realigning import pass_on
 from fleettune.device.examples.replacing import Replacer, Rule, code_hashes
 from fleettune.device.queue import Queue
@@ -73,6 +74,8 @@ class Notes:
     """The kinds of secret that are replaced in all of the held-back examples."""
     finders: list[int] = field(default_factory=list)
     """A hash of the code of each function among those. Release 0.2.0 noted none."""
+    holds_again: bool = False
+    """Whether a new rule has erased held-back examples, which the next reading makes again under it."""
 
 
 @dataclass(frozen=True)
@@ -228,9 +231,14 @@ class Disk:
         self.hear_of_rules(rules)
         if self.held_back.may_have_secrets or self.held_back.is_withdrawn:
             self.held_back.erase()
+            self.notes.holds_again = True
         if (known := (Replacer(rules).names, code_hashes(rules))) != (self.notes.replacing, self.notes.finders):
             (self.notes.replacing, self.notes.finders), self.held_back.may_have_secrets = known, False
             self.save_notes()
+
+    def awaited_nights(self) -> set[tuple[int, str]]:
+        """Those whose held-back examples a new rule has erased for now, each with its cluster."""
+        return lacking_nights(self.database) if self.notes.holds_again or self.held_back.may_have_secrets else set()
 
     def train_in(
         self, era: int, era_positions: Mapping[int, int], is_private: bool = False, left_out: Sequence[pb.Legs] = ()

@@ -348,7 +348,8 @@ class Device:
                 log.warning("This device was %s: what it saved then is not trained again.", name)
         self._adopting.note_new_examples(self._night)
         if self._adopting.most_held_back:
-            hold_again(self._disk.database, hello.era, self._night, backlog.tokens_of)
+            hold_again(self._disk.database, hello.era, self._night, backlog.tokens_of, self._notes.holds_again)
+        self._notes.holds_again = False
         self._legs.recall(backlog)
         backlog.place(None)
         placed_by, is_due = None, True

@@ -56,9 +56,9 @@ def test_no_secret_is_computed_on_or_kept_and_a_revoked_device_keeps_nothing(sit
     with Trainer(folder, replace=[lambda text: {"Okafor"} & set(text.replace(",", "").split())]) as trainer:
         assert night(site, trainer, calls(120)) == (114, 114)
         seen = computed + held_back(folder)
-        assert len(set(seen)) == 40 and not any("Okafor" in text or "555-0134" in text for text in seen)
+        assert len(set(seen)) == 40 + 4 and not any("Okafor" in text or "555-0134" in text for text in seen)
 
-        assert "Erased 2 " in site.run("forget", "--state", folder) and not held_back(folder)
+        assert "Erased 6 " in site.run("forget", "--state", folder) and not held_back(folder)
         assert night(site, trainer, calls(160)) == (152, 152) and len(held_back(folder)) == 2
 
         site.run("revoke", "desk")

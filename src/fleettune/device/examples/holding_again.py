@@ -1,4 +1,4 @@
-"""A restore goes back to nights whose held-back tokens the device has erased. It makes them again from their text."""
+"""Makes held-back tokens again from their text: after a restore to their nights, or a new rule for secrets."""
 
 from collections.abc import Callable, Sequence
 from itertools import groupby
@@ -13,10 +13,18 @@ _LACKS_TOKENS = f"""state = {Row.HELD_BACK} AND leg > 0 AND cluster != ''
 """A row has no leg once it is forgotten, or if only a bookmark tells of it, in which case it may have been trained."""
 
 
-def hold_again(database: Database, era: int, night: int, tokens_of: Callable[[Sequence[int]], list[Tokens]]) -> None:
-    """Does nothing once the device has saved a leg in this era. The next vote erases the nights that do not count."""
+def lacking_nights(database: Database) -> set[tuple[int, str]]:
+    """Those that it would make again, each with its cluster."""
     with database.reading() as db:
-        if not era or one(db, "SELECT 1 FROM rows WHERE leg > ? ORDER BY id DESC", era):
+        return set(db.execute(f"SELECT round, cluster FROM rows WHERE {_LACKS_TOKENS}"))
+
+
+def hold_again(
+    database: Database, era: int, night: int, tokens_of: Callable[[Sequence[int]], list[Tokens]], is_due: bool = False
+) -> None:
+    """It is due anyway until a leg is saved in a new era. The next vote erases the nights that do not count."""
+    with database.reading() as db:
+        if not is_due and (not era or one(db, "SELECT 1 FROM rows WHERE leg > ? ORDER BY id DESC", era)):
             return
         recent = f"SELECT round, cluster, since, id FROM rows WHERE {_LACKS_TOKENS} AND round > ? ORDER BY 1, 2, 3, 4"
         lacking = db.execute(recent, [night - KEPT_ROUNDS]).fetchall()

@@ -49,6 +49,9 @@ class Measurer:
         groups = sorted({*also, *((each.number, each.cluster) for each in self._disk.held_back.nights if each.cluster)})
         return [pb.HeldBack(night=night, cluster=cluster) for night, cluster in groups[-MOST_MEASURED:]]
 
+    def awaited(self) -> set[tuple[int, str]]:
+        return self._disk.awaited_nights()
+
     def erase(self, groups: Iterable[pb.HeldBack], tonight: int) -> None:
         """But for those that show why it has turned a release down."""
         kept = {(night, cluster) for night, cluster in self._folder.objections() if night > tonight - KEPT_ROUNDS}
