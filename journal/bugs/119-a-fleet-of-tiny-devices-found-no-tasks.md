@@ -18,7 +18,7 @@ among them, the same fleets misplaced nothing.
 - Summing each device's nightly fingerprints sums their noise too. No fleet found a second task.
 - A device saved its examples up for one fingerprint, while it trained them, and said which centre its last 64 were nearest. With 32 to a fingerprint, one fleet found all three tasks. With 64,
   all did, on the tenth night. But three of six fleets of *one* labelling task were then cut in two or three, since the sketches that a device keeps do not have the labels that show an overlap.
-  It was not kept. Keeping those labels too is what is left to try.
+  It was not kept. [Keeping those labels too](../small-fleets.md#devices-that-all-have-a-few-examples) halves the mixing, and is not built.
 
 **Test.** `test_devices_that_all_have_a_few_examples_a_night_share_a_cluster_until_their_tasks_are_declared`.
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fleettune.coordinator.clusters import founding, proposing, side_clusters
 from fleettune.coordinator.clusters.clustering import is_census_due
 from fleettune.coordinator.clusters.fingerprints import Report
+from fleettune.coordinator.clusters.sharpening import Sharpener
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.census import FleetCensus
@@ -83,6 +84,7 @@ class Regrouper:
         self._weighed: Set[bytes] = frozenset()
         """The fingerprints for which a census has founded nothing, among these clusters on this night."""
         self._among: object = None
+        self._sharpener = Sharpener()
         self.census: _Census | None = None
 
     def next_record(self, state: State, reports: Mapping[str, Report], now: float) -> Regroup | Retire | None:
@@ -97,6 +99,7 @@ class Regrouper:
             strays = {name for name, each in state.devices.items() if each.stray_since > state.round.opened_in}
             self.census = _Census(state.number, strays, now + HEARING_S)
         census, heard = self.census, {name: each for name, each in reports.items() if each.grouping == state.grouping}
+        self._sharpener.note(state, heard)
         since = {name: state.devices[name].stray_since for name in census.strays if name not in heard}
         if now < census.deadline and not since.items() <= self._silent.items():
             return None
@@ -127,6 +130,8 @@ class Regrouper:
         present = {name: trusted[name] for name in census.strays & heard.keys() & trusted.keys() if self._discovers}
         if not (record.founded or record.kept):
             record, founders = side_clusters.place(state, record, present, quorum)
+        if is_awaited:  # every device must then place its examples again, which is worth it only if one is in doubt
+            record = self._sharpener.sharpen(state, record, founders, quorum)
         self._foundings.update(founders)
         unheard = {each.fingerprint for name, each in reports.items() if name not in heard}
         self._weighed = frozenset() if record.founded else (self._weighed | census.fingerprints) - unheard
