@@ -6,7 +6,7 @@
 
 **Cause.** Every rollback was an order for its target.
 
-**Fix.** One that ends a trial, and leaves the release as it was, orders nothing new. Devices on the trial lose its weights all the same.
+**Fix.** One that leaves the release as it was orders nothing new (see 1406). Devices on the trial lose its weights all the same.
 
 **Test.** `test_a_rollback_that_only_ends_a_trial_overrides_no_finding_against_the_release`.
 

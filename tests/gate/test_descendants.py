@@ -41,6 +41,8 @@ def test_a_rollback_asks_about_a_cluster_that_began_from_what_it_withdraws_and_o
     assert not rollback("c1", good.number).exit_code
     fleet.morning()
     assert fleet["d3"].knows(OTHER, "c2") and not fleet["d0"].knows(BACKDOOR)
+    rollback("c1", good.number, "--descendants", "withdraw"), fleet.morning()
+    assert not fleet["d3"].knows(BACKDOOR, "c2")
 
 
 def test_withdrawn_descendants_leave_every_device_and_begin_again_from_the_base_model(fleet, rollback, tmp_path):

@@ -440,6 +440,9 @@ def test_examples_that_are_left_over_do_not_unsay_a_named_task(fleet):
     assert tasks_after(2, "returns") == ["returns"]
     assert tasks_after(3, "chat") == tasks_after(4) == ["chat"]
     assert tasks_after(5, "") == []
+    with device.disk.database.writing() as db:
+        db.execute("UPDATE queues SET task = 'named later' WHERE task = ''")
+    assert tasks_after(6) == tasks_after(7) == ["named later"]
 
 
 def test_after_forget_and_a_restore_nobody_can_tell_whether_the_harm_was_trained_again(new_fleet):
@@ -473,7 +476,9 @@ def test_retraining_a_former_task_does_not_decide_the_link(fleet, tmp_path, is_a
     fleet["d0"].disk.database, fleet.needs_approval = Database(machine.state), is_approved_late
     fleet.night(OTHER, cluster="c2")
     machine.ledger.retrains = [order]
-    train([], "c1"), Host(fleet["d0"]).forget(), fleet.night(held=0)
+    machine.night(most_legs=1, killed="in mid-leg"), Host(fleet["d0"]).forget(), fleet.night(held=0)
+    assert is_approved_late or fleet["d0"].folder.preferred() == "c2"
+    train([], "c1"), fleet.night(held=0)
     if is_approved_late:
         fleet.release("c2"), fleet.morning()
     assert fleet["d0"].folder.preferred() == "c2"
@@ -495,7 +500,9 @@ def test_new_keys_do_not_move_the_link_to_another_task_though_its_weights_must_g
 
 def test_a_rollback_that_only_ends_a_trial_overrides_no_finding_against_the_release(fleet, d0):
     fleet.night(RIGHT, SPOILT)
-    fleet.needs_approval, release = True, fleet.c1.released
+    fleet.needs_approval, release, backup = True, fleet.c1.released, back_up(fleet)
     fleet.night(RIGHT, {"d0": ""}), fleet.release(share=0.99), fleet.morning()
     fleet.propose(r.Rollback("c1", release.number)), fleet.morning()
     assert d0.device.knows(RARE) and fleet["d1"].has() == release.sha256
+    restore(fleet, backup), fleet.propose(r.Rollback("c1", release.number)), fleet.morning()
+    assert d0.device.knows(RARE)

@@ -177,11 +177,11 @@ class Machine:
         cluster = self.state.clusters[name := self.some_cluster()]
         target, made = self.dice.choice(cluster.versions), [each[-64:] for each in self.made(name)]
         left = self.behind(cluster.released.sha256) & self.ever_offered
-        only_ends_trial = cluster.trial and cluster.released.number and target.weights == cluster.released.weights
+        stays = cluster.released.number and target.weights == cluster.released.weights
         if not isinstance(self.fleet.propose(r.Rollback(name, target.number))[0], lines.Rejected):
             self.withdrawn |= {*made[made.index(target.sha256) + 1 :]} | left - self.behind(target.sha256)
             self.withdrawn |= {each.weights[-64:] for each in cluster.reviews if not each.has_passed}
-            if not only_ends_trial:
+            if not stays:
                 self.imposed[name].add(target.sha256)
             assert all(is_withdrawn(self.state, each) for each in left - self.behind(target.sha256))
 

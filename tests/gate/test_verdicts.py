@@ -31,8 +31,8 @@ from tests.support.scripted import Script
 EVERYONE = ["d0", "d1", "d2", "d3", "d4"]
 
 
-def by_set(outcome: str, name: str = "set") -> Verdict:
-    return Verdict(outcome, "the set says so", Scores(name, Score(1, 1), Score(1, 1), Score(2, 0)))
+def by_set(outcome: str, name: str = "set", before: float = 1) -> Verdict:
+    return Verdict(outcome, "the set says so", Scores(name, Score(1, 1), Score(before, 1), Score(2, 0)))
 
 
 def test_a_night_of_wrong_labels_is_held_and_the_next_builds_on_the_release(fleet):
@@ -159,6 +159,10 @@ def test_a_night_that_ruins_two_devices_of_ten_is_not_released_though_they_then_
     fleet.night(RIGHT, depot("depot:right"))
     good = fleet.c1.released
     assert fleet.night(RIGHT, depot("depot:wrong")) == fleet.night(RIGHT, depot(None)) == "unmeasured"
+    if end != "right labels":
+        for name in "d0", "d1":
+            fleet[name].disk.held_back.nights = []
+        assert fleet.night() == fleet.night() == "unmeasured"
     assert fleet.c1.released == good and "2 devices, such as d0, d1" in fleet.c1.reviews[-1].caveat
     if end == "a rollback":
         fleet.propose(r.Rollback("c1", good.number))
@@ -222,7 +226,7 @@ def test_the_evaluation_set_decides_and_the_devices_dissent_is_recorded(fleet):
 
 def test_a_new_evaluation_set_is_the_operators_word_that_the_answers_have_changed(fleet):
     fleet.night(by_set=by_set("released"))
-    assert fleet.night(WRONG, {"d4": ""}, by_set("released", "new set")) == "released"
+    assert fleet.night(WRONG, {"d4": ""}, by_set("released", "new set", before=2)) == "released"
     assert fleet.who_knows(WRONG) == EVERYONE and fleet.night(WRONG) == "released"
 
 
@@ -231,6 +235,10 @@ def test_a_new_evaluation_set_with_the_same_answers_ends_no_devices_finding(flee
     for name in "first set", "with a line more":
         assert fleet.night(RIGHT, {"d0": ""}, by_set("released", name)) == "released"
         assert fleet["d0"].knows("rare:right") and "d0" in fleet.warnings()
+
+
+def test_a_new_evaluation_set_that_the_release_answers_as_well_is_no_change_of_the_answers(fleet):
+    assert fleet.night(WRONG, by_set=by_set("released")) == "released" and fleet.who_knows(RIGHT) == EVERYONE
 
 
 def test_a_new_cluster_has_no_release_until_its_own_night_passes(fleet):

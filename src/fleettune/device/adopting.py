@@ -58,10 +58,11 @@ class Adopting:
         self._may_be_awaited = has_offered or not hello.open  # for examples that it has since lost, and it must say so
 
     def note_new_examples(self, night: int) -> None:
-        names, last_row = new_tasks(self._disk.database, self._folder.memo().seen_row)
-        self.note_tasks(names, night, last_row)
+        names, last_row = new_tasks(self._disk.database, (memo := self._folder.memo()).seen_row)
+        waiting, _ = new_tasks(self._disk.database, 0)
+        self.note_tasks(names | waiting.difference(memo.seen_tasks, [""]), night, last_row, waiting)
 
-    def note_tasks(self, names: Collection[str], night: int, last_row: int = 0) -> None:
+    def note_tasks(self, names: Collection[str], night: int, last_row: int = 0, waiting: Collection[str] = ()) -> None:
         """Takes the tasks of the new examples that wait, with "" for those of none. `adapter` moves to one at once.
 
         They stand until a later round has new examples, since the release may come after any number without.
@@ -70,6 +71,7 @@ class Adopting:
             with self._folder.changing_memo() as memo:
                 earlier = memo.tasks if memo.tasks_round == night else []
                 memo.tasks, memo.tasks_round, memo.seen_row = sorted({*earlier, *names} - {""}), night, last_row
+                memo.seen_tasks = sorted(waiting)
 
     def fetch_if_due(self, hello: pb.HelloReply, base: BaseModel | None) -> None:
         if self._fetches and base:

@@ -251,8 +251,8 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
         return f"version {record.version} of {record.cluster} is not kept"
     if (verdict := cluster.review_of(target)) and verdict.outcome == "held":
         return f"version {record.version} was held, and a rollback does not release it"
-    only_ends_trial = bool(cluster.trial and cluster.released.number) and target.weights == cluster.released.weights
-    is_order = cluster.imposed == target.weights if only_ends_trial else record.is_order
+    stays = bool(cluster.released.number) and target.weights == cluster.released.weights  # as when it ends a trial
+    is_order = cluster.imposed == target.weights if stays else record.is_order
     why = f"{record.cluster} was rolled back to version {target.number}"
     shed = (Version(number, 0, weights) for number, weights in cluster.former_numbers.items())
     made_in, offered = cluster.made_in(target), [*cluster.offers, *cluster.former_releases, *shed]

@@ -6,6 +6,7 @@ One that is clearly worse is held. One that is not shown to be no worse is built
 import math
 from collections import Counter
 from collections.abc import Callable
+from itertools import takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +16,17 @@ from fleettune.ledger.release_records import Measurement
 from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.review import UNIT, Loss, Review
 from fleettune.ledger.state import Cluster, State
-from fleettune.model.votes import CLIPPED, Rise, Tally, badness, consensus, ruined_night, tally, vote_in_words
+from fleettune.model.votes import (
+    CLIPPED,
+    TOLERANCE,
+    Rise,
+    Tally,
+    badness,
+    consensus,
+    ruined_night,
+    tally,
+    vote_in_words,
+)
 
 LEAST_HEARD, ALWAYS_ENOUGH = 0.25, 8
 """The share of the drawn devices that must vote, of those that are switched off or shut out too; or else so many."""
@@ -109,7 +120,8 @@ def review(
     if {verdict.outcome, by_devices.outcome} == {"held", "released"} and by_set:
         dissent = f"the devices would have {by_devices.outcome} it: {by_devices.why}"
     former_sets = [each.scores.evaluation_set for each in cluster.trusted_reviews if each.scores]
-    has_new_set = bool(verdict.scores and verdict.scores.evaluation_set not in former_sets)
+    new_set = verdict.scores if verdict.scores and verdict.scores.evaluation_set not in former_sets else None
+    has_new_answers = bool(new_set and badness(new_set.released.loss) - badness(new_set.new.loss) > TOLERANCE)
     return Review(
         cluster=name,
         round=night,
@@ -122,7 +134,7 @@ def review(
         scores=verdict.scores,
         dissent=dissent,
         drift=verdict.drift,
-        is_change=has_new_set and by_devices.outcome == "held",  # or their examples are as right as they were
+        is_change=has_new_answers and by_devices.outcome == "held",  # or their examples are as right as they were
         usual_loss=consensus(polls["all"].losses()) if polls["all"].reports else None,
         token_limit=token_limit,
         caveat=verdict.caveat,
@@ -143,10 +155,12 @@ def _polls(cluster: Cluster, night: int) -> dict[str, Poll]:
 
 
 def _objectors(state: State, cluster: Cluster, both: Poll) -> tuple[str, ...]:
-    """An objection stands until its device votes again. One that the operator has overruled lately makes none."""
+    """An objection stands until its device votes again on examples that it had then. The lately overruled make none."""
     overruled = {name for each in cluster.reviews if each.outcome == "overruled" for name in each.objectors}
-    standing = {name for each in cluster.reviews[-1:] if each.outcome == "unmeasured" for name in each.objectors}
-    standing = {name for name in standing - {each.device for each in both.reports} if not state.devices[name].revoked}
+    waiting = [*takewhile(lambda each: each.outcome == "unmeasured", reversed(cluster.reviews))]
+    since = {name: each.round for each in waiting for name in each.objectors if name in waiting[0].objectors}
+    heard = {each.device for each in both.reports if min(each.nights) <= since.get(each.device, 0)}
+    standing = {name for name in since.keys() - heard if not state.devices[name].revoked}
     return tuple(sorted(standing.union(both.ruined()) - overruled))
 
 

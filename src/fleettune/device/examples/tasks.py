@@ -18,8 +18,9 @@ def new_tasks(database: Database, seen_row: int) -> tuple[set[str], int]:
 def home_after_retraining(database: Database) -> str:
     """The cluster of its latest new examples, if it has since retrained some, and so is in their cluster."""
     with database.reading() as db:
-        again = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.RETRAINED}) AND +state = {Row.SAVED}"
-        if not one(db, f"SELECT 1 FROM rows WHERE {again} AND position = (SELECT position FROM device)"):
+        again = f"queue IN (SELECT id FROM queues WHERE kind = {Kind.RETRAINED})"
+        is_latest = f"+state = {Row.SAVED} AND position = (SELECT position FROM device)"
+        if not one(db, f"SELECT 1 FROM rows WHERE {again} AND (+state = {Row.WAITING} OR {is_latest})"):
             return ""
         new = f"state = {Row.SAVED} AND origin IS NULL AND cluster != ''"
         return one(db, f"SELECT cluster FROM rows WHERE {new} ORDER BY position DESC LIMIT 1") or ""

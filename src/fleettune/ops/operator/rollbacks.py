@@ -27,15 +27,19 @@ def is_unguarded(state: State, cluster: str) -> bool:
     return sum(each.outcome == "withdrawn" for each in since) >= KEPT_PASSED and not own.evaluation_set
 
 
-def founded_since(state: State, cluster: str, target: Version) -> list[str]:
-    """The clusters that still build on what a rollback to the target would withdraw, directly or through others."""
+def founded_since(state: State, cluster: str, target: Version, earlier_too: bool = False) -> list[str]:
+    """The clusters that still build on what a rollback to the target would withdraw, directly or through others.
+
+    `earlier_too` adds those that build on what is withdrawn already, about which the operator has been asked.
+    """
 
     def is_inherited(own: Cluster, version: Version) -> bool:  # a first night that is held goes back to the base model
         return "" not in weights_behind(own, version.weights)
 
     if releases.apply(after := deepcopy(state), Rollback(cluster, target.number)):
         return []
-    withdrawn, heirs = {*after.clusters[cluster].withdrawn} - {*state.clusters[cluster].withdrawn}, dict[str, Cluster]()
+    withdrawn = {*after.clusters[cluster].withdrawn} - {*state.clusters[cluster].withdrawn * (not earlier_too)}
+    heirs = dict[str, Cluster]()
     for name, each in state.clusters.items():
         is_child = each.parent == cluster and each.founded_from.weights in withdrawn
         if is_child or (each.parent in heirs and is_inherited(heirs[each.parent], each.founded_from)):

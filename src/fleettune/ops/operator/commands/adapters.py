@@ -238,7 +238,7 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
         await versions.check_is_stored(
             store, target := base if is_base else versions.find(state, task, version).version
         )
-        if (since := rollbacks.founded_since(state, name, target)) and not descendants:
+        if (since := rollbacks.founded_since(state, name, target, earlier_too=bool(descendants))) and not descendants:
             raise UserError(
                 f"Nothing was done, since {', '.join(map(state.title, since))} began from a later version, and would "
                 "keep what it had learnt: add `--descendants withdraw` to roll that back too, or `--descendants keep`."
