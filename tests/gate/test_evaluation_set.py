@@ -277,7 +277,10 @@ async def test_split_servers_mark_a_set_and_their_faults_change_no_figure(tmp_pa
         head = Version(1, 1, await blobs.put("test.0", pack(random_adapter(servers.base.config, rank), VERSION_CODEC)))
         blob = await blobs.put("test.0", json.dumps(STORED_BY_0_1_0).encode())
         cluster = SimpleNamespace(evaluation_set=blob, head=head, baseline=Version(0, 0), trusted_reviews=[], label="")
-        state, said = SimpleNamespace(clusters={"c1": cluster}, bare_pairs=False), set[str]()
+        state, said = (
+            SimpleNamespace(clusters={"c1": cluster}, bare_pairs=False, names_of=lambda name: [name]),
+            set[str](),
+        )
 
         async def judged(split_servers: Roster):
             markers = Markers(context, split_servers)
