@@ -73,6 +73,7 @@ def test_a_device_says_its_pause_until_it_is_heard_and_then_nothing_until_it_goe
         said.append(request.pause if call is calls.HELLO else call.name)
         if len(said) < 3:
             raise TryAgain("silence")
+        return pb.HelloReply()
 
     own = limits.Limits(not_now=lambda: len(waits) < 50 and "metered link")
     own.sleep = waits.append
