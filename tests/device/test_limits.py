@@ -8,6 +8,7 @@ import pytest
 
 from fleettune.device import limits as limits_module
 from fleettune.device import servers as servers_module
+from fleettune.device.limits import Limits
 from fleettune.device.memory import resident_bytes
 from fleettune.device.servers import Servers
 from fleettune.device.trainer import Trainer
@@ -153,3 +154,11 @@ async def test_a_wrong_clock_is_named(tmp_path, monkeypatch, caplog, years):
 def test_a_kind_that_coordinators_would_refuse_is_refused_as_the_device_starts(tmp_path, kind):
     with pytest.raises(UserError, match="1 to 32 printable"):
         Trainer(tmp_path, kind=kind)
+
+
+def test_garbage_takes_none_of_the_memory_for_training(no_collector):
+    limits = Limits(process_bytes=1 << 40)
+    before = limits.memory_for_training(1 << 40)
+    (cycle := [b"x" * (64 << 20)]).append(cycle)
+    del cycle
+    assert limits.memory_for_training(1 << 40) > before - (32 << 20)

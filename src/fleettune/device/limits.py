@@ -1,5 +1,6 @@
 """What a device's own application allows it: memory, bytes on its link, and when it may work."""
 
+import gc
 import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -10,6 +11,7 @@ from fleettune.model.adapter import VERSION_CODEC, packed_size
 from fleettune.model.batch import Batch, Layout, Tokens
 from fleettune.model.codec import Codec, encoded_size
 from fleettune.model.config import ModelConfig
+from fleettune.model.heap import return_freed_memory
 from fleettune.model.prediction import prediction_form, prediction_size
 from fleettune.model.recipe import update_rank
 from fleettune.wire import fleet_pb2 as pb
@@ -69,6 +71,8 @@ class Limits:
             return most
         if (peak := resident_bytes("VmHWM")) > self.process_bytes:
             log.warning("Its memory has peaked at %d MB, and it cannot read its examples in less.", peak >> 20)
+        gc.collect()  # earlier nights' layers may still be in cycles of references
+        return_freed_memory()
         return min(most, max(0, self.process_bytes - resident_bytes() - MEMORY_SLACK) // MEMORY_STEP * MEMORY_STEP)
 
     def why_not_now(self) -> str:

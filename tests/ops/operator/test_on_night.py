@@ -68,3 +68,12 @@ def test_missed_nights_are_reported_in_order_and_a_failing_command_is_logged_and
     assert (site.folder / "nights").read_text().split() == [str(night) for night in range(1, last + 1)]
     assert (reports / "on_night.log").read_text().count("exit status 1") == 2
     assert (reports / f"night-{last - 1}" / "report.html").exists()
+
+
+def test_a_night_whose_opening_was_trimmed_is_named_in_the_log(site):
+    site.stop("van")
+    site.run("open")
+    site.run("trim", "--yes")
+    site.run("close", "--wait")
+    reports = wait_for_report(site, night := site.json("status")["round"])
+    assert f"Night {night}: the store no longer has" in (reports / "on_night.log").read_text()

@@ -36,10 +36,12 @@ async def read_nights(store: Store, first: int, last: int) -> AsyncIterator[tupl
 
 
 async def report(addresses: list[list[str]], keys: Path, reports: Path, *, command: str, last: int) -> int:
-    """Returns how often the command failed. It is not run again for those nights, whose reports stay."""
+    """Returns for how many nights the command failed, or had no report. It is not run again for those."""
     store, failures = await Store.connect(addresses, keys), 0
     try:
-        async for number, nights in read_nights(store, int((reports / LAST_FILE).read_text()) + 1, last):
+        unreported = set(range(first := int((reports / LAST_FILE).read_text()) + 1, last + 1))
+        async for number, nights in read_nights(store, first, last):
+            unreported.discard(number)
             path = write_night(reports, nights, number) / "report.json"
             try:
                 await asyncio.to_thread(run_hook, command, report=path, night=number)
@@ -47,10 +49,12 @@ async def report(addresses: list[list[str]], keys: Path, reports: Path, *, comma
                 failures += 1
                 print(f"Night {number}: {error} Its report is {path}", flush=True)
             replace_file(reports / LAST_FILE, b"%d" % number)
+        for number in sorted(unreported):
+            print(f"Night {number}: the store no longer has all of its records, so it has no report.", flush=True)
         replace_file(reports / LAST_FILE, b"%d" % last)
     finally:
         await store.close()
-    return failures
+    return failures + len(unreported)
 
 
 if __name__ == "__main__":

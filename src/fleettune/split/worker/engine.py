@@ -176,7 +176,7 @@ class Engine:
             self._sums.pop(block, None)
             self._markers.pop(block, None)
             self.memory.unmap(block)
-        self._graphs.pop(number, None)
+        self._graphs = {at: each for at, each in self._graphs.items() if at != number and each.weights not in blocks}
         self._markings.pop(number, None)
 
     def forward(
@@ -202,7 +202,8 @@ class Engine:
         trays: list[Tray | None],
     ) -> Iterable[tuple[Parcel | BadTensor | None, bool]]:
         """Each pass's reply, and whether its gradient was other than zero."""
-        graph = self._graphs.pop(number)
+        if (graph := self._graphs.pop(number, None)) is None:  # its weights were freed while this job was queued
+            return [(None, False)] * len(keys)
         if new_sum:
             graph.half.begin_sum(self.memory[new_sum].ravel())
             self._sums[graph.weights], self.memory.margins(new_sum)[:] = new_sum, 0

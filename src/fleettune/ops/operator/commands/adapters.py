@@ -219,8 +219,10 @@ def export_base(file: Path, deployment_file: Path) -> None:
 def rollback(task: str, version: int, descendants: str | None, deployment_file: Path, as_json: bool) -> None:
     """Publish an older version's weights again, under a new number, and release it.
 
-    TASK is a cluster of devices, such as c1. What was learnt since VERSION is dropped, and is not trained again.
-    So is what is on its way. A version that was held is refused. In a cluster's first 14 rounds, 0 is the base model.
+    TASK is a cluster of devices, such as c1. What was learnt since VERSION is dropped, with what is on its way.
+    Only `fleettune retrain` has it trained again.
+
+    A version that was held is refused. In a cluster's first 14 rounds, 0 is the base model.
     """
     from fleettune.ledger.release_records import Rollback
     from fleettune.ledger.version import Version
