@@ -112,3 +112,12 @@ def test_an_earlier_legs_replay_is_due_only_once_its_passes_are_back_and_saves_n
     assert night.state.clusters["c1"].stint_of(leg.number).examples == 8 + 12
     with pytest.raises(AssertionError, match="does not have those examples"):
         replayed(night, 5, of=leg.number)
+
+
+def test_a_replay_is_due_in_a_retired_cluster_that_comes_back_though_its_device_has_trained_elsewhere():
+    night, leg = cut_off()
+    night.write(r.Retire("c1", "")), night.write(r.Republish("c2", night.state.clusters["c2"].head.number))
+    night.write(night.replica_update(night.assign("a", "c2"), examples=4))
+    assert replay.due(night.state, night.state.devices["a"], leg.number) == replay.NOTHING
+    night.write(r.Declare(night.state.grouping, "routes", night.state.clusters["c1"].centres[0], "c1"))
+    assert replay.due(night.state, night.state.devices["a"], leg.number).unsaved == 16
