@@ -8,6 +8,6 @@
 
 **Fix.** A span also knows its last line and one at random. A file with its path and a known line is parked. See [the decision](../files-that-change-across-a-loss.md).
 
-**Test.** `tests/device/test_files_changed_across_a_loss.py`. One expected failure there shows what is left.
+**Test.** `tests/device/test_files_changed_across_a_loss.py`. One expected failure there shows what is left. Seed 1216 then parked 301 lines, which the check of F4 took for a breach. It now allows parked lines, but only where a disk was lost and the file halved.
 
 **Cost.** The bookmark's format is 2, with 8 more bytes a span. The file's new lines are parked with the old, once. So is a new day's file that repeats a known line.

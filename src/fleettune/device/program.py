@@ -423,7 +423,7 @@ class Device:
             )
         for task, waiting in backlog.unknown_tasks.items():
             log.warning("%d examples wait, since no task is called %r: see `fleettune task`.", waiting, task)
-        if not counts["usable"] and any(counts[kind] for kind in ("broken", "skipped", "unread")):
+        if not (counts["usable"] or parked) and any(counts[kind] for kind in ("broken", "skipped", "unread")):
             why = "none of its new data could be used, and `fleettune check` says why"
         left = backlog.total - self._disk.position + counts["unsure"] + counts["unknown_task"]
         held = f", {count} held back to measure with," if (count := counts["held_back"]) else ""

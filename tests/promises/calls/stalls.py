@@ -143,7 +143,10 @@ def rounds_close_when_all_are_done(run: Run) -> Cases:
 
 
 def devices_are_merged_in_full(run: Run) -> Cases:
-    """F4. A device holds examples back for each cluster and night, and again after each lost disk."""
+    """F4. A device holds examples back for each cluster and night, and again after each lost disk.
+
+    Only one that has both lost a disk and had its file halved may park any.
+    """
     yield from _overdue(run, "close")
     written = grouped(run.written.values(), lambda each: each.device)
     for close, device, saved in _at_each_close(run):
@@ -155,6 +158,9 @@ def devices_are_merged_in_full(run: Run) -> Cases:
         if not disks_lost or all(run.nights[each] in IN_TURN for each in range(1, night + 1)):
             had = sum(each.night <= night for each in written[device])
             [said] = run.last_check_ins(device, before=close["t"])
+            if disks_lost and any(e["halved"] == device and e["t"] < close["t"] for e in run.noted("halved")):
+                counts = said["sent"].get("lines", {})
+                had -= counts.get("unsure", 0) - counts.get("rewritten", 0)
             why = said.get("refused", "not refused")
             what = f"{device} had {saved} of {had} saved when night {night} closed ({why})"
             turns = {(e["trained_for"], e["cluster"]) for e in run.updates() if e["device"] == device}

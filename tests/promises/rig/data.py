@@ -92,6 +92,8 @@ class Data:
             habit = dice.choice(habits.KEEPING + habits.ERASING * (name in finished))
             if type(feed := self.feeds[name]) is feeds.Files:
                 habit(feed.folder, BROKEN_LINE + lines)
+                if habit is habits.erase_the_oldest_half:
+                    self._operator.note(halved=name)
             else:
                 feed.give(lines, habits.LIVE, dice)
 
