@@ -298,3 +298,10 @@ def test_devices_that_all_have_a_few_examples_a_night_share_a_cluster_until_thei
         declare(fleet, task, day_of(task, 20, 99))
     night = fleet.night({f"van{row}": day_of(task, 8, row) for row, task in enumerate(tasks)})
     assert night.trained == {("damage", "c1"): 48, ("chat", "c2" if are_declared else "c1"): 48}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a centre of 24 examples could be any task's")
+def test_a_small_caller_that_comes_long_before_the_fleet_draws_no_other_task_into_its_cluster():
+    for seed in range(4):
+        days = {f"first{seed}": day_of("damage", 24, seed), f"second{seed}": day_of("route", 200, seed)}
+        assert not Fleet().night(days, waves=[1]).misplaced
