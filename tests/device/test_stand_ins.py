@@ -85,3 +85,20 @@ def test_each_broken_line_is_reported_once_whatever_became_of_earlier_ones(tmp_p
     for most_legs, reported in (0, new), (1, new), (1, 0):
         machine.night(most_legs)
         assert machine.counts["broken"] == reported
+
+
+@pytest.mark.parametrize("newest", [4, 5], ids=["the same export", "a new export"])
+def test_an_exports_lines_are_known_in_any_order_under_other_fields(tmp_path, newest):
+    write(machine := Machine(tmp_path, files="unique"), [2, 1])
+    machine.night()
+    order = order_for(machine, 1)
+    write(machine, [4, 3, 2, 1])
+    machine.night()
+    read_by_another_field(machine)
+    write(machine, range(newest, 0, -1))
+    assert machine.night() == [5] * (newest == 5)
+    machine.ledger.retrains = [order]
+    assert sorted(machine.night()) == [1, 2]
+    machine.fields = Fields()
+    write(machine, [6, *range(1, newest + 1)])
+    assert machine.night() == [6]

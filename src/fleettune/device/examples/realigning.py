@@ -18,7 +18,7 @@ from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import spelt
 from fleettune.device.examples.saving import move_spans
 from fleettune.device.examples.sources import Source
-from fleettune.device.examples.stand_ins import move_to_heirs
+from fleettune.device.examples.stand_ins import move_across_fields, move_to_heirs
 from fleettune.model.fields import Fields
 from fleettune.model.shapes import Broken, example_of
 
@@ -54,6 +54,12 @@ def realign(db: sqlite3.Connection, present: Mapping[int, Source], files: Files,
                 settled = f"SELECT settled_length FROM queues WHERE id = {former}"
                 db.execute(f"UPDATE queues SET settled_length = ({settled}) WHERE id = ?", [queue])
                 pass_on(db, f"id = {former}")
+        if files != "unique":
+            continue
+        gone = f"FROM queues WHERE kind = {Kind.FILE} AND id NOT IN ({numbers}) AND fields != ? AND heir IS NULL"
+        for fields, formers in db.execute(f"SELECT fields, group_concat(id) {gone} GROUP BY 1", [own]).fetchall():
+            sound = (each.item() for each in lines_by(fields) if each["seq"] != NO_ROW)
+            move_across_fields(db, queue, formers, sound)
 
 
 def _may_fit_by_chance(

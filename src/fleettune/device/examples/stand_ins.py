@@ -2,6 +2,7 @@
 
 import json
 import sqlite3
+from collections.abc import Iterable
 
 from fleettune.device.examples.database import OF_FILES, Row
 from fleettune.device.examples.saving import IS_UNFINISHED
@@ -25,12 +26,23 @@ def move_to_copies(db: sqlite3.Connection, queues: list[int]) -> None:
         laters=f"SELECT *, -id AS turn FROM rows WHERE NOT {theirs} AND state = {Row.COPY}",
         same="digest, position",
     )
-    db.execute(
-        """UPDATE rows SET (state, cluster, round, leg, since) = (its.state, its.cluster, its.round, its.leg, its.since)
-        FROM moves JOIN rows AS its ON its.id = former WHERE rows.id = later"""
+    _hand_over(db)
+
+
+def move_across_fields(db: sqlite3.Connection, queue: int, formers: str, lines: Iterable[tuple[int, int]]) -> None:
+    """For `unique`. `lines` has that queue's rows by their digests under the fields of the `formers`, in any order."""
+    db.execute("CREATE TEMP TABLE IF NOT EXISTS read_before (digest INTEGER PRIMARY KEY, seq INTEGER)")
+    db.execute("DELETE FROM read_before")
+    db.executemany("INSERT OR IGNORE INTO read_before VALUES (?, ?)", lines)
+    _list_moves(
+        db,
+        f"""SELECT its.id, own.id FROM (
+            SELECT id, digest, max(state) AS state FROM rows
+            WHERE queue IN ({formers}) AND +state > {Row.SKIPPED} AND +state != {Row.COPY} GROUP BY 2
+        ) AS its JOIN read_before USING (digest)
+        CROSS JOIN rows AS own ON own.queue = {queue} AND own.seq = read_before.seq WHERE its.state > +own.state""",
     )
-    db.execute(f"UPDATE rows SET state = {Row.COPY} WHERE id IN (SELECT former FROM moves)")
-    _repoint(db)
+    _hand_over(db)
 
 
 def move_unfinished_legs(db: sqlite3.Connection) -> None:
@@ -64,6 +76,16 @@ def _list_moves(db: sqlite3.Connection, pairs: str) -> None:
     db.execute("CREATE TEMP TABLE IF NOT EXISTS moves (former INTEGER PRIMARY KEY, later INTEGER)")
     db.execute("DELETE FROM moves")
     db.execute(f"INSERT INTO moves {pairs}")
+
+
+def _hand_over(db: sqlite3.Connection) -> None:
+    db.execute(
+        """UPDATE rows SET state = its.state, cluster = its.cluster, round = its.round, leg = its.leg,
+        position = its.position, since = its.since
+        FROM moves JOIN rows AS its ON its.id = former WHERE rows.id = later"""
+    )
+    db.execute(f"UPDATE rows SET state = {Row.COPY} WHERE id IN (SELECT former FROM moves) AND +state > {Row.COPY}")
+    _repoint(db)
 
 
 def _repoint(db: sqlite3.Connection) -> None:

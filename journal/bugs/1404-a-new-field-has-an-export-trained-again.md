@@ -1,0 +1,15 @@
+# 1404. A new field has an export trained again
+
+**Found by.** A model testing the fixes of 1222 to 1225.
+
+**Showed.** Under `--files unique`, a device got another `--field`, and its next sorted export came before its next round. That night saved 152 examples, of which 38 were new.
+
+**Cause.** Rows passed over a change of fields only to a file that began with them in their order. Otherwise digests were compared, and the new fields had changed them all.
+
+**Fix.** Under `unique` a new file is also read by each gone file's fields, and a line takes over the row that has its former digest, wherever it stands.
+
+**Left.** A leg that is cut off just before both changes is taught twice, and acknowledged once.
+
+**Test.** `test_an_exports_lines_are_known_in_any_order_under_other_fields`.
+
+**Cost.** A join for each new file, while rows of other fields are remembered.
