@@ -46,8 +46,11 @@ def move_across_fields(db: sqlite3.Connection, queue: int, formers: str, lines: 
 
 
 def move_unfinished_legs(db: sqlite3.Connection) -> None:
-    """Call after each reading. A replica may have a line whose row no longer waits, so an equal one takes its place."""
-    for (leg,) in db.execute(f"SELECT number FROM legs WHERE {IS_UNFINISHED}").fetchall():
+    """Call after each reading. A replica may have a line whose row no longer waits, so an equal one takes its place.
+
+    Under `privacy.epsilon` all equal ones are parked instead.
+    """
+    for (leg,) in db.execute(f"SELECT number FROM legs, device WHERE {IS_UNFINISHED} AND NOT is_private").fetchall():
         its = f"SELECT key, value FROM json_each((SELECT rows FROM legs WHERE number = {leg}))"
         _pair_equals(
             db,
