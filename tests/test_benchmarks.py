@@ -48,6 +48,7 @@ TINY = {
     "clusters.nights": Tiny(
         "{out} --data={inputs} --tasks=banking --declare --devices=4 --examples=12 --nights=1 --heldout=4 --cores=1"
     ),
+    "clusters.queues": Tiny("--data={inputs} --seeds=1 --cores=1", "TUNING = {'easy': ('damage', 'chat', 'route')}"),
     "clusters.trial": Tiny("", "TASKS, TWINS, DEPOTS, EACH = TASKS[:2], {'damage-twin': 'damage'}, 2, 32"),
     "control_plane.all_at_once": Tiny("opening 20"),
     "control_plane.every_device": Tiny("", "measure = lambda _, whole=measure: whole(100)"),
