@@ -58,3 +58,17 @@ def test_a_backup_with_neither_a_sound_log_nor_a_sound_snapshot_is_refused(tmp_p
         path.unlink()
     with pytest.raises(UserError, match="no sound snapshot"), backup.sound_part(folder):
         pass
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1415: the log has one hash, so none of it is used")
+async def test_a_log_that_is_damaged_at_its_end_keeps_the_versions_before_that(tmp_path):
+    async with running_trio(tmp_path / "old") as trio:
+        night = Night(store := await trio.connect())
+        await night.new_version()
+        await snapshots.save(store, await snapshots.latest_state(store))
+        await night.new_version()
+        newest = (await snapshots.latest_state(store)).clusters["c1"].head.weights
+        await store.log.append(r.encode(r.Envelope(r.Enroll(["late"]), 0, 0.0)))
+        await recovery.back_up(store, tmp_path / "backup")
+    _, state = await restored(tmp_path / "backup", "log.bin", is_costly=True)
+    assert state.clusters["c1"].head.weights == newest

@@ -19,7 +19,8 @@ from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
 from fleettune.ledger.state import Version
-from fleettune.ops.operator import fleet, rollbacks, session
+from fleettune.ops.operator import fleet, rollbacks, session, versions
+from fleettune.ops.operator.commands.adapters import rollback
 from fleettune.ops.operator.commands.retraining import retrain
 from fleettune.ops.operator.commands.tasks import retire
 from fleettune.ops.operator.notes import drop_void_advances
@@ -348,3 +349,16 @@ def test_retrain_and_status_both_call_a_round_from_before_the_first_upgrade_too_
     done = CliRunner().invoke(retrain, ["c1"])
     assert not done.exit_code and "Rounds up to 2 are too old" in done.output
     assert [each.round for each in fleet.state.retrains.values()] == [3]
+
+
+@pytest.mark.parametrize("upgraded_in", [0, 2, 3])
+def test_a_rollback_advises_retraining_only_for_rounds_that_can_be_ordered(monkeypatch, upgraded_in):
+    released_night(fleet := Fleet()), released_night(fleet)
+    fleet.state.upgraded_in = upgraded_in
+    monkeypatch.setattr(session, "on_ledger", lambda _, work: asyncio.run(work(None, None, fleet)))
+    monkeypatch.setattr(session, "enact", AsyncMock(side_effect=lambda _, record, *rest: fleet.propose(record)))
+    monkeypatch.setattr(versions, "check_is_stored", AsyncMock())
+    monkeypatch.setattr(rollbacks, "note", Mock())
+    said = CliRunner().invoke(rollback, ["c1", str(fleet.good.number)], catch_exceptions=False).output
+    assert ("`fleettune retrain c1`" in said) == (upgraded_in < 3)
+    assert (f"Rounds up to {upgraded_in} are too old" in said) == (upgraded_in > 0)

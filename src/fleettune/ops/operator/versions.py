@@ -84,6 +84,11 @@ def retraining_advice(task: str, is_private: bool) -> str:
     )
 
 
+def too_old_to_retrain(last_round: int) -> str:
+    how = "give those files to `fleettune add` on each device"
+    return f"Rounds up to {last_round} are too old for devices to train again: {how}."
+
+
 def in_words(review: Review, task: str, is_private: bool = False) -> str:
     command = f"`fleettune release {task} --version {review.version}`"
     verdict, advice = {

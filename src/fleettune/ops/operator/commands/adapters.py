@@ -225,10 +225,20 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
     A version that was held is refused. In a cluster's first 14 rounds, 0 is the base model.
     """
     from fleettune.ledger.release_records import Rollback
+    from fleettune.ledger.retraining import last_set_aside, oldest_round
+    from fleettune.ledger.rules import KEPT_ROUNDS
     from fleettune.ledger.version import Version
     from fleettune.ops.operator import rollbacks, session, versions
 
+    next_steps = dict[str, str]()
+
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
+        def next_step(name: str, title: str) -> str:
+            rounds = last_set_aside(state.clusters[name])
+            old = [each for each in rounds if each < oldest_round(state, KEPT_ROUNDS) and not state.is_private]
+            again = "" if old and old == rounds else f": {versions.retraining_advice(title, state.is_private)}"
+            return f"{again}. {versions.too_old_to_retrain(old[-1])}" if old else f"{again}."
+
         async def roll_back(name: str, target: Version) -> int:
             before, note = rollbacks.set_aside(state, name), rollbacks.note(deployment, name, target.weights)
             advice = "choose an older one from `fleettune versions`"
@@ -250,6 +260,8 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
         withdrawn = {state.title(each): await roll_back(each, base) for each in reversed(going)}
         found = {"set_aside": await roll_back(name, target), "version": state.clusters[name].head.lineage}
         found["is_unguarded"], found["is_private"] = rollbacks.is_unguarded(state, name), state.is_private
+        next_steps.update({state.title(each): next_step(each, state.title(each)) for each in going})
+        next_steps[task] = next_step(name, task)
         left = [state.title(each) for each in since if each not in going]
         return {"cluster": task, **found, "weights_of": version, "founded_since": left, "withdrawn": withdrawn}
 
@@ -258,13 +270,11 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
         return click.echo(json.dumps(result))
     click.echo(f"Version {result['version']} of {task} has the weights of {version or 'the base model'}.")
     if result["set_aside"] > 0:
-        again = versions.retraining_advice(task, result["is_private"])
-        click.echo(f"{result['set_aside']:,} examples that were saved since are set aside: {again}.")
+        click.echo(f"{result['set_aside']:,} examples that were saved since are set aside{next_steps[task]}")
     if result["is_unguarded"]:
         click.echo("Devices may have erased that night's examples. Check the next night, and `fleettune release` it.")
     for name, count in result["withdrawn"].items():
-        again = versions.retraining_advice(name, result["is_private"])
-        click.echo(f"{name} is back at the base model, and {count:,} examples are set aside: {again}.")
+        click.echo(f"{name} is back at the base model, and {count:,} examples are set aside{next_steps[name]}")
     for name in result["founded_since"]:
         click.echo(f"{name} began from a later version, and is unchanged: check it with `fleettune evaluate`.")
 

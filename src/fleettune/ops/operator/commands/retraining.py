@@ -59,8 +59,7 @@ def retrain(
             raise UserError(f"No example of {task} has been set aside, so there is nothing to train again.")
         too_old = [each for each in latest[:-1] if each < oldest_round(state, KEPT_ROUNDS)]
         if too_old and not nights:
-            how = "give those files to `fleettune add` on each device"
-            click.echo(f"Rounds up to {too_old[-1]} are too old for devices to train again: {how}.", err=True)
+            click.echo(versions.too_old_to_retrain(too_old[-1]), err=True)
             latest = latest[len(too_old) :]
         for night in sorted(set(nights or latest), reverse=True):  # only the oldest can be too old
             earlier = [each for each in state.retrains.values() if (each.cluster, each.round) == (cluster, night)]
