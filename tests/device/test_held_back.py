@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from functools import lru_cache, partial
 
 import numpy as np
 import pytest
@@ -155,3 +156,12 @@ def test_held_back_examples_are_erased_once_a_functions_code_changes_under_the_s
     hold_back(disk, 1, "c1", [([1, 2], 1)])
     Disk(tmp_path).start_replacing([finder(names)])
     assert len(held_back_in(tmp_path)) == kept
+
+
+@pytest.mark.parametrize("wrap", [lru_cache, partial, lambda find: lambda text: find(text.strip())])
+def test_an_edit_is_seen_through_whatever_wraps_the_function(tmp_path, wrap):
+    (disk := Disk(tmp_path)).start_replacing([wrap(wrap(finder('{"Ann"}')))])
+    hold_back(disk, 1, "c1", [([1, 2], 1)])
+    for names, kept in ('{"Ann"}', 1), ('{"Ann", "Bob"}', 0):
+        Disk(tmp_path).start_replacing([wrap(wrap(finder(names)))])
+        assert len(held_back_in(tmp_path)) == kept

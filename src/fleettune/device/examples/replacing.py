@@ -101,9 +101,17 @@ def _full_name(rule: Rule) -> str:
 
 
 def code_hashes(rules: Iterable[Rule]) -> list[int]:
-    """Of each function's own code, which may change while its name does not."""
-    functions = (rule if hasattr(rule, "__qualname__") else type(rule).__call__ for rule in rules if callable(rule))
-    return sorted({zlib.crc32(_spelt_out(getattr(each, "__code__", None)).encode()) for each in functions})
+    """Of each function's own code, which may change while its name does not, and of the functions that it wraps."""
+    codes, waiting = dict[int, tuple[object, object]](), list[Any](rules)
+    while waiting:
+        if callable(each := waiting.pop()) and id(each) not in codes:
+            function = each if hasattr(each, "__qualname__") else type(each).__call__
+            codes[id(each)] = each, getattr(function, "__code__", None)
+            waiting += [function, each.func if isinstance(each, partial) else getattr(each, "__wrapped__", None)]
+            for cell in getattr(each, "__closure__", None) or ():
+                with suppress(ValueError):  # an empty cell
+                    waiting.append(cell.cell_contents)
+    return sorted({zlib.crc32(_spelt_out(code).encode()) for _, code in codes.values()})
 
 
 def _spelt_out(value: object) -> str:
