@@ -226,7 +226,7 @@ async def test_a_device_that_must_read_again_and_again_stops_at_its_cap(tmp_path
         assert device._sources.call_count == 1
 
 
-async def test_after_a_new_rule_a_release_waits_for_the_examples_that_are_held_back_again(tmp_path):
+async def test_after_a_new_rule_a_release_waits_for_the_examples_that_are_held_back_again(tmp_path, caplog):
     async def night(examples, rules):
         await servers.open_round(["a"])
         device = servers.device("a", sums(examples), replace=rules)
@@ -246,5 +246,6 @@ async def test_after_a_new_rule_a_release_waits_for_the_examples_that_are_held_b
             (hello := await asyncio.to_thread(device._hello)).fetch_in_s = 0
         await asyncio.to_thread(device._adopting.fetch_if_due, hello, servers.base)
         assert not held_back_in(tmp_path / "a") and folder.sha256_of("c1") == own
+        assert "until its next round, since a new rule" in caplog.text and "until a split server" not in caplog.text
         await night(160, ["email"])
         assert state.clusters["c1"].reviews[-1].losses["earlier"].examples == 4

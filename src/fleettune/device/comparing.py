@@ -23,6 +23,12 @@ LINK_NIGHTS = 3
 class Unmeasured(Exception):
     """No split server would measure for the device just now, or it has yet to read its examples again."""
 
+    until = "a split server lets it measure"
+
+
+class _Erased(Unmeasured):
+    until = "its next round, since a new rule for secrets has erased the examples on which it would measure"
+
 
 class _Gone(Unmeasured):
     """The servers no longer have those weights."""
@@ -59,7 +65,7 @@ class Comparer:
         """Notes how the release measures beside these weights."""
         if not (examples := self._examples(offer)):
             if self._measurer.awaited():
-                raise Unmeasured
+                raise _Erased
             return
         new_E, own_E = self._losses(offer.sha256.hex(), examples), self._own_losses(own_sha256, examples)
         tokens_E, nights_E = np.array([(each.scored, each.night) for each in examples]).T
@@ -97,7 +103,7 @@ class Comparer:
         if offer.is_unconfirmed and all(each.cluster != self._folder.preferred() for each in counted):
             return False
         if not counted and self._measurer.awaited():
-            raise Unmeasured
+            raise _Erased
         if not counted:
             return self._folder.memo().declined != offer.cluster
         nights = sorted({each.night for each in counted})[0 if offer.is_unconfirmed else -LINK_NIGHTS :]

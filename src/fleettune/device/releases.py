@@ -146,8 +146,8 @@ class Subscription:
         adapters.has_downloaded = adapters.has_discarded = False
         try:
             goal.is_reached = attempt()
-        except Unmeasured:
-            trouble = f"It keeps what it has until a split server lets it measure the release of {title}."
+        except Unmeasured as unmeasured:
+            trouble = f"It keeps what it has until {unmeasured.until} the release of {title}."
         except (Refused, UserError, OSError) as error:
             if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                 raise
