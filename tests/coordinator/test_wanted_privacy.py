@@ -181,3 +181,13 @@ def test_running_servers_heed_a_new_epsilon_and_a_new_rule_with_no_restart(tmp_p
         site.run("open")
         until(lambda: site.history("a", "read"))
         assert "(?:ACME)" in (tmp_path / "a/.fleettune/notes.json").read_text()
+
+
+async def test_a_running_coordinator_records_its_edited_file(tmp_path, monkeypatch):
+    file = [(), None]
+    monkeypatch.setattr("tests.support.servers.Context", partial(Context, read_privacy=lambda: file))
+    async with running_servers(tmp_path) as servers:
+        first = await servers.start("coordinator", "first")
+        await servers.until(lambda: first.vitals.member)
+        file[:] = ("phone",), Guarantee(4, 1e-8)
+        await asyncio.wait_for(servers.until(lambda: servers.ledger.state.wishes), 20)

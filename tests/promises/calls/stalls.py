@@ -145,7 +145,7 @@ def rounds_close_when_all_are_done(run: Run) -> Cases:
 def devices_are_merged_in_full(run: Run) -> Cases:
     """F4. A device holds examples back for each cluster and night, and again after each lost disk.
 
-    Only one that has both lost a disk and had its file halved may park any.
+    Only one that has both lost a disk and had its file halved may park any, and no more than that file had.
     """
     yield from _overdue(run, "close")
     written = grouped(run.written.values(), lambda each: each.device)
@@ -158,14 +158,27 @@ def devices_are_merged_in_full(run: Run) -> Cases:
         if not disks_lost or all(run.nights[each] in IN_TURN for each in range(1, night + 1)):
             had = sum(each.night <= night for each in written[device])
             [said] = run.last_check_ins(device, before=close["t"])
-            if disks_lost and any(e["halved"] == device and e["t"] < close["t"] for e in run.noted("halved")):
-                counts = said["sent"].get("lines", {})
-                had -= counts.get("unsure", 0) - counts.get("rewritten", 0)
+            counts = said["sent"].get("lines", {})
+            had -= min(counts.get("unsure", 0) - counts.get("rewritten", 0), most_parked(run, device, close["t"]))
             why = said.get("refused", "not refused")
             what = f"{device} had {saved} of {had} saved when night {night} closed ({why})"
             turns = {(e["trained_for"], e["cluster"]) for e in run.updates() if e["device"] == device}
             more = len(turns := {each for each in turns if each[0] <= night}) - len({each[0] for each in turns})
             yield unless(saved >= had - run.held_back * (night + more + disks_lost) or _was_alone(run, said), what)
+
+
+def most_parked(run: Run, device: str, t: float) -> int:
+    """The lines of its halved files, with those written since, until it has caught up on its last lost disk.
+
+    It has by the close of the first round in which it says again what it has left.
+    """
+    if not (losses := [each["t"] for each in run.during(0, t, device) if each.get("disk") in ("old", "empty")]):
+        return 0
+    closes = (each["t"] for each in run.lines("closed") if each["t"] < t)
+    end = min((at for at in closes if any(c["t0"] > max(losses) for c in run.last_check_ins(device, at))), default=t)
+    halved = [each for each in run.noted("halved") if each["halved"] == device and each["t"] < end]
+    since = (e for e in run.noted("data") if e["data"] == device and halved and halved[0]["t"] < e["t"] < end)
+    return sum(each["lines"] for each in halved) + sum(len(each["examples"]) for each in since)
 
 
 def nobody_is_left_out_twice(run: Run) -> Cases:
