@@ -198,24 +198,30 @@ def test_a_waiting_run_is_not_described_by_another_runs_fingerprint(tmp_path):
     assert fingerprints.latest(run, 0, 40, have_waited=True) == wire.BLANK
 
 
-async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_kept(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("strays", "homes"),
+    [(24, {"chats": 48}), (40, {"c2": 80, "chats": 0})],
+    ids=["until their task is declared", "until they get a side cluster"],
+)
+async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_kept(tmp_path, strays, homes):
     async with running_servers(tmp_path) as servers:
-        state, pairs = servers.ledger.state, []
+        state, pairs, totals = servers.ledger.state, [], Counter()
         await servers.start_all()
         await declare(servers, "sums", sums(20))
         for night in (1, 2, 3):
             if night == 3:
                 await declare(servers, "chats", chats(20, 900))
             else:
-                pairs += chats(24, 100 * night)
+                pairs += chats(strays, 100 * night)
             pairs += sums(40, 100 * night)
             await servers.open_round(["desk"] if night == 1 else [])
             await start(servers, "desk", pairs)
             await servers.until(lambda: not state.round.open and state.reviewed)
             assert trained(servers)["c1"] == 40
-            assert state.devices["desk"].excuse == ("fits_no_cluster" if night < 3 else None)
+            assert state.devices["desk"].excuse == ("fits_no_cluster" if night < (2 if "c2" in homes else 3) else None)
             assert state.devices["desk"].cluster == "c1"
-        assert trained(servers)["c2"] == 48
+            totals.update({state.title(name): count for name, count in trained(servers).items()})
+        assert dict(totals) == {"sums": 120} | homes
 
 
 @pytest.mark.parametrize("fit", [60, 110])

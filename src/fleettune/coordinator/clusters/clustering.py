@@ -23,9 +23,9 @@ def offered_to(state: State, device: str) -> set[str]:
     return state.centres.keys() - {name for name, members in side_clusters(state).items() if device not in members}
 
 
-def centres_message(state: State, device: str = "") -> pb.Centres:
-    """The centres of others' side clusters have no name, like those that are proposed."""
-    offered = offered_to(state, device)
+def centres_message(state: State, device: str = "", *, for_operator: bool = False) -> pb.Centres:
+    """For a device, the centres of others' side clusters have no name, like those that are proposed."""
+    offered = set(state.centres) if for_operator else offered_to(state, device)
     names, centres = zip(*state.all_centres, strict=True) if state.all_centres else ((), ())
     heirs = {each.label: state.heir(name) for name, each in state.clusters.items() if each.label}
     labels = {label: name for label, name in heirs.items() if name in state.centres}
