@@ -133,3 +133,5 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The headline figures before 0.1.0](figures-before-0.1.0.md): each with its aim, its commit and its raw results.
 - [The house](house.md): the product's lines and constants before and after the third design.
 - [Libraries](libraries.md): HTTP/2, charts and the supervisor, each measured beside the libraries that could replace it.
+- [Leads on recovery](leads-on-recovery.md): those that were mended, and those ruled out.
+- [Third checks of 0.3.0](third-checks-of-0.3.0.md): the known bugs, the ten runs again, and what is left.

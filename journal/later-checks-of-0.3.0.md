@@ -77,7 +77,7 @@ A script about secrets may now need `replace = []` to be able to fail, as 1027's
 
 ## Leads
 
-None has a script. They are from reading, unless marked as seen.
+[The third checks](third-checks-of-0.3.0.md) followed most of these. None has a script. They are from reading, unless marked as seen.
 
 **Nights and servers**
 

@@ -321,11 +321,11 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 401 | [A replay held nothing back](401-a-replay-held-nothing-back.md) | mended |
 | 402 | [A restore has stored passes taught again](402-a-restore-has-stored-passes-taught-again.md) | mended |
 | 403 | [An old disk revives a stolen key](403-an-old-disk-revives-a-stolen-key.md) | mended |
-| 404 | [A twin closes the round on the other](404-a-twin-closes-the-round-on-the-other.md) | open in part |
+| 404 | [A twin closes the round on the other](404-a-twin-closes-the-round-on-the-other.md) | mended in part |
 | 405 | [A replay saved an untaught example](405-a-replay-saved-an-untaught-example.md) | mended |
 | 410 | [A late thief drew out the rehearsal until it overfitted](410-a-late-thief-drew-out-the-rehearsal.md) | mended |
 | 411 | [A night with an emulated thief failed its audit](411-a-thiefs-night-failed-its-audit.md) | mended |
-| 412 | [Latecomers use up the reserve, though other devices could rehearse](412-latecomers-use-up-the-reserve.md) | open |
+| 412 | [Latecomers use up the reserve, though other devices could rehearse](412-latecomers-use-up-the-reserve.md) | mended in part |
 | 420 | [A device's second labelling task trained in its first one's cluster](420-two-labelling-tasks-shared-a-cluster.md) | mended but for 0.5% of draws |
 | 421 | [Another task in the middle of a queue trained with its neighbours](421-a-task-in-mid-queue-was-missed.md) | mended |
 | 422 | [A task with dozens of labels joined one with short free answers](422-labels-joined-short-free-answers.md) | mended |
@@ -488,7 +488,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 946 | [The host `ip6-localhost` listened on every address](946-a-name-for-loopback-listened-everywhere.md) | mended |
 | 947 | [A restore lost forgotten rows in silence](947-restore-lost-forgotten-rows-in-silence.md) | mended |
 | 950 | [A replaced machine that comes back stops its sound successor](950-a-replaced-machine-stops-its-successor.md) | mended |
-| 951 | [After a rollback is undone, `retrain` teaches a cut-off leg's stored passes twice](951-an-undone-rollback-has-stored-passes-taught-twice.md) | open in part |
+| 951 | [After a rollback is undone, `retrain` teaches a cut-off leg's stored passes twice](951-an-undone-rollback-has-stored-passes-taught-twice.md) | mended in part |
 | 952 | [A round closed at its opening on devices that had been upgraded](952-a-round-closed-before-upgraded-devices-called.md) | mended |
 | 953 | [A replaced machine that boots again stops its successor for good](953-replaced-machine-boots-again.md) | mended |
 | 960 | [The inbox deleted a file that two writers had opened](960-inbox-deleted-a-file-with-two-writers.md) | mended |
@@ -523,7 +523,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1001 | [A round closed on upgraded devices that were paused](1001-a-round-closed-on-upgraded-devices-that-were-paused.md) | mended |
 | 1020 | [A batch that came again slightly changed spoilt the one that waited](1020-a-changed-batch-spoilt-the-waiting-one.md) | mended |
 | 1021 | [Lines that `--skip-broken` left out were called saved](1021-lines-left-out-were-called-saved.md) | mended |
-| 1022 | [An old disk put `adapter` back on the former task](1022-old-disk-keeps-the-former-task.md) | open |
+| 1022 | [An old disk put `adapter` back on the former task](1022-old-disk-keeps-the-former-task.md) | mended |
 | 1023 | [A device that was wiped at the upgrade still trained twice](1023-a-device-wiped-at-the-upgrade-still-trained-twice.md) | mended |
 | 1024 | [An inbox file that had grown was trained twice after a lost disk](1024-a-grown-inbox-file-was-trained-twice.md) | mended |
 | 1025 | [`retrain` passed over forgotten rows in silence](1025-retrain-passed-over-forgotten-rows.md) | mended |
@@ -550,7 +550,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1077 | [The default rules changed what answers depend on, in silence](1077-default-rules-changed-prompts-in-silence.md) | mended |
 | 1078 | [Queued conversations with `tools` were skipped for good](1078-queued-tools-could-never-be-trained.md) | mended |
 | 1079 | [A mended and rotated file was acknowledged twice](1079-a-mended-and-rotated-file-was-trained-twice.md) | mended |
-| 1080 | [After a restart, an ε in one machine's file is forgotten](1080-epsilon-in-one-file-is-forgotten.md) | open |
+| 1080 | [After a restart, an ε in one machine's file is forgotten](1080-epsilon-in-one-file-is-forgotten.md) | mended |
 | 1088 | [One clone's move to another task took the others with it](1088-a-clones-move-drags-the-others.md) | mended |
 | 1089 | [A restore ended a device's finding, though the same night was trained again](1089-restore-ends-a-finding-though-the-night-is-trained-again.md) | mended |
 | 1090 | [A store node that died came back on a copy of `data`](1090-node-comes-back-on-a-copy.md) | mended |
@@ -591,7 +591,94 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1158 | [Two disks could lose their last two seconds in silence](1158-two-disks-lost-their-last-entries-in-silence.md) | mended |
 | 1159 | [A clone of a whole machine swept the original's bucket](1159-a-clone-swept-the-originals-bucket.md) | mended |
 | 1160 | [`retrain` misses rows that a replay saved after the night was first ordered](1160-retrain-misses-a-later-replay.md) | mended |
-| 1170 | [A rebase parks a night that came back while its device was off](1170-rebase-parks-a-night-that-came-back.md) | open |
-| 1171 | [An empty round waits for outdated devices](1171-an-empty-round-waits-for-outdated-devices.md) | open |
+| 1170 | [A rebase parks a night that came back while its device was off](1170-rebase-parks-a-night-that-came-back.md) | mended |
+| 1171 | [An empty round waits for outdated devices](1171-an-empty-round-waits-for-outdated-devices.md) | mended |
 | 1172 | [A restarted application never said that it had stopped at its cap](1172-a-stop-at-the-cap-was-never-said.md) | mended |
-| 1173 | [A wide trial among few devices misses later ones](1173-a-wide-trial-misses-later-devices.md) | open |
+| 1173 | [A wide trial among few devices misses later ones](1173-a-wide-trial-misses-later-devices.md) | mended |
+| 1200 | [One machine held two nodes of a store group](1200-a-machine-held-two-nodes-of-a-group.md) | mended |
+| 1201 | [A new replica crashes a busy worker](1201-a-new-replica-crashes-a-busy-worker.md) | mended |
+| 1202 | [A device that stays on runs out of memory](1202-a-device-that-stays-on-runs-out-of-memory.md) | mended |
+| 1203 | [A task that was retired in mid-round, and declared again, was taught its cut-off legs twice](1203-a-revived-task-was-taught-twice.md) | mended |
+| 1220 | [After the application's own `fetch`, `--on-release` missed a rollback](1220-on-release-missed-a-rollback-after-a-fetch.md) | mended |
+| 1221 | [A damaged `adapter.gguf` was made again, and the application was not told](1221-a-mended-gguf-was-not-announced.md) | mended |
+| 1222 | [A cut-off leg is taught twice if its file changes](1222-a-cut-off-leg-is-taught-twice-if-its-file-changes.md) | mended |
+| 1223 | [`retrain` misses a large export under `unique`](1223-retrain-misses-a-large-export-under-unique.md) | mended |
+| 1224 | [New broken lines are hidden by mended ones](1224-new-broken-lines-are-hidden-by-mended-ones.md) | mended |
+| 1225 | [Each mend has a retrained night trained again](1225-each-mend-has-a-retrained-night-trained-again.md) | mended |
+| 1226 | [A few old examples kept `adapter` on the former task](1226-leftovers-kept-the-former-tasks-adapter.md) | mended |
+| 1227 | [A new rule for secrets missed every device that had begun its round](1227-a-new-rule-missed-devices-in-a-round.md) | mended |
+| 1228 | [`retrain` of a former task moved `adapter` back to it](1228-retrain-moved-the-link.md) | mended |
+| 1229 | [SIGTERM waited for the whole reading of the data folder](1229-stop-waits-for-the-reading.md) | mended |
+| 1230 | [Three tables were misread with code 0](1230-three-misread-tables.md) | mended in part |
+| 1231 | [The rule `phone` scrambled some dates, times and decimals](1231-dates-were-scrambled.md) | mended in part |
+| 1232 | [Under `--files unique`, a wiped device trained its export again if that came a round late](1232-late-export-after-a-wipe.md) | mended |
+| 1233 | [After a change to or from `--files replace`, a wiped device trained unchanged files again](1233-wipe-after-a-change-of-files.md) | mended |
+| 1234 | [`forget()` from `on_progress` had the device loop past its byte cap](1234-forget-in-on-progress.md) | mended |
+| 1235 | [A forked worker kept the state folder after its trainer was closed](1235-forked-child-keeps-the-state-folder.md) | mended |
+| 1240 | [Giving an evaluation set let in weights that a device had turned down](1240-an-evaluation-set-ended-findings.md) | mended |
+| 1241 | [After going back from a rebase, a device did not know which night an example was in](1241-going-back-forgot-each-rows-leg.md) | mended |
+| 1242 | [In an upgraded deployment, a rebase trained nights that had been held](1242-an-upgrade-forgot-held-nights.md) | mended in part |
+| 1243 | [Going back from a rebase parked new examples together with saved ones](1243-going-back-parked-new-examples.md) | mended |
+| 1244 | [After `rekey`, `adapter` moved to another task](1244-rekey-moved-the-link.md) | mended |
+| 1245 | [`retire` and `status` misled about a task that devices name](1245-retiring-a-named-task.md) | mended in part |
+| 1246 | [`evaluate` advised a rollback to a withdrawn version](1246-evaluate-advised-a-withdrawn-version.md) | mended |
+| 1247 | [After an upgrade from 0.1.0, `status` offered a `retrain` that was refused](1247-status-offered-a-retrain-that-is-refused.md) | mended |
+| 1248 | [Renaming a task turned its own metric off](1248-a-new-name-ended-a-tasks-metric.md) | mended |
+| 1249 | [A `trim` in mid-round skips `on_night` in silence](1249-a-trim-in-mid-round-skips-on-night-in-silence.md) | mended in part |
+| 1260 | [A small task waited for ever](1260-a-small-task-waited-for-ever.md) | mended |
+| 1261 | [A waiting run was described by another run's fingerprint](1261-a-waiting-run-sent-another-runs-fingerprint.md) | mended |
+| 1262 | [A blurred centre let another task in, night after night](1262-a-blurred-centre-stayed-blurred.md) | mended in part |
+| 1280 | [Parts of a file that is sorted by answer trained in another task's cluster](1280-a-sorted-files-labels-trained-in-another-task.md) | mended in part |
+| 1281 | [A few examples beside or amid another task trained with their neighbours](1281-a-few-examples-trained-with-their-neighbours.md) | mended in part |
+| 1282 | [A small device waited, since its free answers repeated by chance](1282-quoted-answers-passed-for-labels.md) | mended in part |
+| 1283 | [A spell of favourite labels was cut off, and trained with short free answers](1283-a-spell-of-labels-was-cut-off.md) | mended |
+| 1284 | [Examples waited for a task that could not be declared](1284-a-name-that-no-task-can-have.md) | mended |
+| 1285 | [After `forget`, new examples were held back for the whole night](1285-forget-had-new-examples-held-back.md) | mended |
+| 1286 | [Commands advised `retrain` under `privacy.epsilon`, which refuses it](1286-advice-to-retrain-under-epsilon.md) | mended |
+| 1287 | [Under `privacy.epsilon` the ledger had each leg's loss without noise](1287-losses-without-noise.md) | mended |
+| 1288 | [A token stayed in the list of processes](1288-a-token-in-the-list-of-processes.md) | mended |
+| 1289 | [Examples that were held back under a function's old code went on measuring](1289-an-edited-function-erased-nothing.md) | mended |
+| 1300 | [A latecomer's lesson stayed in the lead](1300-a-latecomers-lesson-stayed-in-the-lead.md) | mended |
+| 1301 | [The last merge spoilt a version](1301-the-last-merge-spoilt-a-version.md) | mended |
+| 1302 | [A `restart` voided a young leg](1302-a-restart-voided-a-young-leg.md) | mended in part |
+| 1303 | [A huge backlog was refused as malformed](1303-a-huge-backlog-was-malformed.md) | mended |
+| 1304 | [A slow device's own labels are not learnt in a small cluster](1304-a-slow-devices-own-labels-are-not-learnt.md) | open |
+| 1320 | [`archive` skipped records that a second restore brought back](1320-archive-skipped-a-newer-backups-records.md) | mended |
+| 1321 | [A restore ended a trial in silence](1321-a-restore-ended-a-trial.md) | mended |
+| 1322 | [A restore brought back a night that a release had passed over](1322-a-restore-brought-back-a-night-that-was-passed-over.md) | mended |
+| 1323 | [One damaged file made `restore` refuse a whole backup](1323-one-damaged-file-lost-a-whole-backup.md) | mended |
+| 1324 | [`upgrade` went on with an incomplete backup](1324-upgrade-went-on-with-an-incomplete-backup.md) | mended |
+| 1325 | [Two more children were started by a real fork](1325-two-more-children-were-started-by-a-fork.md) | mended |
+| 1326 | [A restore or a rebase gave clusters' ids again](1326-clusters-ids-were-given-again.md) | mended |
+| 1327 | [A disk that hung as `up` started held up every server, and every command](1327-a-hung-disk-held-up-every-server.md) | mended |
+| 1328 | [`up` ended if all of `data` was read-only](1328-up-ended-on-a-read-only-data-folder.md) | mended |
+| 1329 | [Three nodes on one disk counted on the same room](1329-three-nodes-counted-on-the-same-room.md) | mended |
+| 1330 | [A replaced machine could begin a ledger in a store that was emptied for a restore](1330-a-replaced-machine-could-begin-a-ledger.md) | mended |
+| 1331 | [A restore trained again what an earlier release's rollback had set aside](1331-an-old-rollback-named-no-legs.md) | mended |
+| 1332 | [Around an upgrade, two messages gave wrong advice](1332-upgrade-gave-advice-that-cannot-be-followed.md) | mended |
+| 1333 | [Against an earlier release's running servers, commands did not mention `upgrade`](1333-commands-did-not-mention-upgrade.md) | mended |
+| 1350 | [A rollback left the withdrawn weights in clusters that were founded from them](1350-a-rollback-left-its-weights-in-descendants.md) | mended |
+| 1351 | [A night that ruined a fifth of the devices' work was released](1351-a-night-that-ruined-a-fifth-was-released.md) | mended in part |
+| 1352 | [Ending a trial imposed the release on a device that had turned it down](1352-ending-a-trial-imposed-the-release.md) | mended |
+| 1353 | [After an outage, an unusable evaluation set left the votes no time](1353-an-unusable-set-left-the-votes-no-time.md) | mended |
+| 1354 | [`fetch` and `ask` mended no deleted `config.json`](1354-fetch-mended-no-deleted-file.md) | mended |
+| 1355 | [A download that kept its progress was tried ever more rarely](1355-a-resumed-download-counted-as-wasted.md) | mended |
+| 1356 | [A device with over 32 adapters could leave a finding unreported](1356-a-finding-could-miss-the-report.md) | mended |
+| 1357 | [A waiting update, or a coordinator that lagged, took a device past its cap](1357-two-ways-past-the-byte-cap.md) | mended |
+| 1358 | [After a new rule for secrets, a device took a release that it had not measured](1358-a-new-rule-let-in-an-unmeasured-release.md) | mended |
+| 1380 | [A file that was trimmed while the state folder was lost was trained again](1380-file-trimmed-across-a-wipe.md) | mended in part |
+| 1400 | [`--descendants withdraw` did nothing after a rollback with `keep`](1400-withdraw-after-keep-did-nothing.md) | mended |
+| 1401 | [Naming the task of examples that already waited did not move `adapter`](1401-naming-waiting-examples-moved-no-link.md) | mended |
+| 1402 | [A first evaluation set on a ruinous night ended devices' evidence](1402-a-first-set-on-a-ruinous-night.md) | mended |
+| 1403 | [`retrain` still moved `adapter` if its first leg was not saved](1403-an-unsaved-retrain-moved-the-link.md) | mended |
+| 1404 | [A new field has an export trained again](1404-a-new-field-has-an-export-trained-again.md) | mended |
+| 1405 | [`retrain` misses an earlier export after a new field](1405-retrain-misses-an-earlier-export-after-a-new-field.md) | mended |
+| 1406 | [A restore made an order of the rollback that had ended a trial](1406-a-restore-made-a-trials-end-an-order.md) | mended |
+| 1407 | [An objection ended once its device had lost the examples](1407-an-objection-ended-with-its-examples.md) | mended |
+| 1415 | [A damaged log costs a backup its last night](1415-a-damaged-log-costs-a-backup-its-last-night.md) | open |
+| 1416 | [`rollback` offers a `retrain` that is refused](1416-rollback-offers-a-retrain-that-is-refused.md) | mended |
+| 1430 | [A wait after a new rule for secrets was blamed on a split server](1430-a-wait-after-a-new-rule-was-blamed-on-a-split-server.md) | mended in part |
+| 1431 | [`evaluate` overlooked a side cluster](1431-evaluate-overlooked-a-side-cluster.md) | mended |
+| 1432 | [A declared task leaves its side cluster](1432-a-declared-task-leaves-its-side-cluster.md) | open |
+| 1433 | [Editing a decorated finder erased nothing](1433-editing-a-decorated-finder-erased-nothing.md) | mended in part |
+| 1434 | [A side cluster captures a device's link](1434-a-side-cluster-captures-a-devices-link.md) | mended in part |

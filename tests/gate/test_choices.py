@@ -120,6 +120,18 @@ def test_the_link_moves_at_once_to_a_release_that_does_the_earlier_work_too(flee
     assert fleet["d0"].folder.preferred() == "c2" and fleet["d0"].knows(RIGHT) and fleet["d0"].knows(OTHER)
 
 
+@pytest.mark.parametrize(
+    "is_side",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1434"))],
+)
+def test_an_unconfirmed_cluster_that_unlearns_a_devices_task_does_not_have_its_link(fleet, is_side):
+    fleet.work(RIGHT, {"d0": f"{OTHER}@c2"})
+    fleet.state.clusters["c2"].members = ["d0"] * is_side
+    fleet.judge()
+    fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
+    assert fleet["d0"].knows(RIGHT)
+
+
 def test_a_spoilt_night_that_founds_a_cluster_changes_nothing_once_the_devices_are_back(fleet):
     assert fleet.night(WRONG, cluster="c2") == "released" and fleet.who_knows(RIGHT) == EVERYONE
     assert fleet.night() == "released" and fleet.who_knows(RIGHT) == EVERYONE and not fleet.warnings()

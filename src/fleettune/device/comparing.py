@@ -98,7 +98,10 @@ class Comparer:
         """Whether another cluster's adapter is shown to be no worse at each task of its last few released nights.
 
         One that the operator has not confirmed must be so at the task that it would leave, however long ago that was.
+        A side cluster would pass that only until it has learnt its own work, so it needs the operator's word.
         """
+        if offer.is_unconfirmed and offer.is_side:
+            return False
         counted = self._measurer.examples(offer.counted)
         if offer.is_unconfirmed and all(each.cluster != self._folder.preferred() for each in counted):
             return False

@@ -648,6 +648,7 @@ class AdapterReply(_message.Message):
     ERAS_FIELD_NUMBER: _builtins.int
     EXAMINED_FIELD_NUMBER: _builtins.int
     IS_UNCONFIRMED_FIELD_NUMBER: _builtins.int
+    IS_SIDE_FIELD_NUMBER: _builtins.int
     IS_RELEASED_FIELD_NUMBER: _builtins.int
     MODEL_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
@@ -684,6 +685,8 @@ class AdapterReply(_message.Message):
     """the highest number under which this cluster has offered the kept weights, or 0"""
     is_unconfirmed: _builtins.bool
     """it was found after the first releases, and may be spoilt work"""
+    is_side: _builtins.bool
+    """it is a side cluster, whose first releases are hardly other than its parent's"""
     is_released: _builtins.bool
     """it has a release, though perhaps under too low a number"""
     model: _builtins.str
@@ -731,6 +734,7 @@ class AdapterReply(_message.Message):
         eras: _abc.Iterable[_builtins.int] | None = ...,
         examined: _abc.Iterable[_builtins.str] | None = ...,
         is_unconfirmed: _builtins.bool = ...,
+        is_side: _builtins.bool = ...,
         is_released: _builtins.bool = ...,
         model: _builtins.str = ...,
         era: _builtins.int = ...,
@@ -743,7 +747,7 @@ class AdapterReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "eras", b"eras", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_unconfirmed", b"is_unconfirmed", "kept_version", b"kept_version", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "round", b"round", "sha256", b"sha256", "size", b"size", "undone_sha256", b"undone_sha256", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "eras", b"eras", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_side", b"is_side", "is_unconfirmed", b"is_unconfirmed", "kept_version", b"kept_version", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "round", b"round", "sha256", b"sha256", "size", b"size", "undone_sha256", b"undone_sha256", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
