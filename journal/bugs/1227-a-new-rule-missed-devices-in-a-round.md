@@ -8,8 +8,8 @@
 
 **Fix.** Every reply to a check-in or a vote has them, and so does the hello after a pause. A device that hears of a new one uses no ticket until it has read its examples again. It still answers the vote that it had promised, or the verdict would wait for it.
 
-**Left.** A field in two replies: 23 bytes each with the default rules.
+**Cost.** A field in two replies: 23 bytes each with the default rules.
 
-**Test.** A leg or a measurement that is under way ends by the old rules.
+**Left.** A leg or a measurement that is under way ends by the old rules.
 
-**Cost.** `test_a_rule_that_is_added_in_mid_round_holds_for_all_later_legs_and_votes`. The script is clean.
+**Test.** `test_a_rule_that_is_added_in_mid_round_holds_for_all_later_legs_and_votes`. The script is clean.

@@ -8,8 +8,8 @@
 
 **Fix.** The first three stay, unless other digits adjoin them.
 
-**Left.** A phone number that is typed exactly as such a date stays too.
+**Cost.** A phone number that is typed exactly as such a date stays too.
 
-**Test.** The last two are also how a French and a Brazilian number may be typed, so they are hidden, as in bug 1077. The manual says so.
+**Left.** The last two are also how a French and a Brazilian number may be typed, so they are hidden, as in bug 1077. The manual says so.
 
-**Cost.** `test_a_range_of_dates_a_spaced_date_and_a_date_before_its_hour_stay`, `test_a_phone_number_that_is_partly_like_a_date_or_a_decimal_is_hidden_whole`.
+**Test.** `test_a_range_of_dates_a_spaced_date_and_a_date_before_its_hour_stay`, `test_a_phone_number_that_is_partly_like_a_date_or_a_decimal_is_hidden_whole`.

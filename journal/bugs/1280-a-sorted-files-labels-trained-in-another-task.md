@@ -8,8 +8,8 @@
 
 **Fix.** A part that is nowhere at home goes with the whole sorted stretch, if its form is also nearest there. That leaves 10 files and 68 examples ([the trials](../awkward-queues.md)).
 
-**Left.** A device reads the tokens of up to 64 examples of each run again.
+**Cost.** A device reads the tokens of up to 64 examples of each run again.
 
-**Test.** A part that is surely no cluster's still waits, since letting it go with the whole trained new tasks there too. A file of only a few labels is no fair sample even as a whole.
+**Left.** A part that is surely no cluster's still waits, since letting it go with the whole trained new tasks there too. A file of only a few labels is no fair sample even as a whole.
 
-**Cost.** `test_no_label_of_a_file_that_is_sorted_by_answer_trains_in_another_tasks_cluster`. `test_a_file_that_is_sorted_by_answer_trains_with_its_task[route]` is expected to fail.
+**Test.** `test_no_label_of_a_file_that_is_sorted_by_answer_trains_in_another_tasks_cluster`. `test_a_file_that_is_sorted_by_answer_trains_with_its_task[route]` is expected to fail.

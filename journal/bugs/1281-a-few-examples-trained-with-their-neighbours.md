@@ -8,8 +8,8 @@
 
 **Fix.** The prompts' exact tokens help to place a cut. A stretch of 8 is cut off if its prompts too differ from both neighbours'. Of 144 queues, ten amid 300 now go wrong in 16, and twenty in 11 ([the trials](../awkward-queues.md)).
 
-**Left.** About 1 MB more while a cut is placed.
+**Cost.** About 1 MB more while a cut is placed.
 
-**Test.** Under 8 examples in a row, and tasks that are alike in both prompts and answers.
+**Left.** Under 8 examples in a row, and tasks that are alike in both prompts and answers.
 
-**Cost.** `test_ten_examples_amid_another_task_train_in_their_own_cluster`, `test_the_prompts_show_exactly_where_a_task_begins_inside_a_file`.
+**Test.** `test_ten_examples_amid_another_task_train_in_their_own_cluster`, `test_the_prompts_show_exactly_where_a_task_begins_inside_a_file`.

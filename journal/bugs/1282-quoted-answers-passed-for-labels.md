@@ -8,8 +8,8 @@
 
 **Fix.** If every answer has a token of its own prompt that most prompts lack, the run is also read with each answer once, and the better reading counts. Four fixes that only allowed for chance each mixed more tasks ([the trials](../awkward-queues.md)).
 
-**Left.** None was measured.
+**Cost.** None was measured.
 
-**Test.** Free answers that quote nothing can still repeat by chance. Such a device keeps its examples. One of 9,600 did so on fresh seeds, with 24 examples.
+**Left.** Free answers that quote nothing can still repeat by chance. Such a device keeps its examples. One of 9,600 did so on fresh seeds, with 24 examples.
 
-**Cost.** `test_no_small_device_waits_for_a_cluster`. The first fix took labels that every prompt lists for quotes: `test_labels_that_every_prompt_lists_do_not_pass_for_quotes`.
+**Test.** `test_no_small_device_waits_for_a_cluster`. The first fix took labels that every prompt lists for quotes: `test_labels_that_every_prompt_lists_do_not_pass_for_quotes`.

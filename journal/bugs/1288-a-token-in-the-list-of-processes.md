@@ -8,8 +8,8 @@
 
 **Fix.** The process overwrites the value as it parses it, so the commands of the manual keep working.
 
-**Left.** None.
+**Cost.** None.
 
-**Test.** It shows until then, and stays in a shell's history and in the arguments of a wrapper such as `timeout`.
+**Left.** It shows until then, and stays in a shell's history and in the arguments of a wrapper such as `timeout`.
 
-**Cost.** `tests/security/test_command_line.py`.
+**Test.** `tests/security/test_command_line.py`.

@@ -8,8 +8,8 @@
 
 **Fix.** The device also notes a hash of its code.
 
-**Left.** Another minor version of Python changes the hash too, and so erases them once.
+**Cost.** Another minor version of Python changes the hash too, and so erases them once.
 
-**Test.** A list or a pattern outside the function is not in that hash, so run `forget` after changing one. Searching the held-back text again cannot tell a secret from its made-up replacement.
+**Left.** A list or a pattern outside the function is not in that hash, so run `forget` after changing one. Searching the held-back text again cannot tell a secret from its made-up replacement.
 
-**Cost.** `test_held_back_examples_are_erased_once_a_functions_code_changes_under_the_same_name`.
+**Test.** `test_held_back_examples_are_erased_once_a_functions_code_changes_under_the_same_name`.

@@ -682,3 +682,6 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1432 | [A declared task leaves its side cluster](1432-a-declared-task-leaves-its-side-cluster.md) | open |
 | 1433 | [Editing a decorated finder erased nothing](1433-editing-a-decorated-finder-erased-nothing.md) | mended in part |
 | 1434 | [A side cluster captures a device's link](1434-a-side-cluster-captures-a-devices-link.md) | mended in part |
+| 1445 | [Two tasks of free text with the same lengths and words share a cluster](1445-two-tasks-of-free-text-with-the-same-lengths-and-words-share-a-cluster.md) | open |
+| 1446 | [A depot with long labels of its own is taken for another task](1446-a-depot-with-long-labels-of-its-own-is-taken-for-another-task.md) | open |
+| 1447 | [Twelve thousand callers in one second slow a night](1447-twelve-thousand-callers-in-one-second-slow-a-night.md) | open |
