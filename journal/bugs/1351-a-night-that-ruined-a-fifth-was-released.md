@@ -8,6 +8,6 @@
 
 **Fix.** The night waits for the operator, whose `release` silences those devices for 30 verdicts. An objection stands while its device is off. [The options](../limits-of-the-verdict.md).
 
-**Test.** `test_a_night_that_ruins_two_devices_of_ten_is_not_released_though_they_then_fall_silent`, and three on liars beside it.
+**Test.** `test_a_night_that_ruins_two_devices_of_ten_is_not_released_though_they_then_fall_silent`, and three on liars beside it. `test_a_few_liars_delay_no_sound_night[10-2]` is expected to fail.
 
 **Cost.** Two liars that are over a twentieth of the voters stop releases until the operator acts. Harm to one device, or a twentieth, is still released.

@@ -14,3 +14,5 @@
 **Cost.** A census begins again if its leader dies before another has heard its centres. Once all coordinators have restarted, devices choose by the noisier centres.
 
 **Left.** A stored centre that was made of one device still says something of it, with μ = 0.35 in place of 0.5. Devices that call during a census are still shown the proposed fingerprints, and any device a cluster's centres. Ledgers and backups of earlier releases keep theirs.
+
+`test_a_census_shows_no_device_anothers_fingerprint` is expected to fail.

@@ -134,8 +134,11 @@ def test_a_few_liars_with_the_most_examples_release_no_bad_night(new_fleet, devi
     assert fleet.judge() == "held"
 
 
-@pytest.mark.parametrize(("devices", "liars"), [(5, 1), (40, 2)])
-def test_one_liar_or_a_twentieth_delay_no_sound_night(new_fleet, devices, liars):
+LIKE_HARM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1351: two ruined devices say the same")
+
+
+@pytest.mark.parametrize(("devices", "liars"), [(5, 1), (40, 2), pytest.param(10, 2, marks=LIKE_HARM)])
+def test_a_few_liars_delay_no_sound_night(new_fleet, devices, liars):
     fleet = new_fleet(devices=devices)
     fleet.night(), fleet.work(RIGHT), lie(fleet, liars)
     assert fleet.judge() == "released"

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from fleettune.coordinator.clusters.clustering import centres_message
 from fleettune.coordinator.clusters.proposing import centre_of
 from fleettune.coordinator.clusters.stored_centres import CentreCache, noisier
 from fleettune.device.examples.encoding import Examples
@@ -51,6 +52,17 @@ async def test_a_coordinator_that_does_not_lead_hands_out_the_proposed_centres(t
             device = servers.device("a", chats(40))
         await asyncio.to_thread(device.night)
         await servers.until(lambda: servers.ledger.state.devices["a"].position == 40)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 803: a census proposes single fingerprints")
+def test_a_census_shows_no_device_anothers_fingerprint():
+    fleet, sent = Fleet(), {name: noised(Examples.of(chats(40), ENCODER).some(0, 40), ord(name)) for name in "abc"}
+    fleet.begin_night(sent)
+    for name, fingerprint in sent.items():
+        fleet.stray(name, fingerprint)
+    fleet.regroup()
+    shown = centres_message(fleet.state, "a").centres
+    assert not {centre_of(wire.decode([sent[name]])) for name in "bc"} & {*shown}
 
 
 def lone(count, seed=0):
