@@ -6,6 +6,12 @@
 
 **Cause.** The log has one hash, so the fix of 1323 uses none of it, and ends at the newest snapshot. That names a checkpoint and updates which the backup does not have.
 
-**Open.** No fix was tried. A hash for each entry would keep the log's sound beginning. Before 1323 such a backup could not be restored at all.
+**Fix.** A backup also keeps a snapshot of its own end, as `blobs/spare-…`. Its name has its hash and the log's, and the manifest does not list it, so a sound backup restores as before. With `--give-up` it stands in for a damaged or missing log, or for a trimmed one whose snapshots are all damaged. Only the old records are then lost.
 
-**Test.** An expected failure, `test_a_log_that_is_damaged_at_its_end_keeps_the_versions_before_that`.
+A hash for each entry was reasoned about, and not built. It keeps only what precedes the damage, and a backup has the blobs of its end alone, so a flipped byte early in the night would still have cost that night.
+
+**Left.** A backup of 0.1.0 or 0.2.0 has no spare, and its one hash cannot tell which entries are sound, so no fix is possible there. It ends at its newest snapshot, as does one whose log and spare are both damaged. That breaks no promise: `restore` refuses until it is given `--give-up`, and then names the time and what is missing (R6).
+
+**Test.** `test_a_log_that_cannot_be_replayed_costs_nothing_of_the_ledgers_state` and `test_a_spare_snapshot_that_is_damaged_or_of_another_log_is_not_restored`.
+
+**Cost.** A backup grows by one snapshot, and hashes its log twice.

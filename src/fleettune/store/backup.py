@@ -24,6 +24,7 @@ from fleettune.store.snapshots import restore_marks
 from fleettune.wire.files import replace_file
 
 _MANIFEST, _LOG, _BLOBS, _UNFINISHED = "manifest.json", "log.bin", "blobs", "unfinished-backup"
+_SPARE = "spare-"
 _HEADER = struct.Struct("<QdI")  # sequence, time, length
 _ENTRIES_IN_FLIGHT = 128
 _PRIVATE = 0o600
@@ -39,6 +40,11 @@ class Backup:
     first_sequence: int  # the log had been trimmed of those before it
     store: str  # the identity of the store that it was taken from
     history: list[str] = field(default_factory=list)  # those of all its groups, and of the stores that it replaced
+
+    @property
+    def span(self) -> range:
+        """The numbers of its log's entries."""
+        return range(self.first_sequence, self.last_sequence + 1)
 
 
 class Draft:
@@ -74,6 +80,12 @@ class Draft:
             (path := self.folder / _BLOBS / key).touch(_PRIVATE)
             await asyncio.to_thread(path.write_bytes, data)
             self.copied.add(key)
+
+    async def keep_spare(self, label: str, data: bytes) -> None:
+        """Keeps a snapshot of the log's end, outside the manifest. It is restored only in place of a damaged log."""
+        log_sha256 = await asyncio.to_thread(_sha256, self.folder / _LOG)
+        (path := self.folder / _BLOBS / f"{_SPARE}{log_sha256}-{await key_of(label, data)}").touch(_PRIVATE)
+        await asyncio.to_thread(path.write_bytes, data)
 
 
 async def back_up(store: Store, folder: Path, copy: Callable[[Draft], Awaitable[None]]) -> Backup:
@@ -206,28 +218,42 @@ def verified(folder: Path) -> Backup:
     backup = manifest_in(folder)
     for path in _damaged_files(folder, backup):
         raise UserError(f"{path} is missing or damaged: restore from another copy of the backup.")
-    numbers = range(backup.first_sequence, backup.last_sequence + 1)
-    if any(number != logged for number, logged in zip_longest(numbers, (each.sequence for each in entries_in(folder)))):
+    logged = (each.sequence for each in entries_in(folder))
+    if any(expected != number for expected, number in zip_longest(backup.span, logged)):
         raise UserError(f"{folder / _MANIFEST} is damaged: restore from another copy of the backup.")
     return backup
 
 
 @contextmanager
 def sound_part(folder: Path) -> Iterator[tuple[Path, list[Path]]]:
-    """Yields a backup without the damaged files, and those. Without its log, it ends at its newest snapshot."""
+    """Yields a backup without the damaged files, and those. A snapshot stands in for a log that is of no use.
+
+    That is the spare one, of the log's end. Without it, the backup ends at its newest other snapshot.
+    """
     if not (damaged := _damaged_files(folder, backup := manifest_in(folder))):
         yield folder, []
         return
     backup = replace(backup, blobs=[key for key in backup.blobs if folder / _BLOBS / key not in damaged])
     newest = max((label.number for label in map(Label.of, backup.blobs) if label.kind == SNAPSHOT), default=0)
-    if not newest and (backup.first_sequence > 1 or folder / _LOG in damaged):
-        path = next((each for each in damaged if each.name.startswith((_LOG, SNAPSHOT))), damaged[0])
-        raise UserError(f"{path} is missing or damaged, and no sound snapshot is left: restore from another backup.")
-    if folder / _LOG in damaged:
-        backup = replace(backup, first_sequence=newest + 1, last_sequence=newest)
+    spare: dict[str, bytes] = {}
+    if folder / _LOG in damaged or (not newest and backup.first_sequence > 1):
+        spare = _sound_spare(folder, backup)
+        if not (end := backup.last_sequence if spare else newest):
+            path = next((each for each in damaged if each.name.startswith((_LOG, SNAPSHOT))), damaged[0])
+            raise UserError(
+                f"{path} is missing or damaged, and no sound snapshot is left: restore from another backup."
+            )
+        backup = replace(backup, first_sequence=end + 1, last_sequence=end)
     with tempfile.TemporaryDirectory() as scratch:
-        write_as_links(Path(scratch), backup, folder, {})
+        write_as_links(Path(scratch), backup, folder, spare)
         yield Path(scratch), damaged
+
+
+def _sound_spare(folder: Path, backup: Backup) -> dict[str, bytes]:
+    """By its key. A folder that was copied over another backup's may have that one's too, so the manifest decides."""
+    paths = sorted((folder / _BLOBS).glob(f"{_SPARE}{backup.log_sha256}-{SNAPSHOT}.{backup.last_sequence}.*"))
+    sound = [path for path in paths if has_sound_blob(folder, path.name)]
+    return {path.name.rpartition("-")[2]: path.read_bytes() for path in sound[:1]}
 
 
 def has_sound_blob(folder: Path, key: str) -> bool:

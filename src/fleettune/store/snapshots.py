@@ -48,9 +48,7 @@ def oldest_first(kept: list[Snapshot]) -> list[Snapshot | None]:
 
 async def save(store: Store, state: State) -> None:
     """First finishes the newest snapshot, if the store refused it, so that refused ones never pile up."""
-    data = msgspec.msgpack.encode(state)
-    # The random word keeps two writers of one state apart, so that neither deletes what the other has finished.
-    label = f"{SNAPSHOT}.{state.sequence}.{state.round.number}.{RULES}.{len(data)}.{secrets.token_hex(4)}"
+    label, data = encode(state)
     for newest in (await listed(store))[-1:]:
         await store.blobs.secure(newest.key)
     await store.blobs.put(label, data)
@@ -111,6 +109,13 @@ async def check_is_whole(store: Store) -> None:
             "A restore of this store has not finished: run `fleettune up --only store`, "
             "and the same `fleettune restore` again."
         )
+
+
+def encode(state: State) -> tuple[str, bytes]:
+    """Returns a snapshot's label and content."""
+    data = msgspec.msgpack.encode(state)
+    # The random word keeps two writers of one state apart, so that neither deletes what the other has finished.
+    return f"{SNAPSHOT}.{state.sequence}.{state.round.number}.{RULES}.{len(data)}.{secrets.token_hex(4)}", data
 
 
 def decode(data: bytes) -> State:

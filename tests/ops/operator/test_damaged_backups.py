@@ -16,9 +16,17 @@ from tests.support.store import running_trio
 from tests.upgrade.fixture import unpack
 
 
-async def restored(folder, damaged: str, is_costly: bool):
+def cut_short(data: bytes) -> bytes:
+    return data[:-1]
+
+
+def flipped(data: bytes) -> bytes:
+    return bytes([data[0] ^ 1]) + data[1:]
+
+
+async def restored(folder, damaged: str, is_costly: bool, damage=cut_short):
     for path in (paths := [*folder.rglob(damaged)]):
-        path.write_bytes(path.read_bytes()[:-1])
+        path.write_bytes(damage(path.read_bytes()))
     async with running_trio(folder.with_name("new")) as trio:
         deployment, store = SimpleNamespace(authority=folder.parent), await trio.connect()
         with pytest.raises(UserError, match=f"{paths[0].name} is .* --give-up") if is_costly else nullcontext():
@@ -43,7 +51,7 @@ async def test_a_backup_is_restored_without_its_damaged_file(tmp_path, damaged):
         await store.log.append(r.encode(r.Envelope(r.Enroll(["late"]), 0, 0.0)))
         await recovery.back_up(store, tmp_path / "backup")
     contents, state = await restored(tmp_path / "backup", damaged, is_costly=damaged != "state.*")
-    assert "a" in state.devices and ("late" in state.devices) == (damaged != "log.bin")
+    assert {"a", "late"} <= set(state.devices)
     assert bool(contents.lost_versions) == (state.clusters["c1"].head.weights != weights) == ("version" in damaged)
 
 
@@ -60,15 +68,34 @@ def test_a_backup_with_neither_a_sound_log_nor_a_sound_snapshot_is_refused(tmp_p
         pass
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1415: the log has one hash, so none of it is used")
-async def test_a_log_that_is_damaged_at_its_end_keeps_the_versions_before_that(tmp_path):
+async def back_up_past_a_snapshot(tmp_path, is_trimmed: bool = False):
+    """Returns the state that the backup was taken of. A version and an enrollment follow its snapshot."""
     async with running_trio(tmp_path / "old") as trio:
         night = Night(store := await trio.connect())
         await night.new_version()
-        await snapshots.save(store, await snapshots.latest_state(store))
+        await snapshots.save(store, early := await snapshots.latest_state(store))
+        await store.log.trim(early.sequence * is_trimmed)
         await night.new_version()
-        newest = (await snapshots.latest_state(store)).clusters["c1"].head.weights
         await store.log.append(r.encode(r.Envelope(r.Enroll(["late"]), 0, 0.0)))
         await recovery.back_up(store, tmp_path / "backup")
+        return await snapshots.latest_state(store)
+
+
+@pytest.mark.parametrize(("damaged", "damage"), [("log.bin", cut_short), ("log.bin", flipped), ("state.*", flipped)])
+async def test_a_log_that_cannot_be_replayed_costs_nothing_of_the_ledgers_state(tmp_path, damaged, damage):
+    taken = await back_up_past_a_snapshot(tmp_path, is_trimmed=damaged == "state.*")
+    contents, state = await restored(tmp_path / "backup", damaged, is_costly=True, damage=damage)
+    assert state.clusters["c1"].head.weights == taken.clusters["c1"].head.weights and "late" in state.devices
+    assert state.sequence == taken.sequence + 1 and not contents.what_is_missing()
+
+
+@pytest.mark.parametrize("is_foreign", [False, True])
+async def test_a_spare_snapshot_that_is_damaged_or_of_another_log_is_not_restored(tmp_path, is_foreign):
+    await back_up_past_a_snapshot(tmp_path)
+    [spare] = (tmp_path / "backup").rglob("spare-*")
+    if is_foreign:
+        spare.rename(spare.with_name(f"spare-{'0' * 64}-{spare.name.rpartition('-')[2]}"))
+    else:
+        spare.write_bytes(flipped(spare.read_bytes()))
     _, state = await restored(tmp_path / "backup", "log.bin", is_costly=True)
-    assert state.clusters["c1"].head.weights == newest
+    assert "a" in state.devices and "late" not in state.devices

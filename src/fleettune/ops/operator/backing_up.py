@@ -30,6 +30,7 @@ async def copy_ledger(draft: Draft) -> None:
             await _copy_needed(draft, state)
             if state.sequence <= await draft.store.log.last_sequence() and not _are_ahead(keys, state):
                 _check_adapters(state, draft.wanted - draft.copied)
+            await draft.keep_spare(*snapshots.encode(state))
             return
     raise UserError("No backup was made, since the log is trimmed faster than it is copied: try between rounds.")
 

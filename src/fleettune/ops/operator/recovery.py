@@ -77,8 +77,8 @@ async def restore(deployment: Deployment, store: Store, folder: Path, gives_up: 
     with backup.sound_part(folder) as (sound, damaged):
         async with in_this_format(sound) as converted:
             state = _replay(converted, taken := backup.verified(converted))
-            needed, is_earlier = needed_blobs(state), taken.last_sequence < backup.manifest_in(folder).last_sequence
-            if not gives_up and (costly := [path for path in damaged if is_earlier or path.name in needed]):
+            needed, lacks_log = needed_blobs(state), backup.manifest_in(sound).span != backup.manifest_in(folder).span
+            if not gives_up and (costly := [path for path in damaged if lacks_log or path.name in needed]):
                 raise UserError(
                     f"{costly[0]} is missing or damaged: restore from another copy of the backup, or go on without "
                     "its damaged files with --give-up."
