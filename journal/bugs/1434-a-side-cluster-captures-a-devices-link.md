@@ -6,10 +6,14 @@
 
 **Cause.** An unconfirmed cluster is compared with the former task only as the link moves. A side cluster's first release has few steps, so it tends to pass.
 
-**Fix.** No link moves by measurement to an unconfirmed side cluster.
+**Fix.** No link moves by measurement to an unconfirmed side cluster. For any other unconfirmed cluster, the device notes which one the link has left, and keeps that one's adapter up to date.
+It measures each later release at that task before it takes it. If the release is worse, the link goes back before the new weights are put in place, so no kill leaves it on them. An operator's order is not measured.
 
-**Left.** **Open** for other late clusters, as in 0.2.0. Refusing those too was tried, and broke the manual's rule that the link moves to a release which does the earlier work too. Left to try: compare with the former task at each release, and move back.
+**Tried.** Refusing every such move broke the manual's rule that the link moves to a release which does the earlier work too.
 
-**Test.** `test_an_unconfirmed_cluster_that_unlearns_a_devices_task_does_not_have_its_link`. Its case for other clusters is an expected failure.
+**Left.** Only the disk knows what the link has left, and only its examples can measure that task. So a link stays if it moved before the disk was lost, or under 0.2.0. To the ledger, such a device looks like one that began in that cluster.
 
-**Cost.** A device that has really changed to such work keeps its former adapter until the cluster is named or released.
+**Tests.** `tests/gate/test_former_task.py`, whose wiped device is an expected failure, and `test_an_unconfirmed_cluster_that_unlearns_a_devices_task_does_not_have_its_link`.
+
+**Cost.** A device that has really changed its task has its former adapter again until the cluster is named or released. Meanwhile it fetches both clusters' releases.
+After `forget` it keeps the release that it has for up to 30 rounds, unless the cluster is named or released.

@@ -96,7 +96,9 @@ class Device:
         return self.fleet.run(self.fleet.measurements.measure(self.name, request))
 
     def adapter(self, request: pb.AdapterRequest) -> pb.AdapterReply:
-        return self.fleet.run(self.fleet.downloads.fetch(self.name, request))
+        reply = self.fleet.run(self.fleet.downloads.fetch(self.name, request))
+        reply.round = self.fleet.state.round.number
+        return reply
 
     def compare(self, request: pb.CompareRequest) -> pb.CompareReply:
         return self.fleet.run(self.fleet.holdings.compare(self.name, request))

@@ -176,7 +176,7 @@ class Adapters:
         """
         folder, can_measure, can_take = self._folder, True, True
         hindrance: Exception | None = None
-        offer, asked_about, refusals = None, "", count()
+        offer, asked_about, refusals, does_former = None, "", count(), dict[bytes, bool]()
         while True:
             have = Facts.read(folder.link_of(cluster))
             if offer is None or (have and have.sha256 not in ("", asked_about, offer.sha256.hex())):
@@ -186,12 +186,14 @@ class Adapters:
                 floor = max(floor, folder.version_of(cluster), 1)
                 offer.version *= offer.version >= floor  # promise 2
                 continue
+            former = "" if offer.is_ordered else self._comparer.former(offer)
             now = Situation(
                 offer=offer,
                 have=have,
                 finding=folder.memo().findings.get(cluster),
                 nights=self._comparer.nights(offer),
                 is_needed=is_needed or folder.awaits_successor(cluster),
+                may_have_unlearnt=bool(former) and offer.sha256 not in does_former,
                 can_measure=can_measure,
                 can_take=can_take and (may_download or self._is_here(offer)),
             )
@@ -203,10 +205,13 @@ class Adapters:
                 continue
             if step in (Step.KEEP, Step.WAIT):
                 break
+            back = "" if does_former.get(offer.sha256) else former
             try:
                 if step == Step.MEASURE:
                     self._comparer.compare(offer, now.own_sha256)
-                elif (taken := self._take(offer, floor, on_offer)) is None:
+                elif step == Step.MEASURE_FORMER:
+                    does_former[offer.sha256] = self._comparer.does_former_task(offer, former)
+                elif (taken := self._take(offer, floor, on_offer, back)) is None:
                     offer = None
                 elif is_needed and not taken:
                     self._servers.back_off(next(refusals))
@@ -217,7 +222,7 @@ class Adapters:
                 if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                     raise
                 hindrance = error
-                can_measure, can_take = can_measure and step != Step.MEASURE, can_take and step != Step.TAKE
+                can_measure, can_take = can_measure and step == Step.TAKE, can_take and step != Step.TAKE
         self._note_outcome(now, step)
         if hindrance and step == Step.WAIT:
             raise hindrance
@@ -232,9 +237,12 @@ class Adapters:
         have, in_use = Facts.read(folder.link_of(cluster)), Facts.read(folder.in_use)
         is_named, awaits_other = offer.label in folder.memo().tasks, bool(linked) and folder.awaits_successor(linked)
         step = next_step_of_link(offer, have, in_use, is_named=is_named, awaits_other=awaits_other)
+        former = ""
         if step == Step.MEASURE and have and in_use and self._comparer.may_move(offer, have.sha256, in_use.sha256):
-            step = Step.TAKE
+            is_on_loan = folder.former() not in ("", cluster) and self._offer(linked).is_unconfirmed
+            step, former = Step.TAKE, folder.former() if is_on_loan else linked
         if step == Step.TAKE:
+            self._comparer.note_former(offer, former)
             folder.prefer(cluster)
         return step != Step.WAIT and offer.commanded_in >= self.commanded_in
 
@@ -257,7 +265,7 @@ class Adapters:
     def _is_here(self, offer: pb.AdapterReply) -> bool:
         return offer.is_base or bool(Facts.read(self._folder.place_for(offer)))
 
-    def _take(self, offer: pb.AdapterReply, floor: int, on_offer: OnOffer) -> bool | None:
+    def _take(self, offer: pb.AdapterReply, floor: int, on_offer: OnOffer, back: str) -> bool | None:
         """False if it is given no number that it may have yet, and None if it must look at the offer again."""
         if self._is_here(offer):
             self._folder.drop_damaged()
@@ -270,7 +278,7 @@ class Adapters:
             wanted, offer = offer.sha256, self._servers.adapter(pb.AdapterRequest(cluster=offer.cluster, floor=floor))
             if offer.sha256 != wanted:
                 return None
-        return offer.version >= floor and (self._install(offer, on_offer) or None)
+        return offer.version >= floor and (self._install(offer, on_offer, back) or None)
 
     def _stand_in(self, offer: pb.AdapterReply, withdrawn: Facts | None) -> bool:
         """Where even that has no room, it only deletes the withdrawn weights, and returns True."""
@@ -302,8 +310,11 @@ class Adapters:
             )
         return offer
 
-    def _install(self, offer: pb.AdapterReply, on_offer: OnOffer) -> bool:
-        """False if the offer is replaced or withheld meanwhile, or its draft is lost. Weights that it has are kept."""
+    def _install(self, offer: pb.AdapterReply, on_offer: OnOffer, back: str) -> bool:
+        """False if the offer is replaced or withheld meanwhile, or its draft is lost. Weights that it has are kept.
+
+        `adapter` first moves to the cluster `back`, if there is one, so that it never leads to these weights.
+        """
         on_offer(offer)
         if offer.is_base:
             self._install_base(offer, offer.version)
@@ -314,6 +325,8 @@ class Adapters:
             while not Facts.read(folder) and (reply := self._fetch_piece(offer, draft)):
                 if not reply.data:
                     return False
+            if back:
+                self._folder.prefer(back, least_version=0)
             with self._folder.alone():
                 if not Facts.read(folder):
                     if self._bytes_to_come(offer, draft):  # another process has made way for another release

@@ -223,6 +223,16 @@ class AdapterFolder:
             with self.alone():
                 self._move(self.in_use, Path(self.copies.name, cluster))
 
+    def former(self) -> str:
+        """The cluster that `adapter` has left for an unconfirmed one, and goes back to if that unlearns its task."""
+        former, _ = self.memo().formers.get(self.preferred(), ("", 0))
+        return former if former and (self.version_of(former) or self.awaits_successor(former)) else ""
+
+    def note_former(self, cluster: str, former: str = "", night: int = 0) -> None:
+        with self.changing_memo() as memo:
+            memo.formers.pop(cluster, None)
+            memo.formers |= {cluster: (former, night)} if former else {}
+
     def link_again(self, hello: pb.HelloReply) -> None:
         """Points a lost `adapter`, or an old disk's, where the ledger has it, to await that cluster's release.
 
@@ -234,6 +244,8 @@ class AdapterFolder:
         if is_astray and hello.in_use in hello.weights:
             with self.changing_memo() as memo:
                 memo.declined = hello.cluster * (hello.cluster != hello.in_use)
+                if self.preferred():
+                    memo.formers.setdefault(hello.in_use, (self.preferred(), 0))
                 memo.tasks = memo.tasks if is_lost else []  # the link has moved on since those were named
             with self.alone():
                 if not os.path.lexists(link := self.link_of(hello.in_use)):

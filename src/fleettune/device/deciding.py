@@ -5,7 +5,7 @@ event, or was killed in the middle of one, ends where the others do.
 """
 
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import Enum, auto
 
 from fleettune.device.adapter_files import Facts
@@ -19,6 +19,8 @@ class Step(Enum):
     WAIT = auto()
     """It is not, or the device cannot tell, and nothing can be done just now."""
     MEASURE = auto()
+    MEASURE_FORMER = auto()
+    """Measure the release at the task that `adapter` has left for this cluster."""
     TAKE = auto()
     STAND_IN = auto()
     """Put an adapter that does nothing in the place of withdrawn weights."""
@@ -36,6 +38,8 @@ class Situation:
     """Those that count, of which it has held-back examples."""
     is_needed: bool = False
     """Whether the application waits for an adapter: it has asked for one, or its last was withdrawn."""
+    may_have_unlearnt: bool = False
+    """Whether `adapter` is here only while it does its former task too, at which the release is not measured yet."""
     can_measure: bool = True
     can_take: bool = True
 
@@ -67,6 +71,8 @@ class Situation:
 def next_step(now: Situation) -> Step:
     """Towards the weights that `adapters/<cluster>` should have."""
     step = _towards_the_offer(now) if now.offer.is_released else Step.KEEP
+    if now.may_have_unlearnt and _towards_the_offer(replace(now, can_take=True)) == Step.TAKE:
+        step = Step.MEASURE_FORMER if now.can_measure else Step.WAIT if now.own else step
     return Step.STAND_IN if now.is_withdrawn and step in (Step.KEEP, Step.WAIT) else step
 
 

@@ -32,6 +32,8 @@ class Memo:
     """By cluster, the release that it could not measure. This is only for the operator to see."""
     declined: str = ""
     """The cluster to which `adapter` did not move, since that one's measured worse."""
+    formers: dict[str, tuple[str, int]] = field(default_factory=dict)
+    """By unconfirmed cluster: the one that `adapter` left for it, and the latest night of that one's examples."""
     tasks: list[str] = field(default_factory=list)
     """Those that the application named for its latest examples."""
     tasks_round: int = 0

@@ -59,7 +59,7 @@ class Subscription:
         """An application may load any named task's adapter."""
         kept = (each for each in self.folder.clusters() if each in hello.weights or self.folder.version_of(each))
         named = filter(self.folder.is_named, kept)
-        own = hello.cluster, self.folder.preferred()
+        own = hello.cluster, self.folder.preferred(), self.folder.former()
         return set(filter(CLUSTER_NAME.fullmatch, [*self._disk.notes.clusters, *own, *named]))
 
     def fetch(self, hello: pb.HelloReply, adapters: Adapters) -> bool:
