@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ledger.clusters import side_clusters
 from fleettune.model.base import SMALL_MODEL, BaseModel
@@ -46,12 +47,32 @@ async def test_evaluate_chooses_the_cluster_that_does_the_files_work(fleet, tmp_
         await heldout.evaluate(DEPLOYMENT, None, fleet.state, file_of(task, tmp_path), None)
 
 
-MISSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1432: its centre is mostly noise")
-
-
-@pytest.mark.parametrize("is_named", [True, pytest.param(False, marks=MISSED)])
-async def test_a_declared_task_adopts_the_side_cluster_that_does_its_work(fleet, tmp_path, is_named):
-    if is_named:
-        fleet.write(records.NameCluster("c2", "chat"))
+async def declare(fleet, task, folder, label="", **options):
     ledger = SimpleNamespace(state=fleet.state, propose=AsyncMock(side_effect=fleet.write))
-    assert (await tasks.declare(DEPLOYMENT, None, ledger, "chat", file_of("chat", tmp_path))).cluster == "c2"
+    return (await tasks.declare(DEPLOYMENT, None, ledger, label or task, file_of(task, folder), **options)).cluster
+
+
+async def test_a_task_is_not_declared_beside_the_side_cluster_that_does_its_work(fleet, tmp_path):
+    with pytest.raises(UserError, match=r"`fleettune name c2 chat`.*--apart"):
+        await declare(fleet, "chat", tmp_path)
+    assert [*fleet.state.clusters] == ["c1", "c2"]
+    fleet.write(records.NameCluster("c2", "chat"))
+    assert await declare(fleet, "chat", tmp_path) == "c2"
+
+
+async def test_the_operator_may_declare_a_task_apart_from_a_side_cluster(fleet, tmp_path):
+    assert await declare(fleet, "chat", tmp_path, is_apart=True) == "c3"
+    assert await declare(fleet, "chat", tmp_path) == "c3", "nor is it asked again for new examples"
+
+
+async def test_a_side_cluster_does_not_hinder_the_declaration_of_another_clusters_work(fleet, tmp_path):
+    assert await declare(fleet, "damage", tmp_path) == "c1"
+
+
+async def test_a_retired_task_is_not_brought_back_beside_the_side_cluster_of_its_devices(fleet, tmp_path):
+    fleet.write(records.Retire("c2", ""))
+    assert await declare(fleet, "chat", tmp_path) == "c3"
+    fleet.write(records.Retire("c3", ""))
+    fleet.night(fleet.night({"desk0": day_of("chat", 57)}).unplaced)
+    with pytest.raises(UserError, match="`fleettune retire c4`"):
+        await declare(fleet, "chat", tmp_path)

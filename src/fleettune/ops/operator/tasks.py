@@ -48,15 +48,18 @@ async def declare(
     path: Path,
     adapter: Path | None = None,
     fields: Fields = NO_FIELDS,
+    is_apart: bool = False,
 ) -> Declared:
     """A cluster that has this name, or that has none and already does such work, becomes the task.
 
     An imported adapter takes no cluster's place, since a few examples cannot tell a task from its twin.
+    If noise leaves a doubt, only the operator can tell: by naming that cluster, or by saying that the task `is_apart`.
     """
     state, base = ledger.state, versions.base_of(deployment, ledger.state)
     mean_D, count = _mean_of(path, fields, base, deployment.token_limit, state)
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
-    cluster = named or _nearest(mean_D, _unnamed(state), wire.NEAR_DECLARED)
+    unnamed = {} if is_apart else _unnamed(state)
+    cluster = named or _nearest(mean_D, unnamed, wire.NEAR_DECLARED)
     if adapter and named:
         raise UserError(f"{label} has an adapter already: `fleettune retire {label}`, and choose another name.")
     if adapter and cluster:
@@ -64,10 +67,19 @@ async def declare(
             f"{cluster} does work like this, and has no name: `fleettune retire {cluster}` if the adapter is to take "
             f"its place, or else `fleettune name {cluster} NAME`. Then run this again."
         )
-    if named and (successor := _successor(state, named, mean_D)):
+    successors = _successors(state, named, unnamed) if named else {}
+    if successor := _nearest(mean_D, successors, wire.NEAR_DECLARED):
         raise UserError(
             f"{successor} has done work like this since {label} was retired: `fleettune retire {successor}` if {label} "
             f"is to take its place, or else `fleettune name {successor} NAME`. Then run this again."
+        )
+    if not state.is_private and (doubted := _in_doubt(mean_D, successors if cluster else unnamed)):
+        which = "CLUSTER" if doubted[1:] else doubted[0]
+        cure = f"`fleettune retire {which}`" if named or adapter else f"`fleettune name {which} {label}`"
+        raise UserError(
+            f"{' or '.join(doubted)} may do this work already, but its centre is too noisy to tell: `fleettune "
+            f"evaluate {path} --task {which}` shows whether it has learnt it. If so, {cure} and run this again. "
+            "If not, add --apart."
         )
     if not cluster and len(state.centres) >= MOST_CENTRES:
         raise UserError(f"There are {MOST_CENTRES} clusters already: `fleettune retire` one first.")
@@ -93,14 +105,26 @@ async def retire(ledger: Ledger, task: str, into: str | None = None, note: Note 
     return heir
 
 
-def _successor(state: State, name: str, mean_D: np.ndarray) -> str | None:
-    """The cluster that a retired one's devices have founded, since it had no heir. The two would share one task."""
+def _successors(state: State, name: str, unnamed: dict[str, list[bytes]]) -> dict[str, list[bytes]]:
+    """Those that a retired cluster's devices may have founded, since it had no heir. Two would share one task."""
     cluster = state.clusters[name]
     if any(centre in cluster.centres for _, centre in state.all_centres):
-        return None
+        return {}
     names = list(state.clusters)
-    later = {other: own for other, own in _unnamed(state).items() if names.index(other) > names.index(name)}
-    return _nearest(mean_D, later, wire.NEAR_DECLARED)
+    return {other: own for other, own in unnamed.items() if names.index(other) > names.index(name)}
+
+
+def _in_doubt(mean_D: np.ndarray, centres: dict[str, list[bytes]]) -> list[str]:
+    """The clusters with a centre that may be near but for its noise.
+
+    Noise adds a centre's blur to its squared distance, give or take a fifth, so hardly ever twice that.
+    """
+
+    def may_be_near(own: list[bytes]) -> bool:
+        squares_C = np.square((wire.decode_centres(own) - mean_D)[:, wire.FORM]).sum(axis=1)
+        return bool((squares_C < wire.NEAR_DECLARED**2 + 2 * wire.blurs(own)).any())
+
+    return [name for name, own in centres.items() if may_be_near(own)]
 
 
 def _mean_of(path: Path, fields: Fields, base: BaseModel, token_limit: int, state: State) -> tuple[np.ndarray, int]:

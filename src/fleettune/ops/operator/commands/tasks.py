@@ -28,11 +28,12 @@ def check_label(label: str) -> None:
 @click.argument("label", metavar="NAME")
 @click.argument("examples", type=PATH)
 @click.option("--from", "adapter", type=PATH, help="A PEFT adapter of the same base model, to start from.")
+@click.option("--apart", is_flag=True, help="No unnamed cluster does this work, however like it one looks.")
 @field_option
 @deployment_option
 @json_option
 def task(
-    label: str, examples: Path, adapter: Path | None, fields: Fields, deployment_file: Path, as_json: bool
+    label: str, examples: Path, adapter: Path | None, apart: bool, fields: Fields, deployment_file: Path, as_json: bool
 ) -> None:
     """Declare the task NAME, from a file of twenty or so EXAMPLES.
 
@@ -42,7 +43,7 @@ def task(
     from fleettune.ops.operator import retirements, session, tasks
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> "Declared":
-        declared = await tasks.declare(deployment, store, ledger, label, examples, adapter, fields)
+        declared = await tasks.declare(deployment, store, ledger, label, examples, adapter, fields, apart)
         retirements.note_retirements(deployment, ledger.state)
         return declared
 
