@@ -83,7 +83,7 @@ def test_votes_are_remembered_as_long_as_fingerprints(tmp_path):
 @pytest.mark.parametrize("count", [10, 40])
 def test_a_cluster_that_was_chosen_before_a_restore_is_not_taken_for_its_namesake(tmp_path, spent, count):
     check_in(tmp_path, chats(count))
-    restored = deepcopy(CENTRES)
+    (restored := deepcopy(CENTRES)).labels.clear()
     for refounded, chosen in ("c1", "c2"), ("c2", ""):
         restored.founded_at[refounded] = 9.0
         assert check_in(tmp_path, chats(10), centres=restored)[0] == {chosen} and len(spent) == count
@@ -105,3 +105,14 @@ async def test_a_few_examples_with_no_vote_follow_their_cluster_or_wait_and_neve
             await declare(servers, "heir", sums(20))
             await servers.ledger.propose(records.Retire("c1", "", "c3"))
             assert await trained(sums(12)) == {"c3": 12}
+
+
+@pytest.mark.parametrize("count", [10, 40])
+def test_a_few_examples_follow_their_tasks_name_through_a_rebase_without_a_second_vote(tmp_path, spent, count):
+    check_in(tmp_path, chats(count))
+    rebased = deepcopy(CENTRES)
+    rebased.clusters[:] = "c3", "c4"
+    rebased.founded_at.clear(), rebased.founded_at.update(c3=8.0, c4=9.0)
+    for labels, chosen in ({"sums": "c3"}, ""), ({"sums": "c3", "chat": "c4"}, "c4"):
+        rebased.labels.clear(), rebased.labels.update(labels)
+        assert check_in(tmp_path, chats(10), centres=rebased)[0] == {chosen} and len(spent) == count

@@ -235,7 +235,9 @@ class Adapters:
             return True
         offer = self._offer(cluster)
         have, in_use = Facts.read(folder.link_of(cluster)), Facts.read(folder.in_use)
-        is_named, awaits_other = offer.label in folder.memo().tasks, bool(linked) and folder.awaits_successor(linked)
+        heirs = (self._servers.adapter(pb.AdapterRequest(cluster=name)).heir for name in folder.memo().tasks)
+        is_named = offer.label in folder.memo().tasks or cluster in heirs
+        awaits_other = bool(linked) and folder.awaits_successor(linked)
         step = next_step_of_link(offer, have, in_use, is_named=is_named, awaits_other=awaits_other)
         former = ""
         if step == Step.MEASURE and have and in_use and self._comparer.may_move(offer, have.sha256, in_use.sha256):

@@ -51,7 +51,9 @@ class Placing:
         self._link = Permit(disk.database).over(link)
         self._night, self._token_limit = hello.round, hello.token_limit
         self._sketcher = Sketcher(base, hello.old_sketches)
-        self._fingerprints = Fingerprints(self._sketcher, disk.fingerprint, lambda: self.centres.founded_at)
+        self._fingerprints = Fingerprints(
+            self._sketcher, disk.fingerprint, lambda: self.centres.founded_at, lambda: self.centres.labels
+        )
         self._ballots = self._fingerprints.ballots
         self._known: Known = {}
         self._standing = 0, False

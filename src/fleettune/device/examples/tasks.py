@@ -6,12 +6,16 @@ from fleettune.device.examples.database import Database, Kind, Row, one
 def new_tasks(database: Database, seen_row: int) -> tuple[set[str], int]:
     """Those of the waiting rows after that one, with "" for rows of none, and the last row there has ever been.
 
-    Rows that are left over, or are trained again, say nothing of the present.
+    Rows that are left over, or are trained again, say nothing of the present. Nor do a leftover's new rows, which it
+    gets when its file is written again, or read by other fields.
     """
     with database.reading() as db:
         last = one(db, "SELECT seq FROM sqlite_sequence WHERE name = 'rows'") or 0
         since = seen_row if seen_row <= last else 0  # or the database has been replaced
-        new = f"SELECT queue FROM rows WHERE state = {Row.WAITING} AND origin IS NULL AND id > {since}"
+        gone = f"FROM rows AS old JOIN queues AS its ON its.id = queue WHERE state = {Row.AWAY} AND old.id <= {since}"
+        new = f"""SELECT queue FROM rows WHERE state = {Row.WAITING} AND origin IS NULL AND id > {since}
+            AND digest NOT IN (SELECT digest {gone})
+            AND (queue << 32 | seq) NOT IN (SELECT its.heir << 32 | old.heir {gone} AND its.heir AND old.heir >= 0)"""
         return {task for (task,) in db.execute(f"SELECT DISTINCT task FROM queues WHERE id IN ({new})")}, last
 
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.gradient import Sketcher
-from fleettune.device.training.voting import REMEMBERED, Ballots, Foundings, short_hash
+from fleettune.device.training.voting import REMEMBERED, Ballots, Foundings, Labels, short_hash
 from fleettune.model.batch import Tokens
 from fleettune.wire import fingerprint as wire
 from fleettune.wire.files import replace_file
@@ -30,9 +30,9 @@ def fingerprint(sketcher: Sketcher, examples: Sequence[Tokens]) -> bytes:
 
 
 class Fingerprints:
-    def __init__(self, sketcher: Sketcher, path: Path, founded_at: Foundings = dict) -> None:
+    def __init__(self, sketcher: Sketcher, path: Path, founded_at: Foundings = dict, labels: Labels = dict) -> None:
         self._sketcher, self._path = sketcher, path
-        self.ballots = Ballots(path.with_suffix(".votes"), founded_at, lambda: self._read()[1])
+        self.ballots = Ballots(path.with_suffix(".votes"), founded_at, lambda: self._read()[1], labels)
 
     def last(self) -> bytes:
         sent, _ = self._read()

@@ -25,6 +25,8 @@ DICE: Random = SystemRandom()
 
 Foundings = Callable[[], Mapping[str, float]]
 """When each present cluster was founded. After a restore or a rebase, a name may be another task's."""
+Labels = Callable[[], Mapping[str, str]]
+"""The present cluster of each task that the operator has named."""
 
 
 def winner(votes: Sequence[str], clusters: Sequence[str], dice: Random) -> str:
@@ -49,10 +51,14 @@ class Ballots:
     """What the latest examples have voted for. An example votes once, since fresh noise could be averaged away."""
 
     def __init__(
-        self, path: Path, founded_at: Foundings = dict, described: Callable[[], Container[int]] = tuple
+        self,
+        path: Path,
+        founded_at: Foundings = dict,
+        described: Callable[[], Container[int]] = tuple,
+        labels: Labels = dict,
     ) -> None:
         """`described` gives the short hashes of the examples that have entered a fingerprint."""
-        self._path, self._founded_at, self._described = path, founded_at, described
+        self._path, self._founded_at, self._described, self._labels = path, founded_at, described, labels
 
     def voters(self) -> Container[int]:
         return self._read().results
@@ -95,17 +101,27 @@ class Ballots:
                 {int(key): name for key, name in dict(each).items()}
                 for each in (fields["results"], fields.get("placed", {}))
             )
-            gone = {
-                name for name, at in dict(fields.get("founded_at", {})).items() if self._founded_at().get(name) != at
+            successors = {
+                name: self._successor([label for label, own in dict(fields.get("labels", {})).items() if own == name])
+                for name, at in dict(fields.get("founded_at", {})).items()
+                if self._founded_at().get(name) != at
             }
         except (ValueError, TypeError, KeyError):
             raise damaged(self._path) from None
-        return _Stored(
-            *({key: "" if name in gone else name for key, name in each.items()} for each in (results, placed))
-        )
+        return _Stored(*({key: successors.get(name, name) for key, name in each.items()} for each in (results, placed)))
+
+    def _successor(self, labels: Sequence[str]) -> str:
+        """Of a cluster that is gone: the only one that has any of its names now. To follow that spends no privacy."""
+        clusters = {self._labels()[label] for label in labels if label in self._labels()}
+        return clusters.pop() if len(clusters) == 1 else ""
 
     def _write(self, stored: _Stored) -> None:
-        fields = {"format": FORMAT, "founded_at": dict(self._founded_at()), **vars(stored)}
+        fields = {
+            "format": FORMAT,
+            "founded_at": dict(self._founded_at()),
+            "labels": dict(self._labels()),
+            **vars(stored),
+        }
         replace_file(self._path, json.dumps(fields).encode(), mode=0o600)
 
 

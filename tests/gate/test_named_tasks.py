@@ -1,0 +1,43 @@
+"""The link follows the task that the application has named, whatever becomes of older examples or of the name."""
+
+import json
+
+import pytest
+
+from fleettune.device.examples.following import follow
+from fleettune.device.examples.sources import folder_sources
+from fleettune.device.queue import Queue
+from fleettune.device.state_folder import LOCK_FILE
+from fleettune.ledger import records as r
+from fleettune.model.fields import Fields
+from tests.support.examples import numbered
+from tests.support.gate import RIGHT, WRONG
+
+
+@pytest.mark.parametrize("change", ["a new export", "a new field"])
+def test_leftovers_that_get_new_rows_do_not_unsay_a_named_task(fleet, tmp_path, change):
+    def tasks_after(night, numbers, fields):
+        lines = ({"prompt": f"box {number}", "completion": "yes", "answer": "no", "desk": "7"} for number in numbers)
+        (data / "export.jsonl").write_text("".join(json.dumps(each) + "\n" for each in lines))
+        follow(device.disk.database, lambda: folder_sources(data, fields), "append")
+        device.adopting.note_new_examples(night)
+        return device.folder.memo().tasks
+
+    (data := tmp_path / "data").mkdir()
+    (state := (device := fleet["d0"]).folder.in_use.parent).joinpath(LOCK_FILE).touch()
+    fields = Fields({"completion": "answer"})
+    assert tasks_after(2, [1, 2, 3], fields) == []
+    Queue(state).add(numbered([9]), task="chat")
+    assert tasks_after(3, [1, 2, 3], fields) == ["chat"]
+    numbers, fields = ([3, 2, 1], fields) if change == "a new export" else ([1, 2, 3], Fields({"completion": "desk"}))
+    assert tasks_after(4, numbers, fields) == ["chat"]
+    assert tasks_after(5, [*numbers, 4], fields) == [], "a new example of no task does unsay it"
+
+
+def test_the_link_moves_at_once_to_the_task_that_a_misspelt_name_was_retired_into(fleet):
+    for name in "chat", "caht":
+        fleet.propose(r.NameCluster(fleet.found("c1"), name))
+    fleet.propose(r.Retire("c3", "", "c2"))
+    fleet["d0"].adopting.note_tasks(["caht", "unknown"], 2)
+    fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
+    assert fleet.who_knows(WRONG) == ["d0"]
