@@ -41,4 +41,4 @@ Validity was first tied to the head's lineage. Any revocation begins a new one a
 
 If the disk that chose a leg's rows is lost, put back from before that leg, or overtaken by a clone, no disk says which rows they were: servers may not know examples, and the bookmark is of saved ones.
 The leg's stored passes were therefore trained again. Since [bug 1107](bugs/1107-a-lost-disks-leg-was-taught-twice.md), each check-in has an encrypted note of the next rows' hashes, which the ledger keeps and gives back.
-An old disk whose file is shorter than the noted run still cannot hash it. To replay its lines unproved could leave them out of the replica, so it trains them.
+An old disk whose file ends within a noted run still cannot hash that run. To replay its lines unproved could leave them out of the replica, so it trains them.

@@ -8,7 +8,7 @@
 
 **Fix.** If a line that has come repeats another of the file, it is a mend only under the same path, with a broken line gone for each that has come. Otherwise the matching lines are parked. If it has gained broken lines there, and more sound ones than it had holes, it is new. Two earlier forms of this rule were bugs 1075 and 1079.
 
-A new file still looks like a mend if it has all of the last one's lines, and others only where broken ones were, and either those repeat none or it passes that count.
+A new file still looks like a mend if it has all of the last one's lines, and others only where broken ones were, and either those repeat none or it passes that count. No rule can tell: the last file, mended and renamed, has the same bytes, and must not be trained again. `test_a_new_day_that_repeats_the_last_but_for_its_broken_line_is_trained_whole` is expected to fail.
 
 **Test.** `test_a_new_day_of_repeating_lines_is_not_taken_for_the_last_one_mended`.
 

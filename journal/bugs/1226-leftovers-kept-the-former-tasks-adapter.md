@@ -8,6 +8,6 @@
 
 **Fix.** The device remembers the last row that it has seen, and only later ones name its tasks.
 
-**Test.** `test_examples_that_are_left_over_do_not_unsay_a_named_task`.
+**Test.** `test_examples_that_are_left_over_do_not_unsay_a_named_task`. It fails if every waiting row counts as new.
 
 **Cost.** None.

@@ -6,8 +6,8 @@
 
 **Cause.** The link goes towards the cluster in which the ledger has the device, which is that of its latest leg.
 
-**Fix.** If its latest update had only retrained rows, the device goes by the cluster of its latest new ones. So does `fetch`.
+**Fix.** If its latest update had only retrained rows, the device goes by the cluster of its latest new ones. So does `fetch`. It also names that cluster as its home as it checks in, so that the ledger and `status` have it there once it has finished.
 
-**Test.** `test_retraining_a_former_task_does_not_decide_the_link`.
+**Test.** `test_retraining_a_former_task_does_not_decide_the_link`, `test_a_device_that_only_retrains_a_former_task_stays_in_the_cluster_of_its_present_one`.
 
-**Cost.** None. `status` still has such a device in the retrained cluster, until it has new examples.
+**Cost.** None.

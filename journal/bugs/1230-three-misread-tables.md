@@ -6,8 +6,8 @@
 
 **Cause.** Any line above the header was a title, only an equal header was a header, and a template's own words made its answer non-empty.
 
-**Fix.** A row above the header that makes an example is broken. A second, different header refuses the file. A prompt or answer whose fields are all empty is empty. In a table of one column, a line above the header is still a title.
+**Fix.** A row above the header that makes an example is broken. A second, different header refuses the file. A prompt or answer whose fields are all empty is empty. In a table of one column any line makes an example, so none is a title.
 
 **Test.** `tests/device/test_files.py`.
 
-**Cost.** A title with a cell for each column must be removed, or passed over with `--skip-broken`.
+**Cost.** A title with a cell for each column, as over a table of one, must be removed, or passed over with `--skip-broken`.

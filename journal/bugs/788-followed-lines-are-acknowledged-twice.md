@@ -22,7 +22,9 @@ There is no single cause. The second, third and fifth took a path, or the order 
 4. A file that has only the first lines of another is parked, and is judged anew when it changes. Calling it a copy would lose the first lines of a new file that repeats another's by chance.
 5. The proof is a run within one file, if any has 16 lines. That file may be one that the depot shares, so a newcomer refuses a bookmark whose latest small files it lacks.
 
-Two cases remain. If all of a depot device's files have under 16 lines, its proof still spans files, and is lost when an earlier one grows. And a new state folder takes a file for new if it has another name than the saved one, is as long, and differs: that is what honest repeats look like.
+If all of a depot device's files have under 16 lines, its proof still spans files. So a newcomer also tries each file at each shorter length, between its neighbours by name, which finds the proof if one has grown.
+
+Two cases remain, each with an expected failure. If several of those files have grown, the proof is lost. Nothing says how long each was, and 16 lines can be shared among files in 32,768 ways from each file on, where one grown file takes some 200 hashes. A proof of fewer lines could be a neighbour's by chance. And a new state folder takes a file for new if it has another name than the saved one, is as long, and differs: that is what honest repeats look like.
 
 **Test.** `tests/device/test_copied_files.py`, `test_forerunners.py`, and the scenarios `untimely_copies*` and `rotated_files_with_old_disks` of `test_histories.py`.
 

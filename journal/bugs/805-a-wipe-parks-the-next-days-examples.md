@@ -12,4 +12,4 @@ The second parking had also caught a batch that was added again after the wipe. 
 
 **Test.** The last two in `tests/device/test_spent.py`.
 
-**Cost.** Under ε, a device's last check-in asks its cluster's owner once more. The next day's named batches still need `fleettune queue train NAME`.
+**Cost.** Under ε, a device's last check-in asks its cluster's owner once more. The next day's named batches needed `fleettune queue train NAME`, until bug 1660 was mended.

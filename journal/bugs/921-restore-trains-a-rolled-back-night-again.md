@@ -13,3 +13,5 @@
 **Cost.** Only `queue train` on each device brings such examples back. After a restore or a rebase, each hello has about 25 bytes for each night that was ever set aside.
 
 **Left.** Only a device's own disk knows which leg had a row, so one that has been wiped trains them.
+The restored ledger and the note of the rollback have only the numbers of legs. So a wiped device with Tuesday's file has the same disk and hears the same, whether it trained that file on Tuesday or was off then and must train it now.
+To tell them apart the note would need every device's bookmarks from before and after that night, and the ledger would have to keep them for good. That was not built. `test_a_night_that_was_rolled_back_is_not_trained_after_a_restore[True]` is expected to fail.

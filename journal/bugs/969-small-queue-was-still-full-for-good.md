@@ -12,6 +12,6 @@ A queue that has nothing else to erase then keeps only hashes of its oldest batc
 
 No design can go on for ever. Dropping a batch would have it trained twice if it comes again (D9), and leaving it out of the count would pass the limit. The default limit holds about 35 million, projected, and the refusal names them. At 0.25 MB, with 300 batches a day, a day no longer fits from the ninth on.
 
-**Test.** `tests/device/test_small_queue.py`.
+**Test.** `tests/device/test_small_queue.py`, in which `test_a_small_queue_has_room_after_any_number_of_batches` is expected to fail.
 
 **Cost.** As 918's, and a table in `examples.db`. What a restore wants of such a batch is shown without its name.

@@ -120,6 +120,11 @@ def test_a_row_above_the_header_is_broken_and_a_title_is_passed_over(tmp_path):
     assert (line, below) == (2, (4, {"text": "Tube torn.", "label": "repack"})) and "above the header" in why
 
 
+def test_a_line_above_a_header_of_one_column_is_broken_since_it_may_be_an_example(tmp_path):
+    (line, why), below = read(tmp_path, "day.csv", b"\nBag soaked.\ntext\nTube torn.\n")
+    assert (line, below) == (2, (4, {"text": "Tube torn."})) and "above the header" in why
+
+
 @pytest.mark.parametrize("second", ["label,text", "Label,id,Text", "completion,prompt"])
 def test_joined_tables_whose_columns_differ_are_refused(tmp_path, second):
     with pytest.raises(OSError, match="line 3 heads another table"):

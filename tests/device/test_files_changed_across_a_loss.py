@@ -1,5 +1,6 @@
 """A file that no hash of the bookmark matches is parked if it may have saved lines, and trained if it is new."""
 
+import json
 import random
 import shutil
 import struct
@@ -9,8 +10,9 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES
 from fleettune.device.examples.bookmark import MOST_SPANS, Bookmark
+from fleettune.model.fields import Fields
 from fleettune.wire.bookmark_label import labelled
-from tests.support.examples import KEY, Machine
+from tests.support.examples import KEY, Machine, numbered
 
 REWRITES = {
     "trimmed": [*range(15, 40)],
@@ -100,6 +102,39 @@ def test_unchanged_files_are_not_trained_again_after_a_change_of_files_and_a_los
     assert (machine.night(), machine.counts["unsure"]) == ([900, 901], days * lines)
 
 
+def write_with_notes(machine: Machine, name: str, lines) -> None:
+    (machine.data / name).write_text("".join(json.dumps(each | {"note": "x"}) + "\n" for each in numbered(lines)))
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("days", [1, MOST_SPANS + 3])
+@pytest.mark.parametrize("files", ["append", "replace", "unique"])
+def test_files_that_are_read_by_other_fields_after_a_loss_are_parked_once(tmp_path, files, days, is_late):
+    machine = Machine(tmp_path, files=files, fields=Fields({"system": "note"}))
+    for day in range(days):
+        write_with_notes(machine, f"{day:02}.jsonl", [2 * day, 2 * day + 1])
+    machine.night()
+    machine.wipe()
+    machine.fields = Fields()
+    if is_late:
+        machine.data.rename(tmp_path / "away"), machine.data.mkdir()
+        machine.queue.add(numbered([800]))
+        assert machine.night() == [800]
+        (tmp_path / "away").replace(machine.data)
+    assert (machine.night(), machine.counts["unsure"]) == ([], 2 * days)
+    machine.write("today.jsonl", [900, 901])
+    assert machine.night() == [900, 901]
+
+
+def test_a_change_of_fields_nights_after_a_loss_parks_nothing(tmp_path):
+    machine = saved_and_wiped(tmp_path)
+    (machine.data / "day.jsonl").unlink()
+    for fields, line in (Fields(), 100), (Fields({"system": "note"}), 101):
+        machine.fields = fields
+        write_with_notes(machine, f"{line}.jsonl", [line])
+        assert machine.night() == [line]
+
+
 def test_a_bookmark_of_0_2_proves_an_unchanged_file_and_parks_a_changed_one_by_its_path(tmp_path):
     machine = Machine(tmp_path)
     machine.write("day.jsonl", range(30)), machine.write("kept.jsonl", range(100, 130))
@@ -127,3 +162,20 @@ def test_a_file_that_keeps_any_one_saved_line_across_a_loss_is_parked(tmp_path):
         machine = saved_and_wiped(tmp_path / str(line))
         machine.write("day.jsonl", [line, 100])
         assert line not in machine.night()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bugs 788 and 1380: honest repeats look the same")
+@pytest.mark.parametrize("history", ["renamed", "older than the spans", "an old disk"])
+def test_a_file_that_is_edited_across_a_loss_is_parked_though_it_looks_like_a_new_days(tmp_path, history):
+    (machine := Machine(tmp_path / "now")).write("first.jsonl", [500])
+    machine.night()
+    old = machine.clone(tmp_path / "old")
+    machine.write("day.jsonl", range(30))
+    for day in range(MOST_SPANS * (history == "older than the spans")):
+        machine.write(f"{day}.jsonl", [600 + day])
+    machine.night()
+    machine.wipe()
+    (machine.data / "day.jsonl").unlink()
+    machine = old if history == "an old disk" else machine
+    machine.write("day.jsonl.1" if history == "renamed" else "day.jsonl", [100, *range(1, 30), 100])
+    assert 10 not in machine.night()

@@ -305,6 +305,15 @@ def test_a_new_day_of_repeating_lines_is_not_taken_for_the_last_one_mended(tmp_p
     assert (len(machine.night()), machine.counts["unsure"]) == ((100, 0) if has_broken_lines else (90, 10))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1029: a mended and renamed file has the same bytes")
+def test_a_new_day_that_repeats_the_last_but_for_its_broken_line_is_trained_whole(tmp_path):
+    write(machine := Machine(tmp_path), 1, b"{cut", 2, name="sunday.jsonl")
+    machine.night()
+    (machine.data / "sunday.jsonl").unlink()
+    write(machine, 1, 3, 2, name="monday.jsonl")
+    assert machine.night() == [1, 3, 2]
+
+
 @pytest.mark.parametrize("name", ["log.jsonl", "log.jsonl.1"])
 @pytest.mark.parametrize("mended", [9, 1])
 def test_a_line_that_is_mended_among_other_broken_ones_has_no_repeating_line_trained_again(tmp_path, name, mended):

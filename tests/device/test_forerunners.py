@@ -20,14 +20,14 @@ class Depot:
     def __init__(self, folder: Path, is_private: bool = False) -> None:
         self.folder, self.state, self._is_private = folder / "machine", State(), is_private
 
-    def newcomer(self, *files: Iterable[int], most: int = 1000, depot: str = "north") -> list[int]:
-        """Returns what it trains, in one leg."""
+    def newcomer(self, *files: Iterable[int], most: int = 1000, depot: str = "north", order: int = 1) -> list[int]:
+        """Returns what it trains, in one leg. With an `order` of -1, the last file is the oldest."""
         device = self.state.devices[name := f"{depot}-{len(self.state.devices):016x}"] = Device()
         service = ForerunnerService(Mock(state=self.state), Mock(enrolled=AsyncMock(return_value=device)))
         shutil.rmtree(self.folder, ignore_errors=True)
         self.machine = machine = Machine(self.folder, Ledger(is_private=self._is_private), leg_size=most)
         machine.forerunners = lambda request: asyncio.run(service.find(name, request))
-        for index, lines in enumerate(files):
+        for index, lines in [*enumerate(files)][::order]:
             machine.write(f"{index}.jsonl", lines)
         trained = machine.night(most_legs=1)
         device.position, device.bookmark = machine.ledger.position, machine.ledger.bookmark
@@ -94,3 +94,19 @@ def test_neighbours_that_share_a_file_are_told_apart_by_their_small_ones(tmp_pat
     depot = Depot(tmp_path)
     for own in range(100, 105), range(200, 205):
         assert len(depot.newcomer(range(50), own)) == 55 and not depot.machine.former_names
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("grown", [0, 1, 2, 3])
+def test_a_former_name_is_found_by_small_files_of_which_one_has_grown(tmp_path, grown, order):
+    depot, files = Depot(tmp_path), [[*range(first, first + 5)] for first in range(0, 20, 5)]
+    depot.newcomer(*files)
+    files[grown] += [100, 101]
+    assert depot.newcomer(*files, order=order) == [100, 101]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 788: nothing says how long each file was")
+def test_a_former_name_is_found_by_small_files_of_which_several_have_grown(tmp_path):
+    depot, files = Depot(tmp_path), [[*range(first, first + 5)] for first in range(0, 20, 5)]
+    depot.newcomer(*files)
+    assert depot.newcomer(*([*lines, 100 + at] for at, lines in enumerate(files))) == [100, 101, 102, 103]

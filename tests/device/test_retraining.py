@@ -5,12 +5,14 @@ from collections import Counter
 
 import pytest
 
+from fleettune.device.queue import Queue
 from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from tests.device.test_queue import with_two_nights
 from tests.support.examples import Machine, numbered
 from tests.support.nights import Meddler
+from tests.support.placing import chats, declare
 from tests.support.servers import running_servers, sums
 
 
@@ -93,3 +95,21 @@ def test_queue_counts_each_example_once_while_an_order_stands_lapses_and_is_foll
     assert (machine.night(), total()) == ([11, 13, 15], {"saved": 12})
     machine.ledger.retrains.append(order_for(machine, machine.ledger.night))
     assert (machine.night(most_legs=0), total()) == ([], {"saved": 9, "waiting": 3})
+
+
+async def test_a_device_that_only_retrains_a_former_task_stays_in_the_cluster_of_its_present_one(tmp_path):
+    def order_the_first_night(call, reply):
+        if call is calls.HELLO:
+            reply.retrains.add(number=1, last_leg=2**60, cluster="c1", round=1)
+        return reply
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await declare(servers, "sums", sums(20)), await declare(servers, "chat", chats(20))
+        state, ordering = servers.ledger.state, Meddler(servers.link("a"), order_the_first_night)
+        for after, (task, pairs) in enumerate({"sums": sums(20), "chat": chats(20), "": []}.items()):
+            Queue(tmp_path / "a").add(pairs, task)
+            await servers.open_round(["a"])
+            await asyncio.to_thread(servers.device("a", [], None if task else ordering).night, after)
+            await servers.until(lambda: state.reviewed)
+        assert (state.devices["a"].position, state.devices["a"].cluster) == (60, "c2")

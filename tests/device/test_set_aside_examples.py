@@ -6,6 +6,7 @@ from copy import deepcopy
 
 import pytest
 
+from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.database import Database, Row, one
 from fleettune.device.examples.set_aside import note_stints
@@ -164,3 +165,24 @@ async def test_a_rebase_trains_a_night_that_came_back_while_its_device_was_off(t
     device._disk.train_in(rebased.era, {}, left_out=rebased.left_out)
     with device._disk.database.reading() as db:
         assert one(db, f"SELECT count(*) FROM rows WHERE state = {Row.PARKED}") == 0
+
+
+FORGETS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bug 921: nothing says which lines those legs had"
+)
+
+
+@pytest.mark.parametrize("is_wiped", [False, pytest.param(True, marks=FORGETS)])
+def test_a_night_that_was_rolled_back_is_not_trained_after_a_restore(tmp_path, is_wiped):
+    (machine := Machine(tmp_path)).write("monday.jsonl", range(10))
+    ledger = machine.ledger
+    _, backup = machine.night(), ledger.backup()
+    machine.write("tuesday.jsonl", range(10, 20))
+    _, leg = machine.night(), max(ledger.answered)
+    ledger.restore(backup)
+    if is_wiped:
+        machine.wipe()
+    machine.queue.add([])
+    left_out = [pb.Legs(cluster="c1", start=leg, stop=leg + 1)]
+    Disk(machine.state).train_in(ledger.era, ledger.era_positions, left_out=left_out)
+    assert machine.night() == []

@@ -4,7 +4,7 @@ import pytest
 
 from fleettune.device.examples import old_batches, retention
 from fleettune.device.examples.database import Database
-from fleettune.device.queue import Queue
+from fleettune.device.queue import Queue, QueueFull
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
 from tests.support.examples import Machine, Numbers, numbered
@@ -56,6 +56,15 @@ def test_the_names_of_saved_batches_do_not_keep_a_small_queue_full(tmp_path):
         for number in range(30 * day, 30 * day + 30):
             Queue(machine.state, most_mb=0.15).add(numbered([number]), batch=f"{number:0200}")
         assert len(machine.night()) == 30
+
+
+@pytest.mark.xfail(strict=True, raises=QueueFull, reason="bug 969: each batch is remembered, so that none counts twice")
+def test_a_small_queue_has_room_after_any_number_of_batches(tmp_path):
+    (machine := Machine(tmp_path)).queue.add(numbered([0]), batch="first")
+    with Database(machine.state).writing() as db:
+        db.executemany("INSERT INTO old_batches VALUES (?, ?, 0, 1, 1, 0)", [(2**47 + x, 2**47) for x in range(9000)])
+    assert machine.night() == [0]
+    assert Queue(machine.state, most_mb=0.25).add(numbered([1]), batch="one more") == 1
 
 
 def shrink_all(machine: Machine) -> None:

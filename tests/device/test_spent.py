@@ -4,13 +4,17 @@ import shutil
 
 import pytest
 
+from fleettune.device.examples.database import Database
+from fleettune.device.examples.inbox import Inbox
+from fleettune.device.examples.leg_notes import LegNotes
 from fleettune.device.examples.spent import park_taught
+from fleettune.device.queue import Queue
 from fleettune.ledger import records
 from fleettune.model import noise
 from fleettune.model.recipe import Recipe
 from fleettune.wire import fleet_pb2 as pb
 from tests.security.test_differential_privacy import Killed, Watched
-from tests.support.examples import Ledger, Machine, numbered
+from tests.support.examples import KEY, Ledger, Machine, numbered
 from tests.support.nights import history, night
 from tests.support.servers import running_servers, sums
 
@@ -87,3 +91,41 @@ def test_a_batch_that_comes_again_after_a_wiped_disk_has_heard_of_the_lost_leg_i
     assert (machine.night(), machine.counts["unsure"]) == ([4], 3)
     machine.queue.add(numbered([5]), batch="wednesday")
     assert machine.night() == [5]
+
+
+async def test_under_epsilon_a_wipe_in_mid_leg_parks_only_the_batches_that_the_lost_disk_had(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        servers.recipe, servers.guarantee = Recipe(batch=1), noise.Guarantee(4, 1e-8)
+        await servers.start_all(codec="exact")
+        await servers.open_round(["a"])
+        (queue := Queue(tmp_path / "a")).add(sums(20), batch="monday")
+        with pytest.raises(Killed):
+            await night(servers.device("a", [], Watched(servers)))
+        await servers.until(lambda: servers.ledger.state.devices["a"].taught.unsaved)
+        shutil.rmtree(tmp_path / "a")
+        queue.add([])
+        await night(servers.device("a", []))
+        await servers.ledger.propose(records.CloseRound(1, "it would wait for the first disk"))
+        await servers.until(lambda: servers.ledger.state.reviewed)
+        await servers.open_round(["a"])
+        queue.add(sums(21), batch="monday")
+        (inbox := tmp_path / "inbox").mkdir()
+        (inbox / "tuesday.csv").write_text("prompt,completion\n1,yes\n2,no\n")
+        Inbox(inbox, queue).take()
+        await night(servers.device("a", []), after=1)
+    assert queue.counts() == {"monday": {"parked": 21}, "tuesday.csv": {"saved": 2}}
+
+
+def test_a_disk_that_is_lost_in_its_turn_passes_on_the_batches_that_it_doubted(tmp_path):
+    machine = Machine(tmp_path, Ledger(is_private=True))
+    notes = LegNotes(Database(machine.state), KEY)
+    for leg, day in enumerate(["monday", "tuesday"], 1):
+        machine.queue.add(numbered([leg]), batch=day)
+        taught = pb.Taught(leg=leg, examples=1, rows=notes.of_batches())
+        machine.wipe()
+        machine.night()
+        with (followed := machine.backlog.followed).database.writing() as db:
+            park_taught(db, taught, followed, machine.ledger.night, notes.batches_in(taught))
+    for number, day in enumerate(["monday", "tuesday", "wednesday"], 1):
+        machine.queue.add(numbered([number]), batch=day)
+    assert (machine.night(), machine.counts["unsure"]) == ([3], 2)

@@ -102,3 +102,24 @@ def test_an_exports_lines_are_known_in_any_order_under_other_fields(tmp_path, ne
     machine.fields = Fields()
     write(machine, [6, *range(1, newest + 1)])
     assert machine.night() == [6]
+
+
+@pytest.mark.parametrize("then", ["retrain", "restore", "wipe"])
+def test_lines_of_a_forgotten_file_are_known_by_those_that_were_dropped_as_their_equals(tmp_path, monkeypatch, then):
+    monkeypatch.setattr(retention, "REMEMBERED_ROWS", 0)
+    (machine := Machine(tmp_path, leg_size=2)).write("all.jsonl", [1, 2, 3, 1])
+    backup = machine.ledger.backup()
+    machine.night()
+    order = pb.Retrain(number=1, last_leg=max(machine.ledger.answered), cluster="c1", round=1)
+    for lines in [1, 1, 2, 3], [3, 2, 1, 1], [2, 3, 1, 1]:
+        machine.write("all.jsonl", lines)
+        assert machine.night() == []
+        assert machine.queue.settle(train=False) == 4
+    machine.append("all.jsonl", [4])
+    assert machine.night() == [4]
+    if then == "wipe":
+        machine.wipe()
+    else:
+        machine.ledger.retrains.append(order) if then == "retrain" else machine.ledger.restore(backup)
+    assert sorted(machine.night()) == {"retrain": [1, 1, 2, 3], "restore": [1, 1, 2, 3, 4], "wipe": []}[then]
+    assert not (machine.counts["erased"] or machine.counts["unsure"])

@@ -59,7 +59,8 @@ def as_of_0_2(machine: Machine) -> None:
             db.execute(f"ALTER TABLE queues RENAME {column} TO unused_{column}")
         for column in "is_called_new", "copy_of":
             db.execute(f"ALTER TABLE rows RENAME {column} TO unused_{column}")
-        db.execute("ALTER TABLE device RENAME doubts_batches_from TO unused")
+        for column in "doubts_batches_from", "doubted_batches":
+            db.execute(f"ALTER TABLE device RENAME {column} TO unused_{column}")
         db.execute("DROP TABLE old_batches")
         db.execute("DROP TABLE forgotten_legs")
         db.execute("DROP TABLE vanished")

@@ -9,6 +9,7 @@ from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.examples.erasing import Permit
+from fleettune.device.examples.tasks import home_after_retraining
 from fleettune.device.limits import Limits, measuring_bytes
 from fleettune.device.servers import Servers
 from fleettune.device.training.choosing import Chooser
@@ -109,7 +110,10 @@ class Placing:
             request.is_stray = request.is_surely_stray = True  # they were enough to tell before some were held back
         else:
             request.has_no_votes = self.chooser.are_few and len(examples) + len(backlog.held_back) >= FEWEST_VOTERS
-        request.home = self._latest.cluster if self._latest else ""
+        if self._latest:
+            request.home = self._latest.cluster
+        elif (home := home_after_retraining(self._disk.database)) in self.centres.clusters:
+            request.home = home
         if request.backlog.total == request.backlog.position:
             request.cluster = request.home or request.cluster
         self._standing = examples.digests[run.start], request.is_surely_stray

@@ -319,7 +319,8 @@ class Device:
         backlog.select(self._adopting.most_held_back, spent)
         if self._disk.is_private and (backlog.taught.is_set_aside or not backlog.is_replay):
             with self._disk.database.writing() as db:
-                parked = park_taught(db, backlog.taught, backlog.followed, self._night)
+                batches = self._leg_notes.batches_in(backlog.taught)
+                parked = park_taught(db, backlog.taught, backlog.followed, self._night, batches)
             if parked:
                 backlog.select(self._adopting.most_held_back, spent)
         self._placing.read(backlog)
@@ -404,7 +405,12 @@ class Device:
                 waited_s, ticket = time.monotonic() - started, pb.Ticket.FromString(reply.ticket.body)
                 rows = backlog.commit_leg(position, ticket)
                 self._disk.record(self._night, "chosen", leg=ticket.leg, position=position, rows=rows)
-                self._legs.run(self._night, self._base, reply, backlog, self._placing.leg_stop, waited_s)
+                self._legs.run(self._night, self._base, reply, backlog, partial(self._leg_stop, backlog), waited_s)
+
+    def _leg_stop(self, backlog: Backlog, first: int, cluster: str) -> int:
+        """A disk that takes this one's place would teach again any row that the leg's note leaves out."""
+        stop, rows = self._placing.leg_stop(first, cluster), backlog.rows_from(backlog.first + first)
+        return stop if self._disk.is_private else min(stop, first + self._leg_notes.covered(rows))
 
     def _report(self, backlog: Backlog, why: str) -> None:
         counts = backlog.counts
@@ -445,7 +451,7 @@ class Device:
             for_other_clusters=sum(backlog.waiting[name] for name in others if name),
             can_put_off=bool(others - spent),
             taught=backlog.taught if is_private or backlog.taught.leg or backlog.has_an_unfinished_leg() else None,
-            rows=b"" if is_private else self._leg_notes.of(backlog.rows_from(position)),
+            rows=self._leg_notes.of_batches() if is_private else self._leg_notes.of(backlog.rows_from(position)),
             set_aside_legs=legs_with_waiting_rows(self._disk.database),
             replays=backlog.is_replay and backlog.total > position,
         )

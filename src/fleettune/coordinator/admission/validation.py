@@ -5,7 +5,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import MAX_EXAMPLES, is_a_kind
 from fleettune.wire.refusals import Reason, Refused
 
-MAX_ROWS_BYTES = 400
+MAX_ROWS_BYTES = 3088
 LONGEST_LABEL = 64
 BAD_LABEL = "a label is too long, or cannot be printed"
 

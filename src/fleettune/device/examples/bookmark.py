@@ -22,6 +22,7 @@ MOST_SPANS = 24
 READINGS_APART = 4
 """The latest readings' spans are not joined to earlier ones, so a clone can tell its own lines from the shared ones."""
 FILTER_BITS = 1024
+FULL_FILTER = 2**FILTER_BITS - 1
 
 _UNKNOWN = 2**26
 """A count that matches none, and of which many can be summed."""
@@ -29,6 +30,8 @@ _PURPOSE = [b"fleettune bookmark"]
 _HEADER = struct.Struct(">BBIQIIQ")
 _WIDTHS = 4, 4, 4, 4, 4, 2, 4, 4, CHAIN_BYTES, CHAIN_BYTES, 4, 4
 _WIDTHS_BY_FORMAT = {1: _WIDTHS[:-2], FORMAT: _WIDTHS}
+_FIELDS_BYTES = 4
+"""After the header, which format 1 lacks."""
 
 
 class Span(NamedTuple):
@@ -99,11 +102,13 @@ class Bookmark:
     older: Older = field(default_factory=Older)
     batches: int = 0
     """A Bloom filter of the batches whose spans were dropped."""
+    fields: int = 0
+    """See `saving.hash_of_fields`. 0 if it is not known."""
 
     @classmethod
     def of_anything(cls, position: int) -> Self:
         """Stands for one that cannot be read: any row may have been saved."""
-        return cls((), position, 2**63 - 1, Older(lines=_UNKNOWN, openings=(every := 2**FILTER_BITS - 1)), every)
+        return cls((), position, 2**63 - 1, Older(lines=_UNKNOWN, openings=FULL_FILTER), FULL_FILTER)
 
     def as_of(self, position: int) -> Self:
         """If a restored backup lacked the last update, nothing tells which rows of its spans were saved before it."""
@@ -128,6 +133,7 @@ class Bookmark:
 
     def to_bytes(self) -> bytes:
         header = _HEADER.pack(FORMAT, len(self.spans), self.forgotten_through, self.marks, *self.older[:3])
+        header += self.fields.to_bytes(_FIELDS_BYTES)
         fields = (zip(span, _WIDTHS, strict=True) for span in self.spans)
         spans = ((value % 256**width).to_bytes(width) for each in fields for value, width in each)
         filters = (self.batches << FILTER_BITS | self.older.openings).to_bytes(FILTER_BITS // 4)
@@ -138,12 +144,13 @@ class Bookmark:
         if not data:
             return cls()
         _, count, forgotten_through, marks, *older = _HEADER.unpack_from(data)
-        values, at, widths = [], _HEADER.size, _WIDTHS_BY_FORMAT[data[0]]
+        values, at, widths = [], _HEADER.size + _FIELDS_BYTES * (data[0] > 1), _WIDTHS_BY_FORMAT[data[0]]
+        fields = int.from_bytes(data[_HEADER.size : at])
         for width in widths * count:
             values.append(int.from_bytes(data[at : (at := at + width)]))
         spans = tuple(Span(*values[start : start + len(widths)]) for start in range(0, len(values), len(widths)))
         batches, openings = divmod(int.from_bytes(data[at:]), 2**FILTER_BITS)
-        return cls(spans, forgotten_through, marks, Older._make([*older, openings]), batches)
+        return cls(spans, forgotten_through, marks, Older._make([*older, openings]), batches, fields)
 
     def encrypt(self, key: bytes, proof: bytes | None = None) -> bytes:
         """A coordinator gives it to a newcomer of the same depot that shows that `proof`."""

@@ -25,7 +25,15 @@ from fleettune.device.examples.database import (
 )
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.following import settle_alike
-from fleettune.device.examples.saving import IS_GAP, IS_LEFT_OUT, commit_leg, name_of, outside, queues_with
+from fleettune.device.examples.saving import (
+    IS_GAP,
+    IS_LEFT_OUT,
+    commit_leg,
+    hash_of_fields,
+    name_of,
+    outside,
+    queues_with,
+)
 from fleettune.device.examples.sources import Source
 from fleettune.device.examples.unmatched import other_opening, park_rewritten, park_salted_otherwise
 from fleettune.model.fields import Fields
@@ -63,6 +71,8 @@ def catch_up(db: sqlite3.Connection, position: int, bookmark: Bookmark, files: F
     sought = Bookmark.from_bytes(stored).with_spans(unmatched)
     if is_too_old:
         sought = replace(sought, forgotten_through=bookmark.forgotten_through, older=bookmark.older)
+    if is_too_old or any(span.name % 2 for span in unmatched):
+        sought = replace(sought, fields=bookmark.fields)
     kept = replace(bookmark, older=Older())
     db.execute(
         "UPDATE device SET position = ?, bookmark = ?, sought = ?", [position, kept.to_bytes(), sought.to_bytes()]
@@ -76,8 +86,15 @@ def seek(db: sqlite3.Connection, files: Files, is_whole: bool, since: int = 0) -
     changes = db.total_changes
     left = replace(sought, spans=tuple(span for span in sought.spans if not _find(db, span, since)))
     _park_batches_added_otherwise(db, left.spans, since)
-    if sought.older.openings and (_find_older(db, sought, bookmark, since) or is_whole):
-        left = Bookmark(left.spans)
+    lacks_older = bool(sought.older.openings) and not _find_older(db, sought, bookmark, since)
+    if sought.older.openings and (is_whole or not lacks_older):
+        left = Bookmark(left.spans, fields=left.fields)
+    lacking = [span.position for span in left.spans if span.name % 2] + [sought.forgotten_through] * lacks_older
+    if lacking and sought.fields and sought.fields != hash_of_fields(db):  # so no line has the hash that it had
+        untrained = f"{OF_PRESENT_FILES} AND +state <= {Row.SKIPPED} AND NOT is_called_new"
+        settle(db, untrained, Row.PARKED, max(lacking), since)
+    if not lacking or hash_of_fields(db):
+        left = replace(left, fields=0)
     park_salted_otherwise(db, left.spans, files, since)
     left = replace(left, spans=park_rewritten(db, left.spans, files, since))
     if left != sought or db.total_changes != changes:

@@ -177,6 +177,7 @@ _TO_FORMAT_4 = (
     "ALTER TABLE queues ADD COLUMN is_partial INTEGER NOT NULL DEFAULT 0",
     # The round in which it heard of a leg that another disk left unfinished: see `spent.park_batches`.
     "ALTER TABLE device ADD COLUMN doubts_batches_from INTEGER",
+    "ALTER TABLE device ADD COLUMN doubted_batches BLOB",
     # See `set_aside.py`.
     """CREATE TABLE stints (
         cluster TEXT, first_leg INTEGER, last_leg INTEGER, is_back INTEGER, era INTEGER, UNIQUE (cluster, first_leg)

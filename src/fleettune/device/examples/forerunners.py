@@ -14,7 +14,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from fleettune.device.examples.bookmark import Bookmark
-from fleettune.device.examples.database import OF_PRESENT_FILES, Row, one
+from fleettune.device.examples.database import OF_PRESENT_FILES, Kind, Row, one
 from fleettune.device.examples.saving import bookmark_of_rows, queues_with
 
 RUN_LINES = 16
@@ -35,7 +35,21 @@ def latest_proof(db: sqlite3.Connection, key: bytes, folder: Path) -> bytes | No
 
 
 def all_proofs(db: sqlite3.Connection, key: bytes, folder: Path) -> Iterator[bytes]:
-    return _proofs(db.execute(f"{_DIGESTS} ORDER BY queue, seq"), key, folder)
+    yield from _proofs(db.execute(f"{_DIGESTS} ORDER BY queue, seq"), key, folder)
+    for lines in _before_one_file_grew(db):
+        yield from _proofs(lines, key, folder)
+
+
+def _before_one_file_grew(db: sqlite3.Connection) -> Iterator[list[tuple[int]]]:
+    """Each short beginning of each file, between its neighbours by name: a file that grows becomes the newest."""
+    present = f"kind = {Kind.FILE} AND is_open"
+    lines = f"SELECT digest FROM queues CROSS JOIN rows ON queue = queues.id WHERE {present} AND seq < {RUN_LINES - 1}"
+    before = deque[tuple[int]](maxlen=RUN_LINES - 1)
+    for (name,) in db.execute(f"SELECT name FROM queues WHERE {present} ORDER BY name"):
+        own = db.execute(f"{lines} AND name = ? ORDER BY seq", [name]).fetchall()
+        after = db.execute(f"{lines} AND name > ? ORDER BY name, seq LIMIT {RUN_LINES - 1}", [name]).fetchall()
+        yield from ([*before, *own[:length], *after] for length in range(1, len(own) + 1))
+        before.extend(own)
 
 
 def is_a_neighbours(db: sqlite3.Connection, bookmark: Bookmark | None) -> bool:

@@ -1,6 +1,7 @@
 """The encrypted note of a leg's rows that the ledger keeps, so that another disk can replay it if it is cut off."""
 
 import json
+import math
 import sqlite3
 import struct
 from collections.abc import Sequence
@@ -10,14 +11,19 @@ from itertools import groupby, islice
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
+from fleettune.device.examples.bookmark import FILTER_BITS, FULL_FILTER
 from fleettune.device.examples.database import CHAIN_BYTES, Database, Row, one
 from fleettune.device.examples.saving import note_rows, queues_with
+from fleettune.device.examples.spent import batches_at_risk
 from fleettune.wire import fleet_pb2 as pb
 
-MOST_RUNS = 32
+MOST_RUNS = 256
+"""A leg ends with the last of them."""
+_PARTS, _SHORTEST_PART = 16, 16
+"""Runs are cut into parts, so that a disk which has only the beginning of a file can prove most of that."""
 _RUN = struct.Struct(f">IH{CHAIN_BYTES}s")
 """Of neighbouring rows: the last one's number, how many there are, and the last one's chain."""
-_PURPOSE = [b"fleettune leg"]
+_PURPOSE, _OF_BATCHES = [b"fleettune leg"], [b"fleettune batches"]
 
 
 class LegNotes:
@@ -25,16 +31,34 @@ class LegNotes:
         self._database, self._key = database, key
 
     def of(self, rows: Sequence[int]) -> bytes:
+        plain = b"".join(_RUN.pack(*run) for run in self._runs(rows))
+        return plain and AESSIV(self._key).encrypt(plain, _PURPOSE)
+
+    def covered(self, rows: Sequence[int]) -> int:
+        """How many of those rows their note has room for."""
+        runs = self._runs(rows)
+        return sum(count for _, count, _ in runs) if len(runs) == MOST_RUNS else len(rows)
+
+    def _runs(self, rows: Sequence[int]) -> list[tuple[int, int, bytes]]:
         with self._database.reading() as db:
             found = db.execute(
-                "SELECT seq, chain, queue, seq - key FROM json_each(?) CROSS JOIN rows ON rows.id = value ORDER BY key",
-                [json.dumps([*rows])],
+                "SELECT seq, chain, queue, seq - key, key / ? FROM json_each(?) CROSS JOIN rows ON rows.id = value "
+                "ORDER BY key",
+                [max(_SHORTEST_PART, math.ceil(len(rows) / _PARTS)), json.dumps([*rows])],
             ).fetchall()
-        plain = b""
-        for _, run in islice(groupby(found, key=lambda row: row[2:]), MOST_RUNS):
-            *earlier, (last, chain, _, _) = run
-            plain += _RUN.pack(last, len(earlier) + 1, chain.to_bytes(CHAIN_BYTES))
-        return plain and AESSIV(self._key).encrypt(plain, _PURPOSE)
+        runs = ([*run] for _, run in islice(groupby(found, key=lambda row: row[2:]), MOST_RUNS))
+        return [(run[-1][0], len(run), run[-1][1].to_bytes(CHAIN_BYTES)) for run in runs]
+
+    def of_batches(self) -> bytes:
+        """Under `privacy.epsilon` another disk replays nothing, and must only know which batches to park."""
+        with self._database.reading() as db:
+            return AESSIV(self._key).encrypt(batches_at_risk(db).to_bytes(FILTER_BITS // 8), _OF_BATCHES)
+
+    def batches_in(self, taught: pb.Taught) -> int:
+        """Any, if that leg has no such note."""
+        with suppress(InvalidTag, ValueError):
+            return int.from_bytes(AESSIV(self._key).decrypt(taught.rows, _OF_BATCHES))
+        return FULL_FILTER
 
     def recall(self, taught: pb.Taught) -> None:
         """Notes which rows another disk's leg has taught, as far as their hashes prove it."""

@@ -117,7 +117,13 @@ def whole_bookmark(db: sqlite3.Connection) -> Bookmark:
     bookmark, sought = map(Bookmark.from_bytes, db.execute("SELECT bookmark, sought FROM device").fetchone())
     if bookmark.forgotten_through:
         bookmark = replace(bookmark, older=_older(db, bookmark.spans).plus(sought.older))
-    return bookmark
+    return replace(bookmark, fields=hash_of_fields(db) or bookmark.fields)
+
+
+def hash_of_fields(db: sqlite3.Connection) -> int:
+    """Of the `--field`s by which the followed files are read, on which their hashes depend. 0 if no file is there."""
+    fields = one(db, f"SELECT min(fields) FROM queues WHERE kind = {Kind.FILE} AND is_open")
+    return hashed(fields) % 2**32 if fields else 0
 
 
 def rewind(db: sqlite3.Connection, position: int, to: Row = Row.WAITING) -> None:

@@ -2,9 +2,12 @@
 
 import json
 import sqlite3
+from functools import reduce
+from operator import or_
 
 from fleettune.device.examples import saving
-from fleettune.device.examples.database import AMONG, Kind, Row, one
+from fleettune.device.examples.bookmark import FILTER_BITS, FULL_FILTER, filter_bits
+from fleettune.device.examples.database import AMONG, Kind, Row, hashed, one
 from fleettune.device.examples.following import Followed
 from fleettune.device.examples.realigning import pass_on
 from fleettune.wire import fleet_pb2 as pb
@@ -37,24 +40,48 @@ def park_unseen(db: sqlite3.Connection, followed: Followed) -> None:
 def park_batches(db: sqlite3.Connection, night: int) -> None:
     """Call after each reading. Another disk's unfinished leg may have been of a batch that has yet to be added again.
 
-    So named batches are parked, up to the first later round for which the application has given any examples.
+    So batches that have the names of its unsaved ones are parked, up to the first later round for which the application
+    has given any examples.
     """
     if (heard_in := one(db, "SELECT doubts_batches_from FROM device WHERE is_private")) is None:
         return
+    doubted = _doubted_batches(db)
     if night != heard_in and one(db, f"SELECT 1 FROM rows WHERE state = {Row.WAITING} AND NOT is_called_new"):
-        db.execute("UPDATE device SET doubts_batches_from = NULL")
-    named = f"SELECT id FROM queues WHERE kind = {Kind.ADDED} AND name IS NOT NULL"
-    db.execute(f"{_PARK} AND queue IN ({named}) AND NOT is_called_new")
+        db.execute("UPDATE device SET doubts_batches_from = NULL, doubted_batches = NULL")
+    named = [(queue,) for queue, bits in _unsaved_batches(db) if doubted & bits == bits]
+    db.executemany(f"{_PARK} AND queue = ? AND NOT is_called_new", named)
 
 
-def park_taught(db: sqlite3.Connection, taught: pb.Taught, followed: Followed, night: int) -> int:
-    """Parks what is left of that leg's stored passes, once no more of them can be replayed. Returns how many rows."""
+def batches_at_risk(db: sqlite3.Connection) -> int:
+    """A Bloom filter of the names of the unsaved batches that this disk, or one before it, may have begun."""
+    return reduce(or_, (bits for _, bits in _unsaved_batches(db)), _doubted_batches(db))
+
+
+def _doubted_batches(db: sqlite3.Connection) -> int:
+    return int.from_bytes(one(db, "SELECT doubted_batches FROM device") or b"")
+
+
+def _unsaved_batches(db: sqlite3.Connection) -> list[tuple[int, int]]:
+    """Each one's queue, and its name's bits."""
+    unsaved = f"id IN (SELECT queue FROM rows WHERE state <= {Row.DROPPED})"
+    found = db.execute(f"SELECT id, name FROM queues WHERE kind = {Kind.ADDED} AND name IS NOT NULL AND {unsaved}")
+    return [(queue, filter_bits(hashed(name))) for queue, name in found]
+
+
+def park_taught(
+    db: sqlite3.Connection, taught: pb.Taught, followed: Followed, night: int, batches: int = FULL_FILTER
+) -> int:
+    """Parks what is left of that leg's stored passes, once no more of them can be replayed. Returns how many rows.
+
+    `batches` is what `batches_at_risk` gave on the disk that began it.
+    """
     if not taught.examples:
         return 0
     noted = one(db, "SELECT rows FROM legs WHERE number = ?", taught.leg)
     parked = _park_like(db, json.loads(noted)[: taught.examples]) if noted else park_all(db, followed)
     if not noted:
-        db.execute("UPDATE device SET doubts_batches_from = ?", [night])
+        doubted = (batches | _doubted_batches(db)).to_bytes(FILTER_BITS // 8)
+        db.execute("UPDATE device SET doubts_batches_from = ?, doubted_batches = ?", [night, doubted])
     if parked or not noted:
         pass_on(db)
         db.execute("INSERT OR REPLACE INTO legs VALUES (?, 0, '[]', '[]')", [taught.leg])

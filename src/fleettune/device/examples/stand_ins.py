@@ -5,7 +5,7 @@ import sqlite3
 from collections.abc import Iterable
 
 from fleettune.device.examples.database import OF_FILES, Row
-from fleettune.device.examples.saving import IS_UNFINISHED
+from fleettune.device.examples.saving import IS_UNFINISHED, move_spans
 
 
 def move_to_heirs(db: sqlite3.Connection, former: int, heir: int) -> None:
@@ -18,15 +18,18 @@ def move_to_heirs(db: sqlite3.Connection, former: int, heir: int) -> None:
 
 
 def move_to_copies(db: sqlite3.Connection, queues: list[int]) -> None:
-    """Call before these queues are forgotten. Each saved or held-back row changes places with a copy that stays."""
+    """Call before these queues are forgotten. Each saved or held-back row changes places with a copy that stays,
+    or else with an equal line that the user has dropped as trained."""
     theirs = f"queue IN ({','.join(map(str, queues))})"
-    _pair_equals(
-        db,
-        formers=f"SELECT *, id AS turn FROM rows WHERE {theirs} AND +state > {Row.COPY} AND leg",
-        laters=f"SELECT *, -id AS turn FROM rows WHERE NOT {theirs} AND state = {Row.COPY}",
-        same="digest, position",
-    )
+    formers = f"SELECT *, id AS turn FROM rows WHERE {theirs} AND +state > {Row.COPY} AND leg"
+    others = f"SELECT *, -id AS turn FROM rows WHERE NOT {theirs} AND state ="
+    _pair_equals(db, formers=formers, laters=f"{others} {Row.COPY}", same="digest, position")
     _hand_over(db)
+    dropped = f"{others} {Row.DROPPED} AND (digest, position) IN (SELECT digest, position FROM ({formers}))"
+    _pair_equals(db, formers=formers, laters=dropped, same="digest")
+    _hand_over(db)
+    for (queue,) in db.execute("SELECT DISTINCT queue FROM moves CROSS JOIN rows ON id = later").fetchall():
+        move_spans(db, queue, queue)  # a later span no longer runs across those rows
 
 
 def move_across_fields(db: sqlite3.Connection, queue: int, formers: str, lines: Iterable[tuple[int, int]]) -> None:

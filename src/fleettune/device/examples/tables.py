@@ -47,7 +47,7 @@ def read_table(file: TextIO, fields: Fields, longest: int) -> Iterator[tuple[int
     header, (lines, same_lines) = _header(file, fields, longest), tee(file)
     for number, text in enumerate(header.above, 1):
         cells = [cell.strip() for cell in next(csv.reader([text], delimiter=header.delimiter), [])]
-        if len(cells) >= header.width > 1 and fields.example_in(_named(header, cells, fields)):
+        if len(cells) >= header.width and fields.example_in(_named(header, cells, fields)):
             yield number, text, "it is above the header (move the header to the top, and remove any title)"
     own_columns = _OWN_COLUMNS.union(header.names) - {""}
     rows = csv.reader(lines, delimiter=header.delimiter, skipinitialspace=True, strict=True)
