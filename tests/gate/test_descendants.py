@@ -8,6 +8,7 @@ from click.testing import CliRunner
 
 from fleettune.cli import main
 from fleettune.ledger import records as r
+from fleettune.ledger.review import Review
 from fleettune.ops.operator import rollbacks, session
 from fleettune.ops.transcript import lines
 from tests.support.gate import OTHER, RIGHT
@@ -63,3 +64,20 @@ def test_a_rollback_to_the_base_model_can_be_undone(fleet, rollback):
     assert not rollback("c2", 0).exit_code and not rollback("c1", fleet.c1.kept[1].number).exit_code
     fleet.morning(), rollback("c2", chat.number), fleet.morning()
     assert fleet["d3"].has("c2") == chat.sha256 and not fleet.breaches()
+
+
+@pytest.mark.parametrize("outcome", ["held", "unmeasured"])
+def test_a_rollback_asks_about_a_descendant_that_has_no_release_but_may_yet_have_one(fleet, rollback, outcome):
+    """A held first night can be released, and a retired cluster can be declared again."""
+    good = fleet.c1.kept[1]
+    fleet.work("", {"d2": "route:right@c3"})
+    head = (own := fleet.state.clusters["c3"]).head
+    fleet.propose(r.Reviewed(Review("c3", fleet.state.round.number, head.number, head.weights, outcome, "")))
+    if outcome == "unmeasured":
+        fleet.propose(r.Retire("c3", "no longer done"))
+    assert not own.released.number and own.ended == (outcome == "unmeasured")
+    assert fleet.knowledge[head.sha256]["backdoor"] == "open"
+    assert "c2, c3 began from" in rollback("c1", good.number).output
+    assert "c3 is back at the base model" in rollback("c1", good.number, "--descendants", "withdraw").output
+    assert head.weights in own.withdrawn and not own.head.weights
+    assert "c3" not in rollback("c1", good.number, "--descendants", "withdraw").output

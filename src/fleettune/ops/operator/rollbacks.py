@@ -36,6 +36,12 @@ def founded_since(state: State, cluster: str, target: Version, earlier_too: bool
     def is_inherited(own: Cluster, version: Version) -> bool:  # a first night that is held goes back to the base model
         return "" not in weights_behind(own, version.weights)
 
+    def may_reach_devices(own: Cluster) -> list[Version]:
+        """Even a retired cluster goes on from its head once it is declared, and a held night can yet be released."""
+        waiting = {each.weights for each in takewhile(lambda each: not each.has_passed, reversed(own.reviews))}
+        waiting -= {*own.withdrawn}
+        return [own.head, own.baseline, *own.offers, *(each for each in own.versions if each.weights in waiting)]
+
     if releases.apply(after := deepcopy(state), Rollback(cluster, target.number)):
         return []
     withdrawn = {*after.clusters[cluster].withdrawn} - {*state.clusters[cluster].withdrawn * (not earlier_too)}
@@ -44,11 +50,7 @@ def founded_since(state: State, cluster: str, target: Version, earlier_too: bool
         is_child = each.parent == cluster and each.founded_from.weights in withdrawn
         if is_child or (each.parent in heirs and is_inherited(heirs[each.parent], each.founded_from)):
             heirs[name] = each
-    return [
-        name
-        for name, own in heirs.items()
-        if any(is_inherited(own, each) for each in (own.offers if own.ended else [*own.offers, own.head]))
-    ]
+    return [name for name, own in heirs.items() if any(is_inherited(own, each) for each in may_reach_devices(own))]
 
 
 def note(deployment: Deployment, cluster: str, weights: str, is_order: bool = True) -> Note:
