@@ -10,4 +10,4 @@
 
 **Test.** `tests/device/test_going_back_from_a_rebase.py`.
 
-**Cost.** About 35 bytes for each undone row, until the row is forgotten. A full queue drops them as its last resort, and the bug then returns for those rows.
+**Cost.** About 35 bytes for each undone row, until the row is forgotten. A full queue refuses `add` a little sooner. At first it dropped them as its last resort, and the bug then returned for those rows (`test_a_full_queue_keeps_what_going_back_needs`).

@@ -10,4 +10,4 @@
 
 **Test.** `test_no_batch_is_parked_though_the_bookmark_has_forgotten_the_older_ones`, and `test_no_order_of_rebases_and_restores_loses_doubles_or_parks_an_example`.
 
-**Cost.** A disk that was still looking for another disk's examples at the rebase, or whose full queue has dropped those rows, parks as before.
+**Cost.** A disk that was still looking for another disk's examples at the rebase parks as before. That breaks no promise: it is a replaced disk that has not found what its bookmark names, and would be unsure without the rebase too. Parked examples are kept and reported, and neither trained nor called saved (D2, D4).

@@ -4,9 +4,10 @@ import random
 
 import pytest
 
-from fleettune.device.examples.database import Database
+from fleettune.device.examples.database import Database, one
 from fleettune.device.examples.retention import erase_texts, forget_oldest_batch
 from fleettune.device.examples.set_aside import note_stints
+from fleettune.device.queue import Queue, QueueFull
 from fleettune.wire import fleet_pb2 as pb
 from tests.device.test_retraining import order_for
 from tests.support.examples import Machine, numbered
@@ -48,6 +49,21 @@ def test_no_batch_is_parked_though_the_bookmark_has_forgotten_the_older_ones(tmp
     backup = ledger.backup()
     ledger.rebase(), machine.night(), ledger.restore(backup), machine.queue.add(numbered([60]))
     assert (machine.night(), machine.counts["unsure"]) == ([60], 0)
+
+
+def test_a_full_queue_keeps_what_going_back_needs(tmp_path):
+    ledger = (machine := Machine(tmp_path)).ledger
+    machine.write("monday.jsonl", range(600)), machine.night()
+    backup, order = ledger.backup(), pb.Retrain(number=1, last_leg=max(ledger.answered), cluster="c1", round=1)
+    ledger.rebase(), machine.night(most_legs=0)
+    with Database(machine.state).reading() as db:
+        pages, free, size = (one(db, f"PRAGMA {each}") for each in ("page_count", "freelist_count", "page_size"))
+    with pytest.raises(QueueFull):
+        Queue(machine.state, (pages - free) * size / 2**20).add(numbered([600]))
+    ledger.restore(backup)
+    assert (machine.night(), machine.counts["unsure"]) == ([], 0)
+    ledger.retrains.append(order)
+    assert machine.night() == [*range(600)]
 
 
 def test_a_device_that_is_killed_as_it_goes_back_keeps_the_two_histories_apart(tmp_path):

@@ -16,7 +16,7 @@ from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from fleettune.device.examples import old_batches, undone
+from fleettune.device.examples import old_batches
 from fleettune.device.examples.adding import Spool, beginning_of, give_texts_back, has_texts, was_added_by_0_2
 from fleettune.device.examples.adding import insert as _insert
 from fleettune.device.examples.database import (
@@ -276,7 +276,7 @@ class Queue:
             return int(one(db, f"PRAGMA {what}") * one(db, "PRAGMA page_size"))
 
         while measure("page_count") - measure("freelist_count") + size > self._most_bytes:
-            ways = erase_oldest_texts, forget_oldest_batch, old_batches.shrink_oldest, undone.forget
+            ways = erase_oldest_texts, forget_oldest_batch, old_batches.shrink_oldest
             if not any(frees_room(db) for frees_room in ways):
                 raise self._full()
         require_room(self._folder, max(0, size - measure("freelist_count")))

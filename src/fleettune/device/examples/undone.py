@@ -44,9 +44,3 @@ def bring_back(db: sqlite3.Connection, era_positions: Mapping[int, int]) -> None
         ))""",
     ):
         db.executemany(statement, era_positions.items())
-
-
-def forget(db: sqlite3.Connection) -> bool:
-    """To make room. False if no row is kept."""
-    db.execute(f"UPDATE undone SET position = 0 WHERE row = {_WHOLE}")
-    return bool(db.execute(f"DELETE FROM undone WHERE row != {_WHOLE}").rowcount)
