@@ -8,8 +8,8 @@
 
 **Fix.** Under `unique` a new file is also read by each gone file's fields, and a line takes over the row that has its former digest, wherever it stands.
 
-**Left.** A leg that is cut off just before both changes is taught twice, and acknowledged once.
+A leg that was cut off just before both changes was still taught twice, since only saved rows moved. Its rows now move too.
 
-**Test.** `test_an_exports_lines_are_known_in_any_order_under_other_fields`.
+**Test.** `test_an_exports_lines_are_known_in_any_order_under_other_fields`, and the case `field and export` of `test_a_cut_off_legs_lines_are_replayed_after_their_file_has_changed`.
 
 **Cost.** A join for each new file, while rows of other fields are remembered.

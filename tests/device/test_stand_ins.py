@@ -36,9 +36,9 @@ def test_ordered_lines_are_trained_once_more_however_often_their_file_is_mended(
     assert trained == [1, 3, 5, 2, 4]
 
 
-@pytest.mark.parametrize("change", ["mend", "field", "sort", "export", "keep only a copy"])
+@pytest.mark.parametrize("change", ["mend", "field", "sort", "export", "field and export", "keep only a copy"])
 def test_a_cut_off_legs_lines_are_replayed_after_their_file_has_changed(tmp_path, change):
-    machine, lines = Machine(tmp_path, files="unique" if change == "export" else "append"), [5, 4, "{", 2, 1]
+    machine, lines = Machine(tmp_path, files="unique" if "export" in change else "append"), [5, 4, "{", 2, 1]
     write(machine, lines)
     if change == "keep only a copy":
         write(machine, lines, "later.jsonl")
@@ -49,6 +49,8 @@ def test_a_cut_off_legs_lines_are_replayed_after_their_file_has_changed(tmp_path
         read_by_another_field(machine)
     else:
         write(machine, [5, 4, 3, 2, 1] if change == "mend" else [1, 2, 4, 5])
+    if change == "field and export":
+        read_by_another_field(machine)
     machine.night(most_legs=0)
     with (backlog := machine.backlog).followed.database.reading() as db:
         backlog.taught = pb.Taught(leg=db.execute("SELECT number FROM legs").fetchone()[0], examples=3)

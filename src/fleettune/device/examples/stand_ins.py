@@ -46,6 +46,13 @@ def move_across_fields(db: sqlite3.Connection, queue: int, formers: str, lines: 
         CROSS JOIN rows AS own ON own.queue = {queue} AND own.seq = read_before.seq WHERE its.state > +own.state""",
     )
     _hand_over(db)
+    _list_moves(  # a leg that was cut off may have taught lines that are not saved
+        db,
+        f"""SELECT its.id, own.id FROM rows AS its JOIN read_before USING (digest)
+        CROSS JOIN rows AS own ON own.queue = {queue} AND own.seq = read_before.seq
+        WHERE its.queue IN ({formers}) AND max(+its.state, +own.state) <= {Row.SKIPPED}""",
+    )
+    _repoint(db)
 
 
 def move_unfinished_legs(db: sqlite3.Connection) -> None:
