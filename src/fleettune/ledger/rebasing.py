@@ -2,13 +2,21 @@
 
 from msgspec.structs import replace
 
-from fleettune.ledger.records import Rebase, Terms
+from fleettune.ledger.records import Legs, Rebase, Terms
 from fleettune.ledger.state import Device, State
 from fleettune.ledger.stints import legs_set_aside
 
 
 def only_raises_rank(old: Terms | None, new: Terms) -> bool:
     return bool(old and old.version_rank < new.version_rank and replace(old, version_rank=new.version_rank) == new)
+
+
+def outdated_legs(state: State, terms: Terms) -> list[Legs]:
+    """Those from before each cluster's last change of answers, if a rebase to these terms has them trained again."""
+    if only_raises_rank(state.terms, terms) or (state.is_private and terms.epsilon):
+        return []
+    ends = {name: cluster.last_change(cluster.reviews)[0] for name, cluster in state.clusters.items()}
+    return [Legs(name, 0, end) for name, end in ends.items() if end]
 
 
 def rebase(state: State, record: Rebase) -> str | None:
@@ -28,7 +36,8 @@ def rebase(state: State, record: Rebase) -> str | None:
     stays_private, era = state.is_private and bool(record.terms.epsilon), state.era
     if state.terms and state.terms.model != record.terms.model:  # devices then drop their fingerprints
         state.old_sketches = False
-    state.left_out = [*state.left_out, *legs_set_aside(state)]
+    outdated = outdated_legs(state, record.terms) if record.leaves_out_outdated else []
+    state.left_out = [*state.left_out, *legs_set_aside(state), *outdated]
     state.skipped_ids += len(state.clusters)
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []
     state.retrains = {}

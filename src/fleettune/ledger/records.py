@@ -40,6 +40,8 @@ class Rebase(Record, frozen=True):
     """The operator's change of the terms. Unless it only raises the rank, the adapters go with the old ones."""
 
     terms: Terms
+    leaves_out_outdated: bool = False
+    """Whether devices park the examples from before each task's last change of answers."""
 
 
 class NightSettings(Record, frozen=True):

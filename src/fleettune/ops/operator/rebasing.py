@@ -6,7 +6,7 @@ from pathlib import Path
 
 from fleettune.errors import UserError
 from fleettune.ledger import records
-from fleettune.ledger.rebasing import only_raises_rank, rebase
+from fleettune.ledger.rebasing import only_raises_rank, outdated_legs, rebase
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
 from fleettune.model import hub
@@ -25,7 +25,12 @@ _ADVICE = "let a round finish on the old model, as with `fleettune open --wait`,
 
 
 async def change_model(
-    deployment: Deployment, store: Store, ledger: Ledger, backup_folder: Path, ends_privacy: bool = False
+    deployment: Deployment,
+    store: Store,
+    ledger: Ledger,
+    backup_folder: Path,
+    ends_privacy: bool = False,
+    earlier_answers: str | None = None,
 ) -> str:
     """Returns what it did. The backup comes first, since the old adapters are then deleted."""
     check_whole(deployment.model_folder)
@@ -33,9 +38,8 @@ async def change_model(
         raise UserError(f'Give the model its commit, so that every machine gets the same: write model = "{name}".')
     base, recipe = BaseModel(deployment.model_folder), deployment.recipe
     recipe.check_fits(base.config)
-    record = records.Rebase(
-        records.Terms(identity_of(base), recipe.version_rank, recipe.cut, *deployment.privacy.guarantee or ())
-    )
+    terms = records.Terms(identity_of(base), recipe.version_rank, recipe.cut, *deployment.privacy.guarantee or ())
+    record = records.Rebase(terms, leaves_out_outdated=earlier_answers == "leave-out")
     if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and run `fleettune up --only store`.")
     if record.terms == ledger.state.terms:
@@ -57,6 +61,12 @@ async def change_model(
             "Nothing would measure a night: remove held_back = 0 and batch = 1 from the file, since only "
             "privacy.epsilon needed them. If you do want no votes, write held_back = 0 again after the rebase."
         )
+    if not earlier_answers and (changed := [ledger.state.title(x.cluster) for x in outdated_legs(ledger.state, terms)]):
+        raise UserError(
+            f"Nothing was done, since you have overruled the devices' votes on a night of {', '.join(changed)}. If the "
+            "right answers had changed, add `--earlier-answers leave-out`, or the old and the new would be trained "
+            "together. If they had not, add `--earlier-answers train`."
+        )
     lacks = []
     if not await _is_backed_up(store, ledger.state, backup_folder):
         lacks = (await back_up(store, backup_folder)).what_is_missing()
@@ -74,6 +84,8 @@ async def _change(store: Store, ledger: Ledger, record: records.Rebase, backup_f
     await _delete_old_blobs(store, ledger.state)
     devices = sum(not device.revoked for device in ledger.state.devices.values())
     again = "Devices train again those that they still have."
+    if record.leaves_out_outdated:
+        again += " They park any from before a change of answers."
     if was_private and record.terms.epsilon:
         again = "They are not trained again, since privacy.epsilon allows an example to be trained only once."
     return (

@@ -117,8 +117,8 @@ def _causes(unsure: int, rewritten: int) -> Iterator[str]:
         )
     if unsure > rewritten:
         yield (
-            f"{unsure - rewritten:,} are parked, as after an upgrade, a lost, old or cloned disk, or a restore that "
-            "undid nights which were set aside or under privacy.epsilon: on the device, "
+            f"{unsure - rewritten:,} are parked, as after an upgrade, a lost, old or cloned disk, or a restore or "
+            "rebase that undid nights which were set aside, out of date or under privacy.epsilon: on the device, "
             "`fleettune queue` lists them, and `fleettune queue train` or `drop` settles them."
         )
 

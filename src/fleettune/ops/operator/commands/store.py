@@ -61,7 +61,12 @@ def restore(folder: Path, deployment_file: Path, gives_up: bool, as_json: bool) 
 @click.argument("folder", type=PATH)
 @deployment_option
 @click.option("--end-privacy", is_flag=True, help="Unset privacy.epsilon. Examples that devices keep lose its cover.")
-def rebase(folder: Path, deployment_file: Path, end_privacy: bool) -> None:
+@click.option(
+    "--earlier-answers",
+    type=click.Choice(["leave-out", "train"]),
+    help="If you have released a held night: whether the task's examples from before it are out of date.",
+)
+def rebase(folder: Path, deployment_file: Path, end_privacy: bool, earlier_answers: str | None) -> None:
     """Move to the base model, rank or privacy.epsilon that the deployment file now names. Devices stay enrolled.
 
     It first takes a backup into a new FOLDER. If only recipe.version_rank has risen, the adapters are kept. Otherwise
@@ -69,7 +74,9 @@ def rebase(folder: Path, deployment_file: Path, end_privacy: bool) -> None:
     """
     from fleettune.ops.operator import rebasing, session
 
-    change = partial(rebasing.change_model, backup_folder=folder, ends_privacy=end_privacy)
+    change = partial(
+        rebasing.change_model, backup_folder=folder, ends_privacy=end_privacy, earlier_answers=earlier_answers
+    )
     click.echo(session.on_ledger(deployment_file, change))
     click.echo(
         "Next, give every machine the file and any new model, stop `fleettune up --only store` and run `fleettune up`."

@@ -1,0 +1,71 @@
+"""A rebase trains a task's old answers beside its new ones only if the operator says so."""
+
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+
+from fleettune.errors import UserError
+from fleettune.ledger import records as r
+from fleettune.ledger.rebasing import outdated_legs
+from fleettune.ledger.releases import KEPT_REVIEWS
+from fleettune.ledger.state import Leg
+from fleettune.ops.launch.deployment import Deployment
+from fleettune.ops.operator import rebasing
+from fleettune.ops.operator.new_deployment import machines
+from tests.support.set_aside import Fleet
+
+TERMS = r.Terms("another model", 32)
+
+
+def night(fleet: Fleet, outcome: str = "released") -> Leg:
+    leg, _ = fleet.night(8)
+    fleet.judge(outcome)
+    return leg
+
+
+def change_answers(fleet: Fleet) -> Leg:
+    leg = night(fleet, "held")
+    fleet.propose(r.Release("c1", fleet.cluster.reviews[-1].version))
+    assert fleet.cluster.reviews[-1].is_change
+    return leg
+
+
+def is_among(leg: Leg, left_out: list[r.Legs]) -> bool:
+    return any(each.start <= leg.number < each.stop and not each.is_back for each in left_out)
+
+
+@pytest.mark.parametrize("nights_since", [0, KEPT_REVIEWS - 1, KEPT_REVIEWS + 1])
+@pytest.mark.parametrize("choice", [None, "train", "leave-out"])
+async def test_a_rebase_asks_whether_the_answers_changed_however_long_ago(tmp_path, monkeypatch, choice, nights_since):
+    async def enact(_ledger, record, _advice):
+        fleet.propose(record)
+
+    old = [night(fleet := Fleet()), change_answers(fleet), night(fleet)]
+    new = [night(fleet, "unmeasured"), change_answers(fleet), *(night(fleet) for _ in range(nights_since))]
+    monkeypatch.setattr(rebasing, "enact", enact)
+    monkeypatch.setattr(rebasing, "running_servers", AsyncMock(return_value=[]))
+    monkeypatch.setattr(rebasing, "_is_backed_up", AsyncMock(return_value=True))
+    deployment = Deployment.of({"machines": machines(["localhost"], 7400, 2)}, tmp_path, "The test's settings")
+    store = SimpleNamespace(blobs=AsyncMock(keys=AsyncMock(return_value=[])))
+    change = rebasing.change_model(deployment, store, fleet, tmp_path, earlier_answers=choice)
+    if not choice:
+        with pytest.raises(UserError, match=r"a night of c1.*--earlier-answers leave-out"):
+            await change
+        assert fleet.state.clusters
+        return
+    await change
+    assert not fleet.state.clusters and not any(is_among(leg, fleet.state.left_out) for leg in new)
+    assert {is_among(leg, fleet.state.left_out) for leg in old} == {choice == "leave-out"}
+
+
+def test_a_change_of_answers_counts_only_while_no_rollback_has_withdrawn_it():
+    old, _ = night(fleet := Fleet()), night(fleet, "held")
+    before = fleet.cluster.kept[2].number
+    assert not outdated_legs(fleet.state, TERMS)
+    new, later = change_answers(fleet), night(fleet)
+    latest = fleet.cluster.released.number
+    fleet.propose(r.Rollback("c1", before))
+    assert not outdated_legs(fleet.state, TERMS)
+    fleet.propose(r.Rollback("c1", latest))
+    assert [is_among(leg, outdated_legs(fleet.state, TERMS)) for leg in (old, new, later)] == [True, False, False]
