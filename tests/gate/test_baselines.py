@@ -1,7 +1,10 @@
 """A night is judged against a sound release, and a new cluster begins from one."""
 
+import pytest
+
 from fleettune.coordinator.releases.verdict import Verdict
 from fleettune.ledger import records as r
+from fleettune.ledger.recovery import needed_blobs
 from fleettune.ops.operator import recovery
 from fleettune.store.backup import Backup
 from tests.support.gate import OTHER, RIGHT, WRONG
@@ -30,6 +33,22 @@ def test_a_lost_release_behind_an_unmeasured_night_gives_way_to_the_one_before(f
     give_up(fleet, fleet.c1.released.weights)
     assert fleet.c1.released.weights == first != fleet.c1.head.weights
     assert fleet.night(WRONG) == "held" and not fleet.breaches()
+
+
+@pytest.mark.parametrize("has_an_earlier_release", [False, True])
+def test_a_rollback_to_a_version_that_a_backup_lacks_still_withdraws_the_later_ones(fleet, has_an_earlier_release):
+    earlier = fleet.c1.released.weights * has_an_earlier_release
+    if has_an_earlier_release:
+        fleet.night()
+    target = fleet.c1.released
+    assert fleet.night(RIGHT, {"d0": "backdoor:open"}) == "released" and fleet.who_knows("backdoor:open")
+    withdrawn = fleet.c1.released.weights
+    fleet.propose(r.Restored(fleet.state.epoch + 1, [target.weights], rollbacks=[r.Rollback("c1", target.number)]))
+    fleet.morning()
+    assert fleet.c1.released.weights == fleet.c1.head.weights == earlier and withdrawn in fleet.c1.withdrawn
+    assert not fleet.who_knows("backdoor:open") and target.weights not in needed_blobs(fleet.state)
+    assert fleet.night() == "unmeasured" and not fleet.release()
+    assert fleet.night() == "released" and not fleet.who_knows("backdoor:open") and not fleet.breaches()
 
 
 def test_with_every_release_lost_a_night_waits_for_the_operator(fleet):

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from fleettune.ledger import replay, stints
 from fleettune.ledger.answers import Answer
+from fleettune.ledger.release_records import Rollback
 from fleettune.ledger.state import Cluster, Saved, State, Version
 from fleettune.wire.refusals import Reason
 
@@ -21,6 +22,12 @@ def needed_blobs(state: State) -> set[str]:
 
 def lost_updates(cluster: Cluster, missing: set[str]) -> list[Saved]:
     return [saved for saved in cluster.pending.values() if saved.update.factors in missing]
+
+
+def is_lost(state: State, rollback: Rollback, missing: list[str]) -> bool:
+    """Whether the weights that it goes back to are."""
+    versions = state.clusters[rollback.cluster].versions if rollback.cluster in state.clusters else []
+    return any(each.number == rollback.version and each.weights in missing for each in versions)
 
 
 def do_without(state: State, missing: set[str]) -> None:

@@ -368,8 +368,11 @@ def _restore(state: State, record: r.Restored) -> Verdict:
     for device in state.devices.values():
         twins.forget(device)
     state.coordinators = {}  # the backup may have been put back on other machines
+    to_lost = [each for each in record.rollbacks if recovery.is_lost(state, each, record.missing)]
+    for each in to_lost:  # while the target is still kept. Its loss then takes the cluster further back
+        releases.apply(state, each)
     recovery.do_without(state, set(record.missing))
-    for each in record.rollbacks:
+    for each in (each for each in record.rollbacks if each not in to_lost):
         releases.apply(state, each)
     for retirement in record.retirements:
         clusters.retire(state, retirement)
