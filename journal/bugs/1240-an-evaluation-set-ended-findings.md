@@ -8,6 +8,6 @@
 
 **Fix.** It is that word only if it passes a night which the votes would have held. Otherwise the earlier examples agree with it.
 
-**Test.** `test_a_new_evaluation_set_with_the_same_answers_ends_no_devices_finding`.
+**Test.** `test_a_new_evaluation_set_with_the_same_answers_ends_no_devices_finding`. After the fix of 1402 it passed without this one, so it got a case in which the night gains on the set.
 
 **Cost.** If only a few devices' answers change, or too few vote on that night, devices keep their adapters until the operator runs `release`. `status` names them.

@@ -233,10 +233,11 @@ def test_a_new_evaluation_set_is_the_operators_word_that_the_answers_have_change
     assert fleet.who_knows(WRONG) == EVERYONE and fleet.night(WRONG) == "released"
 
 
-def test_a_new_evaluation_set_with_the_same_answers_ends_no_devices_finding(fleet):
+@pytest.mark.parametrize("before", [1, 2], ids=["the release does as well on it", "the night gains on it"])
+def test_a_new_evaluation_set_with_the_same_answers_ends_no_devices_finding(fleet, before):
     fleet.night(RIGHT, {"d0": "rare:right"}), fleet.night(RIGHT, {"d0": "rare:wrong"})
     for name in "first set", "with a line more":
-        assert fleet.night(RIGHT, {"d0": ""}, by_set("released", name)) == "released"
+        assert fleet.night(RIGHT, {"d0": ""}, by_set("released", name, before)) == "released"
         assert fleet["d0"].knows("rare:right") and "d0" in fleet.warnings()
 
 
