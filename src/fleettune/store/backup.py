@@ -256,6 +256,14 @@ def _sound_spare(folder: Path, backup: Backup) -> dict[str, bytes]:
     return {path.name.rpartition("-")[2]: path.read_bytes() for path in sound[:1]}
 
 
+def sound_snapshots(folder: Path) -> Iterator[tuple[str, bytes]]:
+    """Each with its key, the spare one last."""
+    for key in (backup := manifest_in(folder)).blobs:
+        if Label.of(key).kind == SNAPSHOT and has_sound_blob(folder, key):
+            yield key, blob_in(folder, key)
+    yield from _sound_spare(folder, backup).items()
+
+
 def has_sound_blob(folder: Path, key: str) -> bool:
     return _has_hash(folder / _BLOBS / key, key[-64:])
 

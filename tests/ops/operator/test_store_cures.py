@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -18,6 +19,7 @@ from fleettune.ops.console.archive import Archived
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import recovery, session, trimming
 from fleettune.ops.operator.scrubbing import mend, scrub
+from fleettune.ops.operator.trimming import free_store
 from fleettune.ops.operator.versions import check_is_stored
 from fleettune.store import snapshots
 from fleettune.store.errors import BlobMissing
@@ -135,6 +137,24 @@ async def test_a_backup_with_one_damaged_file_still_mends_what_it_has_sound(tmp_
         assert await store.blobs.get(weights)
         with pytest.raises(UserError, match="is damaged"):
             await mend(None, store, [folder], gives_up=True)
+
+
+@pytest.mark.parametrize("is_trimmed_first", [True, False])
+async def test_blobs_that_were_all_deleted_come_back_from_a_backup_of_the_same_store(tmp_path, is_trimmed_first):
+    async with running_trio(tmp_path / "store") as trio:
+        weights = await Night(store := await trio.connect()).new_version()
+        if is_trimmed_first:
+            await free_store(None, store)
+        await recovery.back_up(store, folder := tmp_path / "backup")
+        await free_store(None, store)
+        await store.log.append(r.encode(r.Envelope(r.Enroll(["late"]), 0, 0.0)))
+        await store.blobs.delete(*await store.blobs.keys())
+        manifest = (other := shutil.copytree(folder, tmp_path / "other")) / "manifest.json"
+        manifest.write_text(manifest.read_text().replace(store.identity, "another"))
+        assert not await mend(None, store, [other], gives_up=False)
+        await mend(None, store, [folder], gives_up=False)
+        assert await scrub(None, store) == [] and await store.blobs.get(weights)
+        assert "late" in (await snapshots.latest_state(store)).devices
 
 
 async def test_a_version_whose_lead_is_lost_does_not_count_as_stored(tmp_path):

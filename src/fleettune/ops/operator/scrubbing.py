@@ -38,7 +38,7 @@ async def mend(deployment: Deployment, store: Store, backups: Sequence[Path], gi
     """Puts back each lost blob that a backup has. If it `gives_up`, the ledger goes on without the others, as after a
     restore that lacked them. Returns what it did."""
     kept = {key for folder in backups for key in backup.manifest_in(folder).blobs}
-    done, state = [], None
+    done, state = await _put_back_a_snapshot(store, backups), None
     for _ in range(2):  # the ledger may be readable only once a snapshot is back
         with suppress(BlobMissing):
             state = state or await snapshots.latest_state(store)
@@ -67,6 +67,19 @@ async def mend(deployment: Deployment, store: Store, backups: Sequence[Path], gi
         await ledger.save_snapshot()
     await store.blobs.delete(*await _lost_among(store, await _derived_blobs(store, ledger.state)))
     return done
+
+
+async def _put_back_a_snapshot(store: Store, backups: Sequence[Path]) -> list[str]:
+    """If the log is trimmed and the store lists none to begin from. Nothing names one that was deleted."""
+    first, last, *_ = await store.log.extent()
+    if first == 1 or any(each.sequence >= first - 1 for each in await snapshots.listed(store)):
+        return []
+    for folder in (each for each in backups if backup.manifest_in(each).store == store.identity):
+        for key, data in backup.sound_snapshots(folder):
+            if first - 1 <= snapshots.Snapshot.of(key).sequence <= last:
+                await store.blobs.put(key.rpartition(".")[0], data)
+                return [f"{key} is back, from {folder}."]
+    return []
 
 
 async def _derived_blobs(store: Store, state: State) -> set[str]:
