@@ -8,6 +8,6 @@
 
 **Fix.** It looks at all that may yet reach devices: the head, the offers, a version that awaits approval, and the held or unmeasured nights since the last that passed.
 
-**Test.** `test_a_rollback_asks_about_a_descendant_that_has_no_release_but_may_yet_have_one`.
+**Test.** `test_a_rollback_asks_about_a_descendant_that_has_no_release_but_may_yet_have_one`. `test_a_rollback_names_the_clusters_founded_from_what_it_discards_and_no_others` had asked that a retired one with no release be left out, and now asks that it be named.
 
 **Cost.** A rollback asks in those cases too.

@@ -122,8 +122,9 @@ def test_a_rollback_names_the_clusters_founded_from_what_it_discards_and_no_othe
     for name in child, retired:
         script.propose(r.Rollback(name, script.state.clusters[name].head.number))
     grandchildren = [script.found(child), script.found(retired)]
-    script.propose(r.Retire(retired, "")), script.propose(r.Retire(script.found("c1"), "with no release in use"))
-    assert founded_since(script.state, "c1", good) == [child, retired, *grandchildren]
+    revivable = script.found("c1")  # it has no release, but goes on from its head once it is declared
+    script.propose(r.Retire(retired, "")), script.propose(r.Retire(revivable, ""))
+    assert founded_since(script.state, "c1", good) == [child, retired, *grandchildren, revivable]
 
 
 @pytest.mark.parametrize("is_carried", [False, True])
