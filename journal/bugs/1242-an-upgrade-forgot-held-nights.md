@@ -8,7 +8,7 @@
 
 **Fix.** The converter fills the list from the reviews. A device takes each row's leg from its history, which has every update's leg and positions.
 
-**Left.** An old ledger has no trace of a night before its cluster's last 29 reviews, nor a device of a leg that has left its history. Nothing that is stored tells those examples from sound ones.
+**Left.** An old ledger has no trace of a night before its cluster's last 29 reviews, nor a device of a leg that has left its history. Nothing that is stored tells those examples from sound ones: a history in which that night passed leaves the same reviews, stints and rows. `test_a_night_that_was_held_before_the_last_reviews_stays_left_out` is an expected failure.
 
 **Test.** `test_nights_that_were_set_aside_stay_left_out_though_the_old_rules_had_dropped_their_stints` and `test_a_rebase_parks_a_night_of_the_old_release_that_was_set_aside`.
 

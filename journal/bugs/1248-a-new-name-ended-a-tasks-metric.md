@@ -8,6 +8,6 @@
 
 **Fix.** The ledger keeps a cluster's former names, which count while no other cluster has them.
 
-**Test.** `test_a_renamed_task_keeps_its_metrics_until_another_takes_the_name`.
+**Test.** `test_a_renamed_task_keeps_its_metrics_until_another_takes_the_name`, which fails if former names are left out.
 
 **Cost.** None. A misspelt name still matches nothing in silence, as does that of a task which is yet to be declared.

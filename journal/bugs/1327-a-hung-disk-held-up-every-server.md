@@ -10,4 +10,4 @@
 
 **Test.** `test_the_checks_of_up_and_of_a_command_pass_over_a_disk_that_hangs`.
 
-**Cost.** While a disk hangs, a command on that machine takes 3 s longer. If `data` itself hangs, `up` still waits for it.
+**Cost.** While a disk hangs, a command on that machine takes 3 s longer. If `data` itself hangs, `up` says so after 3 s, and waits (`test_up_says_that_it_waits_while_the_disk_of_data_hangs`). That breaks no promise: its lock and every server's folder are there, so it is that machine which has failed, and F11 is about another's failure.

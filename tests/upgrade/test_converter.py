@@ -135,3 +135,10 @@ def test_nights_that_were_set_aside_stay_left_out_though_the_old_rules_had_dropp
     old = State(clusters={"c1": Cluster(Version(99, 9), reviews=reviews, stints=[Stint(71, 8), Stint(81, 9)])})
     left_out = from_rules_5.convert(old).left_out
     assert [(each.start, each.stop) for each in left_out] == [(0, 10), (20, 30), (30, 40), (60, 70)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1242: the old ledger has no trace of that night")
+def test_a_night_that_was_held_before_the_last_reviews_stays_left_out():
+    reviews = [Review("c1", n, 10 * n, f"w{n}", "held" if n == 2 else "released", "") for n in range(1, 41)]
+    old = State(clusters={"c1": Cluster(Version(400, 40), reviews=reviews[-30:], stints=[Stint(391, 40)])})
+    assert [(each.start, each.stop) for each in from_rules_5.convert(old).left_out] == [(10, 20)]

@@ -68,6 +68,22 @@ def test_the_checks_of_up_and_of_a_command_pass_over_a_disk_that_hangs(tmp_path,
     mended.set()
 
 
+def test_up_says_that_it_waits_while_the_disk_of_data_hangs(tmp_path, monkeypatch):
+    def hanging(path, *arguments, stat=os.stat, **options):
+        if path == tmp_path and not has_said.is_set():
+            assert threading.current_thread().daemon, "it would wait in silence"
+            has_said.wait()
+        return stat(path, *arguments, **options)
+
+    has_said = threading.Event()
+    with monkeypatch.context() as patches:
+        patches.setattr("fleettune.store.disk_probe.HUNG_AFTER_S", 0.1)
+        patches.setattr(machine.log, "warning", lambda _, folder: folder == tmp_path and has_said.set())
+        patches.setattr(os, "stat", hanging)
+        with machine.claimed(SimpleNamespace(data=tmp_path), "host", ""):
+            assert has_said.is_set()
+
+
 def test_up_starts_on_a_read_only_disk_and_no_other_process_is_taken_for_it(tmp_path, monkeypatch):
     def read_only(path, mode="r", *, real=Path.open):
         if mode != "r":

@@ -25,6 +25,7 @@ from fleettune.ops.launch.preflight import check_servers, check_stored_formats
 from fleettune.ops.launch.supervisor import STOPPING_ORDER, Supervised, check_ports
 from fleettune.split.server import DRAIN_S
 from fleettune.store.context import running
+from fleettune.store.disk_probe import in_time
 from fleettune.store.presence import BEAT_S
 from fleettune.store.segments import longest_check_s
 from fleettune.store.server import DATA_FOLDER
@@ -237,6 +238,10 @@ def _lock_file(deployment: Deployment, host: str) -> Path:
 @contextmanager
 def claimed(deployment: Deployment, host: str, advice: str) -> Iterator[None]:
     """A disk that has turned read-only can still be locked, and only store nodes need to write to it."""
+    try:
+        in_time(os.path.exists, deployment.data)
+    except TimeoutError:
+        log.warning("Waiting for the disk of %s, which does not answer.", deployment.data)
     path = _lock_file(deployment, host)
     try:
         deployment.data.mkdir(parents=True, exist_ok=True)
