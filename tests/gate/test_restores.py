@@ -45,3 +45,22 @@ def test_a_night_that_a_release_passed_over_stays_set_aside_after_a_restore(flee
     assert cluster.head.weights == cluster.released.weights == older.weights
     assert cluster.set_aside == 40 and cluster.imposed is None
     assert len(rollbacks.set_aside_since(deployment, early)) == 1
+
+
+def test_a_rollback_to_a_night_that_is_still_held_in_the_backup_outlasts_a_restore(fleet, tmp_path):
+    def roll_back(target):
+        note = rollbacks.note(deployment, "c1", target.weights)
+        fleet.propose(r.Rollback("c1", target.number)), note.add(fleet.state)
+
+    deployment, first = SimpleNamespace(authority=tmp_path), fleet.c1.kept[1]
+    assert (fleet.night(WRONG), fleet.night()) == ("held", "released")
+    state, held, withdrawn = deepcopy(fleet.state), fleet.c1.kept[2], fleet.c1.released
+    roll_back(first)
+    assert not fleet.release(number=held.number) and fleet.night(WRONG) == "released"
+    roll_back(held)
+
+    restored = r.Restored(1, rollbacks=rollbacks.rollbacks_since(deployment, state))
+    rules.apply(state, state.sequence + 1, 0.0, r.Envelope(restored, 0, None))
+    cluster = state.clusters["c1"]
+    assert cluster.head.weights == cluster.released.weights == held.weights and withdrawn.weights in cluster.withdrawn
+    assert [each.round for each in cluster.trusted_reviews] == [2]

@@ -51,6 +51,12 @@ class Stint(Struct):
     """Whether the operator has not run `retrain` since. An order from before then was not about it."""
     ordered_since: list[int] = []
     """The later stints, by `began_in`, for which the operator has run `retrain` since."""
+    cut_off_in: int = 0
+    """If a backup ends in it: the first number that the restore has undone. Those legs may be of any later night."""
+
+    def legs(self, following: "Stint") -> range:
+        """The numbers that its legs may have."""
+        return range(self.began_in, self.cut_off_in or following.began_in)
 
 
 class Trial(Struct):

@@ -48,6 +48,17 @@ def apply(state: State, record: r.AboutReleases) -> str | None:
             return None
 
 
+def roll_back_again(state: State, record: r.Rollback) -> None:
+    """In a restore. A target that the backup has as held was released since, or the rollback would have failed."""
+    if (cluster := state.clusters.get(record.cluster)) is None:
+        return
+    review = cluster.review_of(target) if (target := _kept(cluster, record.version)) else None
+    if review and review.outcome == "held":
+        overruled = replace(review, outcome="overruled", set_aside=0, is_change=True, drift=0.0)
+        cluster.reviews[cluster.reviews.index(review)] = overruled
+    _roll_back(state, cluster, record)
+
+
 def latest_command(state: State) -> int:
     """Rises with each release by hand, rollback, restore and rebase, so it tells a device to look at its adapters."""
     return max([state.era, *(cluster.commanded_in for cluster in state.clusters.values())])

@@ -46,7 +46,7 @@ def standing(state: State, device: str) -> Iterator[tuple[Retrain, range]]:
     for each in (each for each in state.retrains.values() if device not in each.except_devices):
         for stint, following in pairwise(state.clusters[each.cluster].stints):
             if stint.round == each.round and stint.examples and stint.why_set_aside and not stint.awaits_order:
-                yield each, range(stint.began_in, following.began_in)
+                yield each, stint.legs(following)
 
 
 def unordered(state: State, name: str) -> list[Stint]:
@@ -61,7 +61,7 @@ def ever_set_aside(state: State) -> Iterator[tuple[str, Stint, range]]:
     for name, cluster in state.clusters.items():
         for stint, following in pairwise(cluster.stints):
             if stint.set_aside_in and (stint.examples or stint.first_weights != stint.last_weights):
-                yield name, stint, range(stint.began_in, following.began_in)
+                yield name, stint, stint.legs(following)
 
 
 def also_set_aside(cluster: Cluster, ordered: int) -> list[int]:

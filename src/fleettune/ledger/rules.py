@@ -356,6 +356,8 @@ def _restore(state: State, record: r.Restored) -> Verdict:
     known = {(name, each.began_in) for name, own in state.clusters.items() for each in own.stints[:-1]}
     lost = (each for each in record.set_aside if (each.cluster, each.start) not in known)
     state.left_out = [*dict.fromkeys([*state.left_out, *lost])]
+    for cluster in state.clusters.values():
+        cluster.stints[-1].cut_off_in = state.number
     state.epoch, state.invitations, state.origin = record.epoch, {}, state.origin or record.store
     if record.store:  # or only blobs were given up
         clusters.skip_lost_ids(state)
@@ -370,10 +372,10 @@ def _restore(state: State, record: r.Restored) -> Verdict:
     state.coordinators = {}  # the backup may have been put back on other machines
     to_lost = [each for each in record.rollbacks if recovery.is_lost(state, each, record.missing)]
     for each in to_lost:  # while the target is still kept. Its loss then takes the cluster further back
-        releases.apply(state, each)
+        releases.roll_back_again(state, each)
     recovery.do_without(state, set(record.missing))
     for each in (each for each in record.rollbacks if each not in to_lost):
-        releases.apply(state, each)
+        releases.roll_back_again(state, each)
     for retirement in record.retirements:
         clusters.retire(state, retirement)
     lineage.resume_from_backup(state)

@@ -50,7 +50,7 @@ def forget_before(cluster: Cluster, night: int) -> None:
 def legs_set_aside(state: State) -> list[Legs]:
     """With those that have come back."""
     return [
-        Legs(name, stint.began_in, following.began_in, is_back=not stint.why_set_aside)
+        Legs(name, stint.began_in, stint.legs(following).stop, is_back=not stint.why_set_aside)
         for name, cluster in state.clusters.items()
         for stint, following in pairwise(cluster.stints)
         if stint.examples and (stint.why_set_aside or stint.set_aside_in)

@@ -17,7 +17,7 @@ from pathlib import Path
 from fleettune.errors import UserError
 from fleettune.store.blobs import key_of
 from fleettune.store.client import Store
-from fleettune.store.errors import BlobMissing
+from fleettune.store.errors import BlobMissing, StoreFull
 from fleettune.store.labels import RESTORING, SNAPSHOT, Label
 from fleettune.store.log import Entry, Extent
 from fleettune.store.snapshots import restore_marks
@@ -45,6 +45,10 @@ class Backup:
     def span(self) -> range:
         """The numbers of its log's entries."""
         return range(self.first_sequence, self.last_sequence + 1)
+
+
+class LogDoesNotFit(StoreFull):
+    """A restore has put its mark and all blobs into the store, which has no room for the log."""
 
 
 class Draft:
@@ -164,10 +168,13 @@ async def restore(
     for key in backup.blobs:
         await store.blobs.put(key.rpartition(".")[0], blob_in(folder, key))
     entries = (entry for entry in entries_in(folder) if entry.sequence > present.last)
-    while window := list(islice(entries, _ENTRIES_IN_FLIGHT)):
-        await asyncio.gather(*map(store.log.reinstate, window))
-    if closing_entry is not None:
-        await store.log.append(closing_entry)
+    try:
+        while window := list(islice(entries, _ENTRIES_IN_FLIGHT)):
+            await asyncio.gather(*map(store.log.reinstate, window))
+        if closing_entry is not None:
+            await store.log.append(closing_entry)
+    except StoreFull as error:
+        raise LogDoesNotFit(*error.args) from None
     await store.blobs.delete(*await store.blobs.keys(RESTORING))
     return backup
 
@@ -233,7 +240,8 @@ def sound_part(folder: Path) -> Iterator[tuple[Path, list[Path]]]:
     if not (damaged := _damaged_files(folder, backup := manifest_in(folder))):
         yield folder, []
         return
-    backup = replace(backup, blobs=[key for key in backup.blobs if folder / _BLOBS / key not in damaged])
+    listed = [key for key in backup.blobs if folder / _BLOBS / key not in damaged]
+    backup = replace(backup, blobs=[*listed, *_unlisted_blobs(folder, backup)])
     newest = max((label.number for label in map(Label.of, backup.blobs) if label.kind == SNAPSHOT), default=0)
     spare: dict[str, bytes] = {}
     if folder / _LOG in damaged or (not newest and backup.first_sequence > 1):
@@ -247,6 +255,12 @@ def sound_part(folder: Path) -> Iterator[tuple[Path, list[Path]]]:
     with tempfile.TemporaryDirectory() as scratch:
         write_as_links(Path(scratch), backup, folder, spare)
         yield Path(scratch), damaged
+
+
+def _unlisted_blobs(folder: Path, backup: Backup) -> list[str]:
+    """The damage may be in the manifest's spelling of a key. No snapshot is taken, since it may be another log's."""
+    names = {path.name for path in (folder / _BLOBS).glob("*")} - set(backup.blobs)
+    return sorted(name for name in names if not name.startswith((_SPARE, SNAPSHOT)) and has_sound_blob(folder, name))
 
 
 def _sound_spare(folder: Path, backup: Backup) -> dict[str, bytes]:

@@ -99,3 +99,13 @@ async def test_a_spare_snapshot_that_is_damaged_or_of_another_log_is_not_restore
         spare.write_bytes(flipped(spare.read_bytes()))
     _, state = await restored(tmp_path / "backup", "log.bin", is_costly=True)
     assert "a" in state.devices and "late" not in state.devices
+
+
+async def test_a_sound_version_whose_name_is_damaged_in_the_manifest_is_restored(tmp_path):
+    weights = (await back_up_past_a_snapshot(tmp_path)).clusters["c1"].head.weights
+
+    def misspelt(data: bytes) -> bytes:
+        return data.replace(weights.encode(), weights[:-1].encode() + flipped(weights[-1].encode()))
+
+    contents, state = await restored(tmp_path / "backup", "manifest.json", is_costly=False, damage=misspelt)
+    assert state.clusters["c1"].head.weights == weights and not contents.what_is_missing()

@@ -14,6 +14,7 @@ from fleettune.ops.operator.new_deployment import machines
 from fleettune.store import backup
 from fleettune.store.blobs import Blobs
 from fleettune.store.context import Context
+from fleettune.store.errors import StoreFull
 from fleettune.store.follower import Ledger
 from tests.support.backups import Killed, Night
 from tests.support.other_model import other_model
@@ -56,6 +57,30 @@ async def test_a_restore_that_is_killed_while_it_checks_the_backup_is_not_served
         await serve(store, OLD)
         with pytest.raises(UserError, match="this backup in full"):
             await recovery.restore(deployment, store, folder)
+
+
+async def test_a_restore_with_no_room_for_its_mark_is_not_served_and_can_be_run_again(tmp_path, monkeypatch):
+    async def put_only_snapshots(label, data):
+        if not label.startswith("state"):
+            raise StoreFull("The disk keeps its last room for snapshots.")
+        return await put(label, data)
+
+    monkeypatch.setattr(recovery, "LOST_AFTER_S", 0)
+    deployment, folder = SimpleNamespace(authority=tmp_path), tmp_path / "backup"
+    async with running_trio(tmp_path / "old") as trio:
+        head = await Night(store := await trio.connect()).new_version()
+        await recovery.back_up(store, folder)
+    async with running_trio(tmp_path / "new") as trio:
+        put = (store := await trio.connect()).blobs.put
+        await backup.reserve_for_restore(store)
+        with monkeypatch.context() as patch, pytest.raises(StoreFull):
+            patch.setattr(store.blobs, "put", put_only_snapshots)
+            await recovery.restore(deployment, store, folder)
+        with pytest.raises(UserError, match="has not finished"):
+            await serve(store, OLD)
+        await recovery.restore(deployment, store, folder)
+        await serve(store, OLD)
+        assert await store.blobs.get(head)
 
 
 @pytest.mark.parametrize("killed_at", [(rebasing, "enact"), (Blobs, "delete")], ids=["its record", "a deletion"])

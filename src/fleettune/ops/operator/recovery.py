@@ -19,7 +19,6 @@ from fleettune.ops.operator.retirements import retirements_since
 from fleettune.ops.operator.rollbacks import rollbacks_since, set_aside_since
 from fleettune.store import backup, snapshots
 from fleettune.store.client import Store
-from fleettune.store.errors import StoreFull
 from fleettune.store.labels import SNAPSHOT, Label
 from fleettune.store.presence import LOST_AFTER_S, Roster
 from fleettune.upgrade.backups import in_this_format
@@ -110,7 +109,7 @@ async def _restore(
     earlier = _note_stores(deployment, await store.history())
     try:
         await backup.restore(store, folder, closing_entry, earlier)
-    except StoreFull:  # a snapshot stands in for a log that does not fit
+    except backup.LogDoesNotFit:  # a snapshot stands in for it
         await snapshots.save(store, state)
         await store.log.trim(state.sequence)
         await backup.restore(store, folder, closing_entry, earlier)
