@@ -153,11 +153,19 @@ def in_their_tasks_cluster(run: Run) -> Cases:
 
 
 def one_cluster_for_each_task(run: Run) -> Cases:
-    """R10."""
+    """R10. A task needs none if the operator retired its cluster with every example trained there or held back."""
     tasks = task_of_each_cluster(run)
     for task in {each.task for each in run.written.values()}:
         homes = [cluster for cluster, its in tasks.items() if its == task and cluster not in _retired(run)]
-        yield unless(len(homes) == 1, f"{task} has the clusters {homes}: {dict(_tasks_in_each_cluster(run))}")
+        is_kept = len(homes) == 1 or (not homes and ended_with_its_cluster(run, task))
+        yield unless(is_kept, f"{task} has the clusters {homes}: {dict(_tasks_in_each_cluster(run))}")
+
+
+def ended_with_its_cluster(run: Run, task: str) -> bool:
+    ended = [name for name, its in task_of_each_cluster(run).items() if its == task and name in _retired(run)]
+    settled = {one for line in run.updates() if line["cluster"] in ended for one in run.examples_in(line)}
+    settled |= {one for device in run.devices for one in run.held_back_by(device)}
+    return len(ended) == 1 and all(one in settled for one, each in run.written.items() if each.task == task)
 
 
 def retired_work_is_merged(run: Run) -> Cases:

@@ -15,6 +15,8 @@ OWN_FAULT_S, SERVER_FAULT_S = 62, 20
 """For how long after its end a fault counts as near."""
 SILENCE_S = 10
 NO_COMPANY = ("no_company", "too_late")
+ALONE = "too few of its cluster's devices are present"
+LONGEST_WAIT_SHARE = 0.02
 TOGETHER = ("calm", "single", "marooned", "rolling", "examined", "census", "machines", "clock", "engines")
 """The nights in which all devices are on from the start, and servers fail only one at a time."""
 TOO_OLD = "another release"
@@ -36,7 +38,10 @@ class Stall(NamedTuple):
 
 
 def stalls(run: Run) -> Iterator[Stall]:
-    """From one answered gradient or hand-in to the next, for a device with work left and no fault of its own."""
+    """From one answered gradient or hand-in to the next, for a device with work left and no fault of its own.
+
+    Its wait for devices that the rig has switched off is no stall.
+    """
     for device, calls in run.calls.items():
         steps = [c for c in calls if c["call"] in ("Backward", "HandIn") and "got" in c and "probe" not in c]
         steps = [c for c in steps if c["call"] == "HandIn" or not run.is_rehearsal(c["sent"]["stamp"][0])]
@@ -46,10 +51,26 @@ def stalls(run: Run) -> Iterator[Stall]:
             if end - start < 1 or any(start < t < end for t in rests) or run.during(start - OWN_FAULT_S, end, device):
                 continue
             faults = run.during(start - SERVER_FAULT_S, end)
-            what = f"{device} waited {end - start:.0f} s from {start:.0f}, with {list(map(describe, faults))}"
+            seconds = end - start - waited_for_latecomers(run, device, start, end)
+            what = f"{device} waited {seconds:.0f} s from {start:.0f}, with {list(map(describe, faults))}"
             count = len(faults) + any(len(fault["on"]) > 1 for fault in faults)
             cause = kind_of(faults[0]) if len(faults) == 1 else ""
-            yield Stall(start=start, seconds=end - start, faults=count, what=what, cause=cause)
+            yield Stall(start=start, seconds=seconds, faults=count, what=what, cause=cause)
+
+
+def waited_for_latecomers(run: Run, device: str, start: float, end: float) -> float:
+    """How long coordinators held its calls for want of company that it truly lacked, while a latecomer was off.
+
+    That may last no longer than the manual says.
+    """
+    if _kind_of_night_at(run, start) != "late":
+        return 0.0
+    opened = [line for line in run.lines("opened") if line["t"] < start][-1]
+    tonight = [call for call in run.every("CheckIn") if call["sent"]["round"] == opened["night"]]
+    came = [min((c["t"] for c in tonight if c["device"] == name), default=end) for name in run.devices]
+    own = (c for c in tonight if c["device"] == device and start <= c["t0"] < min(end, max(came)))
+    held = (c for c in own if ALONE in c.get("got", {}).get("why", "") and not _had_company(run, c))
+    return min(sum(call["t"] - call["t0"] for call in held), LONGEST_WAIT_SHARE * opened["window_s"])
 
 
 def one_fault_pauses_briefly(run: Run) -> Cases:
@@ -218,10 +239,14 @@ def _was_alone(run: Run, check_in: dict) -> bool:
     """Whether it was refused for want of company, in a night that can part devices, and truly had none."""
     if check_in.get("refused") not in NO_COMPANY or run.nights[check_in["sent"]["round"]] in TOGETHER:
         return False
+    return not _had_company(run, check_in)
+
+
+def _had_company(run: Run, check_in: dict) -> bool:
     passes = (call for call in run.every("Backward") if check_in["t"] - 10 < call["t"] < check_in["t"])
     tickets = (run.tickets[call["sent"]["stamp"][0]] for call in passes if "got" in call)
     beside = {each["device"] for each in tickets if each["cluster"] == check_in["sent"].get("cluster")}
-    return len({each for each in beside if not run.is_slow(each)} - {check_in["device"]}) < 2
+    return len({each for each in beside if not run.is_slow(each)} - {check_in["device"]}) >= 2
 
 
 def _overdue(run: Run, what: str) -> Cases:
