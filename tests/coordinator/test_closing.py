@@ -181,7 +181,7 @@ def test_a_round_does_not_close_on_a_clone_that_has_fallen_silent():
     assert why_close(script, script.state.time) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 474: a device at its cap may sleep through a round")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 474: a device at its cap may lose its idle line")
 def test_a_round_does_not_wait_all_night_for_a_device_that_rests_at_its_byte_cap():
     script = Script("a", "capped")
     script.write(r.BacklogReport("capped", 1, "scanner", 100, None, Reason.BYTE_CAP))

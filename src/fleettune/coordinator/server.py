@@ -13,6 +13,7 @@ from fleettune.coordinator.clusters.regrouping import keep_clusters
 from fleettune.coordinator.enrollment import EnrollmentService
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.forerunners import ForerunnerService
+from fleettune.coordinator.listeners import Listeners
 from fleettune.coordinator.model_downloads import ModelDownloads
 from fleettune.coordinator.privacy import WantedPrivacy
 from fleettune.coordinator.releases.adapter_downloads import AdapterDownloads
@@ -121,6 +122,7 @@ async def run(context: Context, settings: Settings) -> None:
 
         handlers: Handlers = {
             calls.LOCATE: locate,
+            calls.LISTEN: Listeners(ledger.state, catch_up.enrolled, context.stopping).listen,
             calls.HELLO: hello,
             calls.CHECK_IN: catch_up.in_this_era(check_in),
             calls.CANDIDATES: with_the_round(CandidateService(context, view, catch_up.enrolled).tickets),

@@ -29,7 +29,7 @@ from fleettune.device.legs import Legs
 from fleettune.device.limits import Limits, Stopped
 from fleettune.device.placing import Placing
 from fleettune.device.placing_by_name import PlacingByName
-from fleettune.device.servers import Servers
+from fleettune.device.servers import Listen, Servers
 from fleettune.errors import UserError
 from fleettune.model.base import BaseModel
 from fleettune.model.fields import Fields
@@ -70,6 +70,7 @@ class Device:
         inbox: Inbox | None = None,
         on_release: OnRelease | None = None,
         fields: Fields | None = None,
+        listen: Listen | None = None,
     ) -> None:
         """It trains its queue, and what is new in the `sources` of a round. `memory_bytes` is what training may use.
 
@@ -89,7 +90,7 @@ class Device:
         self._most_memory = self._memory_bytes = memory_bytes
         self._limits.resume(*self._notes.spending)
         self._limits.save_count, self._limits.spent_by_fetch = self._save_notes, AdapterFolder(folder).spent_by_fetch
-        self._servers.on_round = self._hear_of_round
+        self._servers.on_round, self._servers.listen = self._hear_of_round, listen
         self._kind, self._waits_at_cap = kind, waits_at_cap
         self._link, self._is_of_a_depot = link, depot_of(credentials.name) != credentials.name
         self._on_progress = on_progress
@@ -239,7 +240,7 @@ class Device:
             self._fetch_if_due(hello)
             if self._limits.spending[1] > self._notes.spending[1] + (self._limits.bytes_a_night or inf) / 100:
                 self._save_notes()
-            self._servers.rest(hello.call_again_s)
+            self._servers.rest(hello.call_again_s, until_after=hello.round)
             hello = self._hello()
         return hello
 

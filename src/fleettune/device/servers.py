@@ -2,9 +2,11 @@
 
 import logging
 import random
+import time
 import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import count
 
 from fleettune.device.examples.erasing import Erased
@@ -25,6 +27,8 @@ CROWD_HEAD_START = 4
 """A crowded coordinator counts as this many failures, since every device in the fleet may be calling it."""
 KEEP_LINE_S = 8.0
 COMPLAIN_AFTER = 6
+
+Listen = Callable[[pb.ListenRequest, Callable[[], None]], int]
 
 
 class Servers:
@@ -53,6 +57,7 @@ class Servers:
         """Is given `privacy.replace` whenever a coordinator says it. Returns whether examples were read under fewer."""
         self.on_round: Callable[[int, int], None] = lambda *_: None
         """Is given the latest round whenever a reply names it, and the bytes of that call."""
+        self.listen: Listen | None = None
 
     def hello(self) -> pb.HelloReply:
         if (hello := self._ask_coordinator(calls.HELLO, self._hello, 0.0)).protocol != calls.PROTOCOL:
@@ -144,10 +149,18 @@ class Servers:
                     aggregators = self.hello().aggregators or aggregators
             failures += 1
 
-    def rest(self, seconds: float) -> None:
-        """Waits between two calls: for longer than that, if they are spending the cap's reserve."""
+    def rest(self, seconds: float, until_after: int | None = None) -> None:
+        """Waits between two calls: for longer than that, if they are spending the cap's reserve.
+
+        With no schedule, such a wait ends as soon as it hears of a round `until_after` that one, which renews the cap.
+        """
         if (owed_s := self._limits.rest_owed_s(self._until_round_s or DAY_S)) > max(seconds, 60):
             log.info("The byte cap is spent, so the next call is in %d minutes.", round(owed_s / 60))
+            if self.listen and until_after is not None and not self._until_round_s:
+                began, request = time.monotonic(), pb.ListenRequest(round=until_after, seconds=int(owed_s))
+                if (latest := self.listen(request, partial(self._limits.sleep, 0))) > until_after:
+                    return self.on_round(latest, 0)
+                seconds, owed_s = 0.0, owed_s - (time.monotonic() - began)
         self.leave_for(seconds := max(seconds, owed_s))
         self._until_round_s = max(self._until_round_s - seconds, 0.0)
         self._limits.sleep(seconds)

@@ -246,6 +246,7 @@ class Trainer:
                 self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind,
                 link, self._limits, measures, self._replace, self._report, waits_at_cap=waits_at_cap,
                 files=self._files, inbox=self._inbox, on_release=self._on_release, fields=self._fields,
+                listen=link.listen,
             )  # fmt: skip
             return device.night(after), device
         except OSError as error:

@@ -147,7 +147,11 @@ class Connection:
         # A large frame may come in one read with the settings' acknowledgement, before `h2` has heeded that.
         self._http.max_inbound_frame_size = _SETTINGS[SettingCodes.MAX_FRAME_SIZE]
 
-    def call(self, path: str, message: bytes, deadline: float) -> Response:
+    def call(
+        self, path: str, message: bytes, deadline: float, in_silence: Callable[[], None] | None = None
+    ) -> Response:
+        """With `in_silence`, it asks for no sign of life, and calls that in each quiet second instead."""
+        self._in_silence = in_silence
         try:
             return self._exchange(path, message, deadline)
         except TimeoutError:
@@ -241,7 +245,7 @@ class Connection:
         try:
             return transfer(argument)
         except TimeoutError:
-            self._note_quiet_second()
+            (self._in_silence or self._note_quiet_second)()
             return None
 
     def _note_quiet_second(self) -> None:

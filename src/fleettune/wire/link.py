@@ -5,14 +5,14 @@ import random
 import ssl
 import time
 from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from typing import Protocol, cast
 
 from google.protobuf.message import DecodeError
 
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.calls import LOCATE, MEASURE, OPEN, Call, Reply, Request
+from fleettune.wire.calls import LISTEN, LOCATE, MEASURE, OPEN, Call, Reply, Request
 from fleettune.wire.connection import DOUBT_S, SILENCE_S, Connection, Response, Silence
 from fleettune.wire.files import memory_file
 from fleettune.wire.identity import Credentials, dns_name
@@ -73,6 +73,19 @@ class GrpcLink:
                 self._suspect(_host(address))
         self.hang_up(call.role)
         raise failure(f"{call.role} at {address}: {trouble}")
+
+    def listen(self, request: pb.ListenRequest, each_second: Callable[[], None]) -> int:
+        """The round that the coordinator which was called last names, or 0. It never dials, and sends no pings."""
+        if line := self._connections.get(LISTEN.role):
+            with ExitStack() as on_failure, suppress(OSError, DecodeError):
+                on_failure.callback(self.hang_up)
+                deadline = time.monotonic() + request.seconds + SILENCE_S
+                if (
+                    response := line.call(LISTEN.path, request.SerializeToString(), deadline, each_second)
+                ).status == _OK:
+                    on_failure.pop_all()
+                    return pb.ListenReply.FromString(cast(bytes, response.message)).round
+        return 0
 
     def hang_up(self, role: str | None = None) -> None:
         for each in [role] if role else list(self._connections):
