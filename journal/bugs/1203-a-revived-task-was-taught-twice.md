@@ -8,6 +8,6 @@
 
 **Fix.** That of 951, which keeps earlier notes. The script now finds 4,737 examples in the weights, and 4,737 saved.
 
-**Test.** `test_a_replay_is_due_in_a_retired_cluster_that_comes_back_though_its_device_has_trained_elsewhere`.
+**Test.** `test_a_replay_is_due_in_a_retired_cluster_that_comes_back_though_its_device_has_trained_elsewhere`. It fails if the ledger keeps no earlier notes.
 
 **Cost.** None.

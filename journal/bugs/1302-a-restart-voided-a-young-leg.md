@@ -10,4 +10,7 @@
 
 **Test.** `test_a_restart_loses_no_leg_whose_only_step_went_with_its_aggregator`. It failed once in 75 runs, after one of its waits of 300 s, and that output was not kept. A split server that failed to start would look so, and the test now names one.
 
-**Cost.** A drain can last until the next version, which is at most 40 s away. By reading, a leg can still be voided if it closes by itself, with nothing stored, just as its aggregator stops, or if it finds no quorum on a draining server.
+**Cost.** A drain can last until the next version, which is at most 40 s away.
+
+**Left.** A leg is still voided if it closes by itself, with nothing stored, just as its aggregator stops: a `Close` cannot send its device back to the first step. Its examples are saved in the next leg.
+`test_a_restart_loses_no_leg_that_is_closing_with_nothing_stored` is expected to fail. By reading, the same holds for a leg that finds no quorum on a draining server.

@@ -21,6 +21,6 @@ One that is moved to another disk in mid-round, or whose file system renumbers i
 **No fix is possible for the rest.** A clone that fell silent before its twin's first call makes the very calls of a disk that was replaced, so it holds the round for 30 s, and `status` still names it.
 A disk image that is taken in mid-round and keeps its `/etc/machine-id` makes those of its original after a restart.
 
-**Test.** `tests/device/test_clones.py`, and the last of `tests/coordinator/test_closing.py`.
+**Test.** `tests/device/test_clones.py`, and `tests/coordinator/test_closing.py`, where `test_a_round_does_not_close_on_a_clone_that_fell_silent_before_its_twin_first_called` is expected to fail. It has the very records of the test of a replaced disk, which must close.
 
 **Cost.** An old disk can keep its round open for 30 s more, or 90 s if its leg was under way, and the next round lasts at least as long as devices take to call, plus 30 s.

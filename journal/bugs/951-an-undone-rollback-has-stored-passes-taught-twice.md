@@ -16,4 +16,4 @@ The count of examples that are set aside is unchanged. It is of acknowledged tra
 
 **The rest.** A device that had trained only some of those rows anew when the rollback was undone trained the others as new, since the ledger had room for one replay a device. It now keeps four earlier ones. A check-in names the legs whose rows still wait, and the device replays one that has come back. A leg's line in the archive says which it replays, for `audit`. The test is `test_examples_that_still_wait_are_replayed_once_their_first_passes_are_back`.
 
-**Left.** Only the device knows which of those rows it has trained anew, so one that also loses its disk trains the others again.
+**Left.** Only the device knows which of those rows it has trained anew, so one that also loses its disk trains the others again. The case `lost` of that test is expected to fail.

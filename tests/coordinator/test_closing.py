@@ -181,6 +181,15 @@ def test_a_round_does_not_close_on_a_clone_that_has_fallen_silent():
     assert why_close(script, script.state.time) is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 404: it makes the very calls of a replaced disk")
+def test_a_round_does_not_close_on_a_clone_that_fell_silent_before_its_twin_first_called():
+    script = Script("a")
+    for nonce, total in (1, 900), (2, 0):
+        script.write(r.BacklogReport("a", 1, "box", total, None, nonce=nonce))
+    script.state.time += HERE_S
+    assert why_close(script, script.state.time) is None
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 474: a device at its cap may lose its idle line")
 def test_a_round_does_not_wait_all_night_for_a_device_that_rests_at_its_byte_cap():
     script = Script("a", "capped")

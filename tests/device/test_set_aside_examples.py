@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import shutil
 from copy import deepcopy
 
 import pytest
@@ -89,7 +90,11 @@ def test_a_full_queue_erases_no_text_that_is_set_aside_until_that_is_retrained(t
     assert machine.night() == list(range(20, 40))
 
 
-async def test_examples_that_still_wait_are_replayed_once_their_first_passes_are_back(tmp_path, monkeypatch):
+LEFT_OF_951 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 951: only its disk knew those rows")
+
+
+@pytest.mark.parametrize("disk", ["kept", pytest.param("lost", marks=LEFT_OF_951)])
+async def test_examples_that_still_wait_are_replayed_once_their_first_passes_are_back(tmp_path, monkeypatch, disk):
     async def close() -> None:
         await servers.ledger.propose(records.CloseRound(state.round.number, "it would wait for the device"))
         await servers.until(lambda: state.reviewed)
@@ -120,9 +125,11 @@ async def test_examples_that_still_wait_are_replayed_once_their_first_passes_are
         await close()
         assert 8 < state.devices["a"].position < 24
         await servers.ledger.propose(records.Rollback("c1", second))
+        if disk == "lost":
+            shutil.rmtree(tmp_path / "a")
         await servers.open_round(["a"])
         await night(servers.device("a", sums(32)), after=3)
-        assert (state.devices["a"].position, state.devices["a"].pull) == (32, 8)
+    assert (state.devices["a"].position, state.devices["a"].pull) == (32, 8)
 
 
 @pytest.mark.parametrize("command", ["restore", "rebase"])

@@ -3,7 +3,10 @@
 import asyncio
 from threading import Event
 
+import pytest
+
 from fleettune.aggregator.cadence import Cadence
+from fleettune.split.slot import Slot
 from fleettune.wire import calls
 from tests.support.limited import limited
 from tests.support.nights import history, night
@@ -33,3 +36,23 @@ async def test_a_restart_loses_no_leg_whose_only_step_went_with_its_aggregator(t
         await asyncio.gather(servers.start("aggregator", "aggregator"), servers.start("split", "next", "next"))
         await training
         assert servers.ledger.state.devices["a"].position == 40 and not history(servers, "a", "abandoned")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1302: a closing leg cannot take its steps again")
+async def test_a_restart_loses_no_leg_that_is_closing_with_nothing_stored(tmp_path, monkeypatch):
+    is_closing, all_stored = Event(), Slot.all_stored
+    monkeypatch.setattr(Slot, "all_stored", lambda slot: is_closing.set() or all_stored(slot))
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a"])
+        with monkeypatch.context() as patch:
+            patch.setattr(Cadence, "is_due", lambda *_, **__: False)
+            training = asyncio.create_task(night(limited(servers, "a", 8)[0]))
+            await servers.until(is_closing.is_set)
+            servers.contexts["aggregator"].stopping.set()
+            await servers.tasks["aggregator"]
+        await servers.start("aggregator", "aggregator")
+        await training
+        if servers.ledger.state.devices["a"].position != 8:
+            pytest.fail("its examples are not saved in the next leg")
+    assert not history(servers, "a", "abandoned")
