@@ -4,6 +4,8 @@ import asyncio
 import json
 import shutil
 from copy import deepcopy
+from functools import partial
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,6 +13,7 @@ from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.database import Database, Row, one
 from fleettune.device.examples.set_aside import note_stints
+from fleettune.device.examples.sources import Source
 from fleettune.device.queue import Queue, QueueFull
 from fleettune.ledger import records
 from fleettune.ledger.rebasing import rebase
@@ -130,6 +133,31 @@ async def test_examples_that_still_wait_are_replayed_once_their_first_passes_are
         await servers.open_round(["a"])
         await night(servers.device("a", sums(32)), after=3)
     assert (state.devices["a"].position, state.devices["a"].pull) == (32, 8)
+
+
+async def test_a_cut_off_leg_is_replayed_when_its_file_is_back_though_another_was_trained_meanwhile(
+    tmp_path, monkeypatch
+):
+    async def train(files: list[str]) -> None:
+        await servers.open_round(["a"])
+        device = servers.device("a", [])
+        device._sources = lambda _: [Source(name, partial(sums, 16, 100 * len(name))) for name in files]
+        await night(device, after=state.round.number - 1)
+
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        state = servers.ledger.state
+        with monkeypatch.context() as dying, pytest.raises(Killed):
+            dying.setattr("fleettune.device.training.leg.Leg.update", Mock(side_effect=Killed))
+            await train(["card"])
+        await servers.until(lambda: state.devices["a"].taught.unsaved)
+        await servers.ledger.propose(records.CloseRound(1, "it would wait for the device"))
+        await servers.until(lambda: state.reviewed)
+        await train(["other"])
+        await servers.until(lambda: state.reviewed)
+        [cut_off] = state.devices["a"].earlier_taught
+        await train(["card", "other"])
+        assert (state.devices["a"].position, state.devices["a"].pull) == (32, 16 - cut_off.unsaved)
 
 
 @pytest.mark.parametrize("command", ["restore", "rebase"])

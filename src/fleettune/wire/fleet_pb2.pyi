@@ -1535,7 +1535,7 @@ class CheckInRequest(_message.Message):
 
     @_builtins.property
     def set_aside_legs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """cut-off legs whose examples it began to train anew, and has not finished"""
+        """cut-off legs whose examples wait, though it has had another leg since"""
 
     def __init__(
         self,

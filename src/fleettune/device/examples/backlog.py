@@ -285,7 +285,7 @@ class Backlog:
         )
         with self._database.writing() as db:
             self.permit.check()
-            if self.taught.is_set_aside:
+            if self.taught.leg and not ticket.is_replay:
                 note_unsaved_passes(db, self.taught)
             saving.commit_leg(db, leg)
             if not ticket.is_replay:

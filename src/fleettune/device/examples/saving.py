@@ -57,11 +57,13 @@ def note_rows(db: sqlite3.Connection, leg: int, *, start: int, rows: list[int], 
     db.execute(f"DELETE FROM legs WHERE number NOT IN (SELECT number FROM legs ORDER BY 1 DESC LIMIT {KEPT_LEGS})")
 
 
-def taught_rows(db: sqlite3.Connection, leg: int, examples: int) -> tuple[list[int], list[int]]:
-    """Those that still wait of that leg's first so many rows, and of those that it was to hold back."""
+def taught_rows(
+    db: sqlite3.Connection, leg: int, examples: int, up_to: Row = Row.WAITING
+) -> tuple[list[int], list[int]]:
+    """Those in a state `up_to` that one, of that leg's first so many rows and of those that it was to hold back."""
     its = f"SELECT rows, held_back FROM legs WHERE number = ? AND {IS_UNFINISHED}"
     stored = db.execute(its, [leg]).fetchone() or ("[]", "[]")
-    waiting = f"SELECT id FROM rows WHERE {AMONG} AND +state = {Row.WAITING} ORDER BY id"
+    waiting = f"SELECT id FROM rows WHERE {AMONG} AND +state <= {up_to} ORDER BY id"
     noted = [row for (row,) in db.execute("SELECT row FROM unsaved_passes WHERE leg = ?", [leg])]
     taught = [row for (row,) in db.execute(waiting, [json.dumps((json.loads(stored[0]) or noted)[:examples])])]
     return taught, [row for (row,) in db.execute(waiting, stored[1:]) if taught]

@@ -1,7 +1,8 @@
 """What a device knows of the training that holds and rollbacks have set aside.
 
 The table `stints` has what it last heard of each, since the ledger forgets them. `unsaved_passes` has the rows that a
-cut-off leg taught, and that were trained anew since its stint was set aside. Those rows are in two stints.
+cut-off leg taught, and that the next leg did not replay. If that is since its stint was set aside, they are trained
+anew and are in two stints. Only then is their cluster known.
 """
 
 import sqlite3
@@ -51,15 +52,15 @@ def park_undone(db: sqlite3.Connection, position: int, era: int, left_out: Itera
 
 
 def note_unsaved_passes(db: sqlite3.Connection, taught: pb.Taught) -> None:
-    """Call before a leg trains those rows anew."""
-    rows, _ = taught_rows(db, taught.leg, taught.examples)
+    """Call before a leg trains those rows anew, or passes them over since they are away or cannot be used tonight."""
+    rows, _ = taught_rows(db, taught.leg, taught.examples, up_to=Row.SKIPPED)
     db.execute("DELETE FROM unsaved_passes WHERE row NOT IN (SELECT id FROM rows)")
-    new = "INSERT OR IGNORE INTO unsaved_passes VALUES (?, ?, ?)"
+    new = f"INSERT OR {'REPLACE' if taught.cluster else 'IGNORE'} INTO unsaved_passes VALUES (?, ?, ?)"
     db.executemany(new, [(row, taught.leg, taught.cluster) for row in rows])
 
 
 def legs_with_waiting_rows(database: Database) -> list[int]:
-    """The latest few whose stored passes were set aside. If one has come back, the rest of its rows are replayed."""
+    """The latest few whose stored passes were not replayed. If the replica has those, the rows that wait now are."""
     theirs = f"unsaved_passes CROSS JOIN rows ON id = row WHERE +state = {Row.WAITING} ORDER BY 1 DESC LIMIT 8"
     with database.reading() as db:
         return [leg for (leg,) in db.execute(f"SELECT DISTINCT unsaved_passes.leg FROM {theirs}")]
