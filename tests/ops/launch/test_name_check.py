@@ -2,12 +2,14 @@
 
 import asyncio
 import socket
+import struct
 from collections import defaultdict
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+import uvloop
 
 from fleettune.ops.launch import name_check
 from fleettune.ops.launch.deployment import Server
@@ -100,3 +102,22 @@ async def test_a_replaced_server_does_not_start_on_a_store_that_was_emptied_for_
         for last_sequence.return_value, expected in (0, 1), (9, 2):
             await asyncio.sleep(600)
             assert starts.call_count == expected
+
+
+def test_a_greeting_whose_connection_is_reset_before_it_is_written_ends_no_server(monkeypatch):
+    async def reset_at_once(host: str, port: int):
+        reader, writer = await connect(host, port)
+        accepted, _ = listener.accept()
+        accepted.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        accepted.close()
+        with pytest.raises(ConnectionResetError):
+            await reader.read()
+        resets.append(writer.is_closing())
+        return reader, writer
+
+    connect, resets = asyncio.open_connection, []
+    monkeypatch.setattr(asyncio, "open_connection", reset_at_once)
+    monkeypatch.setattr(name_check, "CALL_S", 60)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        uvloop.run(name_check._greet(Server("coordinator", "hub", *listener.getsockname())))
+    assert resets == [True]

@@ -84,7 +84,7 @@ async def wait_for_a_ledger(addresses: list[list[str]], keys: Path) -> None:
 
 
 async def _greet(server: Server) -> None:
-    with suppress(OSError):
+    with suppress(OSError, RuntimeError):  # uvloop raises the second for a write after a reset
         _, writer = await asyncio.wait_for(asyncio.open_connection(server.host.strip("[]"), _port(server)), CALL_S)
         writer.write(_GREETING)
         writer.close()
