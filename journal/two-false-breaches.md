@@ -1,0 +1,14 @@
+# Two breaches that were the check's
+
+Both are from [the third checks](third-checks-of-0.3.0.md#the-ten-runs-that-had-failed), and were traced in those runs' records.
+
+**Seed 1213, F2 and F3: a wait of 97 s.** It was the late night of a first round, with two devices switched off, which might have been of any task. The device's only partner was slow, and had finished.
+So it waited for company, as [the manual](../docs/learning.md#company) says that it will for 2% of the window, here 288 s. Each of its 30 calls was answered with that reason, and it trained within a second of a latecomer's first call.
+The check counted that as a stall, though no server had failed.
+
+It now leaves out the time for which coordinators held such calls, but only on the late night, while a device has yet to call, if fewer than two others were training the cluster, and up to 2% of the window. The run's longest stall is then 10.6 s.
+
+**Seed 1210, R10: a task with no cluster.** The operator retired its cluster 9 s after its last update. Of its 1,323 examples, 1,293 were saved there and 30 held back, so no device had anything to found a cluster with.
+The check now excuses a task only in that case. With one example left, it still asks for a cluster.
+
+`tests/promises/test_excuses.py` holds both to those bounds. Both records pass when they are judged again.
