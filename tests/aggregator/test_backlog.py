@@ -1,19 +1,22 @@
 """Updates that wait take nothing from an aggregator's capacity, and no legs are added to them."""
 
 import asyncio
+import itertools
 from unittest.mock import AsyncMock, Mock
 
+import pytest
 from msgspec import msgpack
 
 from benchmarks.control_plane.crowd import crowd, names
 from benchmarks.control_plane.jam import give_each_an_update, starve
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.store.context import running
-from fleettune.store.settling import Unfinished, answer_coordinators
+from fleettune.store.settling import Settling, Unfinished, answer_coordinators
 from fleettune.wire import calls
 from fleettune.wire.door import Door
 from tests.support.light import CONFIG, check_in
 from tests.support.rig import running_rig
+from tests.support.simulation.clock import in_simulated_time
 from tests.support.states import Script
 from tests.support.workers import PlainWorkers
 
@@ -78,3 +81,27 @@ async def test_steps_stop_naming_a_leg_that_has_ended_and_go_on_naming_one_that_
         while len(named) < 10:
             await asyncio.sleep(0.01)
     assert set().union(*named[-4:]) == {coming, working} and ended in script.state.legs
+
+
+@pytest.mark.parametrize("devices", [8, 700])
+@in_simulated_time
+async def test_a_slow_owner_settles_every_leg_however_many_devices_wait_for_that(devices):
+    """It reads fifty questions a second, in the order of their coming, and every device calls until it has one."""
+
+    async def until_settled(device: int) -> None:
+        while not await settling.settle(Unfinished(cluster="c1", term=1, device=str(device), through=next(numbers))):
+            pass
+
+    async def answer_slowly() -> None:
+        while True:
+            legs = msgpack.decode(await asked.get())
+            await asyncio.sleep(0.02)
+            settling._hear(msgpack.encode((legs, 1)))
+
+    asked, numbers = asyncio.Queue[bytes](), itertools.count()
+    settling = Settling(Mock(publish=lambda _, question: asked.put(question)))
+    async with running(answer_slowly()):
+        _, waiting = await asyncio.wait(
+            [asyncio.create_task(until_settled(each)) for each in range(devices)], timeout=60
+        )
+    assert not waiting

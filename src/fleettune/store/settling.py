@@ -4,7 +4,9 @@ Only then is the ledger's count of that device's stored examples final, so that 
 """
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Callable
+from contextlib import suppress
 from typing import NoReturn, Self
 
 from msgspec import Struct, msgpack
@@ -12,8 +14,12 @@ from msgspec import Struct, msgpack
 from fleettune.store.bus import Bus
 
 _ASKED, _ANSWERED = "settle", "settled"
-ASK_EVERY_S, MOST_ASKS = 0.25, 12
-"""A check-in may then be held as long as usual, and is still answered before its device gives up."""
+ASK_EVERY_S, HOLD_S = 0.25, 3.0
+"""A check-in may wait so long for its turn, and again for the answer. It may then be held as long as usual, and is
+still answered before its device gives up."""
+MOST_OPEN, MOST_REPEATED = 8, 4
+"""The questions about one cluster at once, and those of all that are repeated at that rate. Every aggregator hears
+each, so one that is behind must not be asked more for it."""
 
 
 class Unfinished(Struct, frozen=True, array_like=True):
@@ -29,6 +35,7 @@ class Settling:
 
     def __init__(self, bus: Bus) -> None:
         self._bus, self._answers = bus, dict[Unfinished, asyncio.Future[int]]()
+        self._turns = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MOST_OPEN))
 
     @classmethod
     async def on(cls, bus: Bus) -> Self:
@@ -37,13 +44,23 @@ class Settling:
 
     async def settle(self, legs: Unfinished) -> int | None:
         """The sequence by which the ledger has all of their passes, or None if it may not have them yet."""
-        answer = self._answers[legs] = asyncio.Future[int]()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(HOLD_S) as patience, self._turns[legs.cluster]:
+                patience.reschedule(None)
+                return await self._ask(legs)
+        return None
+
+    async def _ask(self, legs: Unfinished) -> int | None:
+        answer, left_s = asyncio.Future[int](), HOLD_S
+        self._answers[legs] = answer
         try:
-            for _ in range(MOST_ASKS):
+            while left_s > 0:
                 await self._bus.publish(_ASKED, msgpack.encode(legs))
-                await asyncio.wait([answer], timeout=ASK_EVERY_S)
+                wait_s = min(left_s, ASK_EVERY_S * max(1, len(self._answers) / MOST_REPEATED))
+                await asyncio.wait([answer], timeout=wait_s)
                 if answer.done():
                     return answer.result()
+                left_s -= wait_s
         finally:
             self._answers.pop(legs, None)
         return None
