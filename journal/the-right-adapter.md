@@ -44,4 +44,4 @@ These were reasoned about, and not measured.
 ## Limits
 
 - A device in a leg of another cluster calls no coordinator, so it hears of a rollback when that leg ends.
-- If not even the withdrawn weights' room can be had for the stand-in, the link leads nowhere, and `--on-release` runs once there is something to load.
+- If not even the withdrawn weights' room can be had for the stand-in, the link leads nowhere, and `--on-release` runs with version 0 and nothing to load.

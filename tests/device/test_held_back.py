@@ -165,3 +165,28 @@ def test_an_edit_is_seen_through_whatever_wraps_the_function(tmp_path, wrap):
     for names, kept in ('{"Ann"}', 1), ('{"Ann", "Bob"}', 0):
         Disk(tmp_path).start_replacing([wrap(wrap(finder(names)))])
         assert len(held_back_in(tmp_path)) == kept
+
+
+def hold_again_if_due(machine: Machine, rules: list[str]) -> None:
+    """As the next round does."""
+    (disk := Disk(machine.state)).start_replacing(rules)
+    machine.night(most_legs=0)
+    hold_again(disk.database, 0, machine.ledger.night, machine.backlog.tokens_of, disk.notes.holds_again)
+
+
+@pytest.mark.parametrize("files", ["append", "unique"])
+def test_after_a_new_rule_lines_are_held_back_again_from_a_later_export(tmp_path, files):
+    (machine := Machine(tmp_path, held_back=8, files=files)).write("all.jsonl", range(200))
+    _, held = machine.night(), held_back_in(machine.state)
+    machine.write("all.jsonl", [200, *range(200)])
+    hold_again_if_due(machine, ["phone"])
+    assert held and held_back_in(machine.state) == held
+
+
+def test_a_rule_that_is_taken_out_before_the_next_round_costs_no_held_back_examples(tmp_path):
+    (machine := Machine(tmp_path, held_back=8)).queue.add(numbered(range(200)))
+    _, held = machine.night(), held_back_in(machine.state)
+    Disk(machine.state).hear_of_rules(["phone"])
+    assert not held_back_in(machine.state) and Disk(machine.state).awaited_nights() == {(1, "c1")}
+    hold_again_if_due(machine, [])
+    assert held and held_back_in(machine.state) == held

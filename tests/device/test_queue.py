@@ -6,6 +6,7 @@ import subprocess
 import sys
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -365,3 +366,23 @@ def test_a_leg_whose_acknowledgement_a_restore_undid_is_replayed(tmp_path):
     (backlog := machine.backlog).taught = pb.Taught(leg=leg, examples=20)
     backlog.select(most_held_back=0)
     assert (backlog.is_replay, len(backlog.examples)) == (True, 20)
+
+
+@pytest.mark.parametrize("files", ["append", "unique"])
+def test_followed_lines_that_wait_are_never_trained_once_all_is_forgotten(tmp_path, files):
+    (machine := Machine(tmp_path, files=files, leg_size=10)).write("day.jsonl", range(30))
+    assert machine.night(most_legs=1) == list(range(10))
+    assert forget_examples(machine.state, waiting_too=True) == 20
+    machine.append("day.jsonl", [30])
+    assert (machine.night(), machine.counts["unsure"]) == ([30], 0)
+    machine.write("day.jsonl", range(31, -1, -1))
+    assert machine.night() == [31]
+
+
+@pytest.mark.parametrize("lengths", [[100], [1400], [2100], [2100, 2100, 1000], [1000, 3100], [4200], [6200]], ids=str)
+def test_a_queue_stays_within_its_limit_however_its_examples_fill_pages(tmp_path, lengths):
+    queue, added = Queue(tmp_path, most_mb=1), 0
+    for count in 450, 300, 200, 100, 50:
+        with suppress(QueueFull):
+            added += queue.add(("x" * lengths[at % len(lengths)], "yes") for at in range(count))
+    assert added and (tmp_path / "examples.db").stat().st_size <= 2**20

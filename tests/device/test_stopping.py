@@ -6,6 +6,7 @@ import multiprocessing
 import subprocess
 import sys
 import threading
+import tracemalloc
 from contextlib import nullcontext, suppress
 from functools import partial
 from unittest.mock import Mock
@@ -14,8 +15,10 @@ import pytest
 
 from fleettune.device.examples.database import Database
 from fleettune.device.examples.following import follow
+from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.sources import Source, folder_sources
 from fleettune.device.limits import Stopped
+from fleettune.device.queue import Queue
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from tests.support.examples import Machine
@@ -161,3 +164,33 @@ def test_a_forked_child_keeps_the_state_folder_only_while_it_trains(new_trainer,
         may_end.set()
         child.join()
     new_trainer().close()
+
+
+async def test_a_stop_does_not_wait_for_the_rest_of_the_inbox(tmp_path):
+    def add_and_stop(*file):
+        servers.devices_limits[-1].stopping.set()
+        return add(*file)
+
+    (folder := tmp_path / "inbox").mkdir()
+    for number in range(3):
+        (folder / f"{number}.csv").write_text("prompt,completion\n1,yes\n")
+    (queue := Queue(tmp_path / "a")).add([])
+    add, queue.add_dropped = queue.add_dropped, add_and_stop
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        (device := servers.device("a", []))._inbox = Inbox(folder, queue)
+        with pytest.raises(Stopped):
+            await asyncio.to_thread(device.night)
+    assert len([*folder.glob("*.csv")]) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1525: each followed file is listed in memory")
+def test_listing_a_followed_folder_takes_memory_that_does_not_grow_with_its_files(tmp_path):
+    for number in range(2000):
+        (tmp_path / f"{number}.jsonl").touch()
+    tracemalloc.start()
+    try:
+        folder_sources(tmp_path)
+        assert tracemalloc.get_traced_memory()[1] < 1 << 20
+    finally:
+        tracemalloc.stop()

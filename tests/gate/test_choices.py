@@ -2,10 +2,13 @@
 
 import errno
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from fleettune.coordinator.releases.measurements import KEPT_ROUNDS
+from fleettune.device.adapter import Adapters
+from fleettune.device.announcing import Announcer
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ops.status.adoption import adoptions
@@ -172,6 +175,20 @@ def test_a_withdrawn_adapter_is_taken_out_of_use_even_if_the_disk_has_no_room_fo
             fleet["d0"].fetch()
     fleet.open(), fleet["d0"].wake()
     assert fleet["d0"].has() == good.sha256
+
+
+def test_the_application_is_told_of_a_rollback_though_the_disk_has_no_room_for_a_stand_in(fleet, monkeypatch):
+    good, d0, told = fleet.c1.released, fleet["d0"], []
+    fleet.night(), fleet.night(), Announcer(d0.folder, told.append).tell(), told.clear()
+    fleet.propose(r.Rollback("c1", good.number))
+    with monkeypatch.context() as disk:
+        disk.setattr(shutil, "disk_usage", lambda _: (1 << 30, 1 << 30, 0))
+        disk.setattr(Adapters, "_install_base", Mock(side_effect=OSError(errno.ENOSPC, "No space left on device")))
+        for _ in range(2):
+            d0.wake(), Announcer(d0.folder, told.append).tell()
+        assert not d0.folder.in_use.exists() and told == [(d0.folder.in_use, "c1", 0)]
+    fleet.open(), d0.wake(), Announcer(d0.folder, told.append).tell()
+    assert len(told) == 2 and d0.has() == good.sha256
 
 
 def test_a_full_disk_costs_a_device_no_adapter_that_is_only_out_of_date(fleet, monkeypatch):

@@ -57,7 +57,7 @@ def packed(mark: int) -> bytes:
 
 
 class HeldBack:
-    may_have_secrets = False
+    may_have_secrets = is_withdrawn = False
 
     def __init__(self) -> None:
         self.nights: list[SimpleNamespace] = []

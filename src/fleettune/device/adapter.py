@@ -292,6 +292,7 @@ class Adapters:
             with self._folder.alone():
                 if Facts.read(self._folder.link_of(offer.cluster)) == withdrawn:
                     self._folder.empty(offer.cluster)
+                    self._folder.note_withdrawal(offer.cluster, withdrawn.cluster)
             return True
         log.warning("Its adapter of %s is withdrawn, so the base model stands in until it has another.", offer.cluster)
         return False

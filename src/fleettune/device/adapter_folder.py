@@ -39,6 +39,7 @@ GGUF_FILE, _GGUF_HASH_FILE = "adapter.gguf", "adapter.gguf.sha256"
 CLUSTER_NAME = re.compile("c[0-9]{1,9}")
 MOST_HOLDINGS = 32
 """So many fit in one request to a coordinator."""
+_WITHDRAWN = "withdrawn."
 _FILES = {FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE}
 _DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link|wanted|doubted)")
 
@@ -375,6 +376,21 @@ class AdapterFolder:
     def mark_of_telling(self, link: Path, file_sha256: str) -> Path:
         """An empty file, which says that the application has loaded those weights from that link."""
         return self.copies / f"fleettune-told.{link.name}.{file_sha256[:16]}"
+
+    def note_withdrawal(self, cluster: str, name: str) -> None:
+        """Call `alone`, after `empty`. The application must hear of it, though there is nothing to load."""
+        link = self.in_use if self.preferred() == cluster else self.link_of(cluster)
+        with suppress(OSError):
+            Path(f"{self.mark_of_telling(link, _WITHDRAWN)}{name}").touch()
+
+    def untold_withdrawals(self) -> dict[Path, str]:
+        """The links that lead nowhere since then, each with its task's name."""
+        return {
+            link: mark.name.partition(_WITHDRAWN)[2]
+            for link in (self.in_use, *map(self.link_of, self._own()))
+            for mark in self.copies.glob(self.mark_of_telling(link, f"{_WITHDRAWN}*").name)
+            if not Facts.read(link)
+        }
 
     def unmark(self, link: Path) -> None:
         for mark in self.copies.glob(self.mark_of_telling(link, "*").name):

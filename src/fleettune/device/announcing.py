@@ -30,15 +30,26 @@ class Announcer:
             is_told = self._folder.mark_of_telling(link, facts.file_sha256).exists()
             if not is_told and self._tried.get(link) != facts.file_sha256:
                 self._call(link, facts, [each for each, its in links.items() if its == facts])
+        for link, name in self._folder.untold_withdrawals().items():
+            if self._tried.get(link) != "":
+                self._tried[link] = ""
+                if self._has_heard(Released(link.absolute(), name, 0)):
+                    self._folder.unmark(link)
+                    del self._tried[link]
+
+    def _has_heard(self, released: Released) -> bool:
+        try:
+            self._on_release(released)
+        except Exception as error:  # the application's own, which must not stop the training
+            log.error("The application was not told of version %d of %s: %s", released.version, released.cluster, error)
+            return False
+        return True
 
     def _call(self, link: Path, facts: Facts, alike: list[Path]) -> None:
         for each in alike:
             self._tried[each] = facts.file_sha256
             self._folder.unmark(each)
-        try:
-            self._on_release(Released(link.absolute(), facts.cluster, facts.version))
-        except Exception as error:  # the application's own, which must not stop the training
-            log.error("The application was not told of version %d of %s: %s", facts.version, facts.cluster, error)
+        if not self._has_heard(Released(link.absolute(), facts.cluster, facts.version)):
             return
         for each in alike:
             if (now := Facts.read(each)) and now.file_sha256 == facts.file_sha256:

@@ -230,15 +230,17 @@ class Disk:
         """Call before a night's examples are read. What was held back under fewer rules is erased."""
         self.hear_of_rules(rules)
         if self.held_back.may_have_secrets or self.held_back.is_withdrawn:
-            self.held_back.erase()
             self.notes.holds_again = True
+            self.save_notes()
+            self.held_back.erase()
         if (known := (Replacer(rules).names, code_hashes(rules))) != (self.notes.replacing, self.notes.finders):
             (self.notes.replacing, self.notes.finders), self.held_back.may_have_secrets = known, False
             self.save_notes()
 
     def awaited_nights(self) -> set[tuple[int, str]]:
         """Those whose held-back examples a new rule has erased for now, each with its cluster."""
-        return lacking_nights(self.database) if self.notes.holds_again or self.held_back.may_have_secrets else set()
+        is_due = self.notes.holds_again or self.held_back.may_have_secrets or self.held_back.is_withdrawn
+        return lacking_nights(self.database) if is_due else set()
 
     def train_in(
         self, era: int, era_positions: Mapping[int, int], is_private: bool = False, left_out: Sequence[pb.Legs] = ()

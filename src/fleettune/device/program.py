@@ -246,7 +246,7 @@ class Device:
 
     def _hello(self) -> pb.HelloReply:
         if self._inbox:
-            self._inbox.take()
+            self._inbox.take(partial(self._limits.sleep, 0))
         self._adopting.hear(hello := self._servers.hello())
         if hello.stints:
             with suppress(OSError):  # a full disk must not keep a rollback out
@@ -295,8 +295,8 @@ class Device:
     def _read(self, hello: pb.HelloReply) -> Backlog:
         """Brings the database up to date with the inbox, the files and the operator's orders."""
         note_stints(self._disk.database, hello)
-        left_in_inbox = self._inbox.take() if self._inbox else 0
         sources, check = partial(self._sources, self._night), partial(self._limits.sleep, 0)
+        left_in_inbox = self._inbox.take(check) if self._inbox else 0
         followed = follow(self._disk.database, sources, self._files, check)
         backlog = Backlog(
             followed, self._night, self._encoder, self._token_limit, self._replacer, hello.retrains, self._fields

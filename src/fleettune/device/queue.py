@@ -21,6 +21,7 @@ from fleettune.device.examples.adding import Spool, beginning_of, give_texts_bac
 from fleettune.device.examples.adding import insert as _insert
 from fleettune.device.examples.database import (
     FORGOTTEN,
+    OF_PRESENT_FILES,
     UNSURE,
     Database,
     Kind,
@@ -127,6 +128,7 @@ class Queue:
             queue, length, chain = known
             _insert(db, queue, length, chain, islice(spool, length, None))
             db.execute("UPDATE queues SET salt = ? WHERE id = ?", [spool.content, queue])
+            self._make_room(db, 0)
         return spool.count - length
 
     def counts(self) -> dict[str, Counter[str]]:
@@ -176,6 +178,7 @@ class Queue:
 
     def erase(self, waiting_too: bool = False) -> int:
         """Erases the examples that are held back, and the text of the added ones that are trained, or of all.
+        In that case the followed lines that wait are dropped too.
 
         Returns how many. A device that is running makes no further pass over any of them.
         """
@@ -186,6 +189,9 @@ class Queue:
                 with erasing(self._database) as db:
                     forgotten = f"state = {Row.DROPPED}, position = iif(state IN {UNSURE}, 0, {FORGOTTEN})"
                     db.execute(f"UPDATE rows SET {forgotten} WHERE state < {Row.DROPPED} AND {chosen}")
+                    if waiting_too:
+                        lines = f"state < {Row.DROPPED} AND {OF_PRESENT_FILES}"
+                        count += db.execute(f"UPDATE rows SET {forgotten} WHERE {lines}").rowcount
                     both = f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK} AND cluster != '' AND {has_text}"
                     count += max(0, one(db, f"SELECT count(*) FROM held_back WHERE {IS_CONFIRMED}") - one(db, both))
                     db.execute("DELETE FROM held_back")
@@ -235,6 +241,7 @@ class Queue:
                     queue = inserted(db, new, name, task, spool.content, spool.content_in_0_2)
                     length, chain = 0, hashed(name, spool.content)
                 chain = _insert(db, queue, length, chain, spool)
+                self._make_room(db, 0)  # that size was an estimate
             if name is None:
                 _writing[os.getpid(), self._database.path, task] = queue, chain, _booted_at()
         return Added(spool.count, broken)

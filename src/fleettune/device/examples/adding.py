@@ -11,6 +11,7 @@ from fleettune.device.examples.files import MAX_LINE_BYTES
 from fleettune.model.fields import Reread, example_in_0_2
 from fleettune.model.shapes import Broken, Withheld, identifying, parse_example
 
+_PAGE_BYTES = 4096
 _ROW_BYTES = 80
 """What a row takes beside its text."""
 
@@ -51,13 +52,19 @@ class Spool:
         before = isinstance(record, Reread) and example_in_0_2(json.loads(_as_json(record.before)))
         mark = signed(digest_of(before)) if before else digest
         self._content, self.content_in_0_2 = chained(self._content, digest), chained(self.content_in_0_2, mark)
-        self.size += self._file.write(b"%d %d %b\n" % (digest, mark, text.encode())) + _ROW_BYTES
+        self.size += max(self._file.write(b"%d %d %b\n" % (digest, mark, text.encode())), _paged(text)) + _ROW_BYTES
 
     def __iter__(self) -> Iterator[Spooled]:
         self._file.seek(0)
         for line in self._file:
             digest, mark, text = line[:-1].decode().split(" ", 2)
             yield Spooled(int(digest), int(mark if self.is_of_0_2 else digest), text)
+
+
+def _paged(text: str) -> int:
+    """About what a text takes in SQLite's pages, of which it shares one with as many of its like as fit whole."""
+    pages, rest = divmod(len(text) + 16, _PAGE_BYTES - 4)
+    return pages * _PAGE_BYTES + _PAGE_BYTES // ((_PAGE_BYTES - 4) // max(rest, 500 if pages else 1))
 
 
 def _stored(record: object) -> tuple[int, str]:

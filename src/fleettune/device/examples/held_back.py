@@ -69,13 +69,12 @@ class HeldBack:
         return self._withdrawal.exists()
 
     def withdraw(self) -> None:
-        """Erases them, and stops their use in all processes. If the disk is too full, an empty file says so."""
+        """Erases them, and stops their use in all processes. An empty file says so, even on a full disk, until the next
+        round, which makes them again whether or not the rule still stands."""
         with suppress(OSError):
             self._withdrawal.touch()
-        with suppress(OSError):
-            with erasing(self._database) as db:
-                db.execute("DELETE FROM held_back")
-            self._withdrawal.unlink()
+        with suppress(OSError), erasing(self._database) as db:
+            db.execute("DELETE FROM held_back")
 
     def within(self, token_limit: int, chosen: Collection[tuple[int, str]]) -> list[tuple[int, tuple[Any, ...]]]:
         """Each example of these nights and clusters, with its night. The limit may have fallen since."""

@@ -1,9 +1,11 @@
 """Makes held-back tokens again from their text: after a restore to their nights, or a new rule for secrets."""
 
+import json
+import sqlite3
 from collections.abc import Callable, Sequence
 from itertools import groupby
 
-from fleettune.device.examples.database import Database, Row, one
+from fleettune.device.examples.database import AMONG, OF_GONE_FILES, OF_PRESENT_FILES, Database, Row, one
 from fleettune.device.examples.held_back import hold
 from fleettune.model.batch import Tokens
 from fleettune.wire.calls import KEPT_ROUNDS
@@ -28,10 +30,22 @@ def hold_again(
             return
         recent = f"SELECT round, cluster, since, id FROM rows WHERE {_LACKS_TOKENS} AND round > ? ORDER BY 1, 2, 3, 4"
         lacking = db.execute(recent, [night - KEPT_ROUNDS]).fetchall()
-    legs = {place: [row[3] for row in rows] for place, rows in groupby(lacking, key=lambda row: row[:3])}
+        equals = _in_present_files(db, [row[3] for row in lacking])
+    by_leg = groupby(lacking, key=lambda row: row[:3])
+    legs = {place: [equals.get(row[3], row[3]) for row in rows] for place, rows in by_leg}
     tokens = {place: tokens_of(rows) for place, rows in legs.items()}
     with database.writing() as db:
         unforgotten = {row[:3] for row in db.execute(recent, [night - KEPT_ROUNDS])}
         for place in tokens.keys() & unforgotten:
             number, cluster, position = place
             hold(db, number, cluster, position, tokens[place])
+
+
+def _in_present_files(db: sqlite3.Connection, rows: list[int]) -> dict[int, int]:
+    """For each of those whose file has gone, as in a new export, an equal line of any file that is there."""
+    lost = f"FROM rows WHERE {AMONG} AND +{OF_GONE_FILES}"
+    if not (digests := dict(db.execute(f"SELECT id, digest {lost}", [json.dumps(rows)]))):
+        return {}
+    equal = f"SELECT digest, min(id) FROM rows WHERE {OF_PRESENT_FILES} AND digest IN (SELECT digest {lost}) GROUP BY 1"
+    found = dict(db.execute(equal, [json.dumps(rows)]))
+    return {row: found[digest] for row, digest in digests.items() if digest in found}

@@ -3,7 +3,7 @@
 import logging
 import math
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -41,8 +41,11 @@ class Inbox:
     fields: Fields = NO_FIELDS
     _said: set[str] = field(default_factory=set)
 
-    def take(self) -> int:
-        """Returns how many files are left over: rejected, unfinished, of another kind, or waiting for room."""
+    def take(self, check: Callable[[], None] = lambda: None) -> int:
+        """Returns how many files are left over: rejected, unfinished, of another kind, or waiting for room.
+
+        `check` is called before each new file, and raises to stop it.
+        """
         taken, troubles, too_large = self.folder / TAKEN, set[str](), math.inf
         self._retake_grown()
         kept, unfinished = sorted(self.folder.glob(f"{KEPT}/*/*")), 0
@@ -53,6 +56,7 @@ class Inbox:
                 troubles.add(f"{path} has changed since it was taken. {error}")
                 unfinished += 1
         for path in [*_files_in(taken), *_files_in(self.folder)]:
+            check()
             try:
                 if not (path.is_file() and is_data_file(path)):
                     raise OSError(f"{path.name} is not a .jsonl, .json or .csv file.")

@@ -1,0 +1,13 @@
+# 1524. The queue took nearly twice `--queue-mb`
+
+**Found by.** A model testing devices.
+
+**Showed.** 9,000 examples of a little over 2 KB left 35.9 MB under a limit of 20.
+
+**Cause.** Their size was counted as their text's, but only one fits in a page of 4 KB.
+
+**Fix.** The estimate counts pages, and the database is measured again before the addition is committed. The copies of texts that `retrain` makes are still not refused, so they can pass the limit until the next `add` makes room.
+
+**Test.** `test_a_queue_stays_within_its_limit_however_its_examples_fill_pages`.
+
+**Cost.** Fewer such examples fit.
