@@ -125,3 +125,15 @@ def test_a_half_written_file_that_was_rejected_is_taken_once_it_is_whole_though_
         assert Inbox(folder, machine.queue).take() == 1
         print('"completion": "yes"}', file=file)
     assert (Inbox(folder, machine.queue).take(), machine.night()) == (0, [4])
+
+
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_a_file_that_differs_from_an_earlier_namesake_only_in_untrained_fields_is_kept(tmp_path, is_forgotten):
+    (folder := tmp_path / "inbox").mkdir()
+    inbox = Inbox(folder, (machine := Machine(tmp_path)).queue)
+    for day, left_over, trained in ("01", 0, [1]), ("01", 0, []), ("02", 1, []):
+        (folder / "notes.csv").write_text(text := f"prompt,completion,day\n1,yes,2027-01-{day}\n")
+        assert (inbox.take(), machine.night()) == (left_over, trained)
+        if is_forgotten:
+            machine.queue.erase()
+    assert (folder / "rejected/notes.csv").read_text() == text

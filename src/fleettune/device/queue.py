@@ -127,7 +127,7 @@ class Queue:
                 raise NotExamples(f"Nothing was added, since {name} no longer begins with what was taken from it.")
             queue, length, chain = known
             _insert(db, queue, length, chain, islice(spool, length, None))
-            db.execute("UPDATE queues SET salt = ? WHERE id = ?", [spool.content, queue])
+            db.execute("UPDATE queues SET salt = ?, records = ? WHERE id = ?", [spool.content, spool.records, queue])
             self._make_room(db, 0)
         return spool.count - length
 
@@ -226,6 +226,11 @@ class Queue:
             with self._database.writing() as db:
                 spool.is_of_0_2 = bool(name and was_added_by_0_2(db, name, spool))
                 queue = _earlier(db, name, task, spool.content, is_name_unique) if name else 0
+                if not is_name_unique and one(db, "SELECT records != ? FROM queues WHERE id = ?", spool.records, queue):
+                    raise NotExamples(
+                        f"Nothing was added, since {source} differs from an earlier file of that name only in fields "
+                        "that are not trained: if its examples are new, give it another name."
+                    )
                 if queue and has_texts(db, queue, spool):
                     return Added(0, broken, was_there=True, given=spool.count)
                 self._make_room(db, spool.size)
@@ -239,6 +244,7 @@ class Queue:
                 else:  # a batch's rows are the same on every disk that it is added to
                     new = f"INSERT INTO queues (kind, name, task, salt, salt_in_0_2) VALUES ({Kind.ADDED}, ?, ?, ?, ?)"
                     queue = inserted(db, new, name, task, spool.content, spool.content_in_0_2)
+                    db.execute("UPDATE queues SET records = ? WHERE id = ?", [spool.records, queue])
                     length, chain = 0, hashed(name, spool.content)
                 chain = _insert(db, queue, length, chain, spool)
                 self._make_room(db, 0)  # that size was an estimate

@@ -169,6 +169,8 @@ _TO_FORMAT_4 = (
     ) WITHOUT ROWID""",
     # A batch's content as release 0.2.0 would have read it. NULL if that release added it.
     "ALTER TABLE queues ADD COLUMN salt_in_0_2 INTEGER",
+    # The hash of a batch's records, with their untrained fields. NULL if it is not known.
+    "ALTER TABLE queues ADD COLUMN records INTEGER",
     # When a followed file was last written, as of its last reading.
     "ALTER TABLE queues ADD COLUMN written_at INTEGER",
     # A checksum in 32 bits of each broken line and its place, with the `reported` ones first.
