@@ -8,8 +8,10 @@
 
 **Fix.** The exception carries its reason. The device names the rule, and its next round.
 
-**Left.** The wait itself is the cost of bug 1358. Neither `release` nor `status` explains it.
+`status` names that cause too.
 
-**Test.** `test_after_a_new_rule_a_release_waits_for_the_examples_that_are_held_back_again`.
+**Left.** The wait itself is the cost of bug 1358. It delays a release by a round, and gives no wrong adapter. To end it, a device would have to read its examples between rounds. That was not built: a followed file's lines are found only by a round's reading, which also settles restores and rewrites, and an application gives its list only for a round.
+
+**Test.** `test_after_a_new_rule_a_release_waits_for_the_examples_that_are_held_back_again`. `test_a_release_reaches_a_device_between_rounds_after_a_new_rule` is an expected failure.
 
 **Cost.** None.

@@ -6,10 +6,10 @@
 
 **Cause.** Only the outermost callable's code was hashed.
 
-**Fix.** The hashes follow `__wrapped__`, a `partial`'s function, and the callables in a closure.
+**Fix.** The hashes follow `__wrapped__`, a `partial`'s function and arguments, the callables in a closure, and the functions and methods of its own module that its code names.
 
-**Left.** A function that is reached only through a global name or an object's attribute is not hashed, nor are a `partial`'s arguments. Run `forget` after changing one.
+**Left.** Data is not hashed, nor code in another module or in an object's attribute. Run `forget` after changing one. The manual's own example has a list of today's customers, and an edited list looks just like the next day's. To hash it would erase the held-back examples daily, and read them again under a list that lacks their own customers.
 
-**Test.** `test_an_edit_is_seen_through_whatever_wraps_the_function`.
+**Test.** `test_an_edit_is_seen_through_whatever_wraps_the_function`, and `test_an_edit_is_seen_in_what_the_function_uses`, whose list is an expected failure.
 
 **Cost.** A change to a decorator's own code erases the held-back examples too.

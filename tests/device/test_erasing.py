@@ -249,3 +249,21 @@ async def test_after_a_new_rule_a_release_waits_for_the_examples_that_are_held_b
         assert "until its next round, since a new rule" in caplog.text and "until a split server" not in caplog.text
         await night(160, ["email"])
         assert state.clusters["c1"].reviews[-1].losses["earlier"].examples == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1430: examples are read again only in a round")
+async def test_a_release_reaches_a_device_between_rounds_after_a_new_rule(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=4)
+        state, folder = servers.ledger.state, AdapterFolder(tmp_path / "a")
+        for night in 1, 2:
+            await servers.open_round(["a"])
+            await asyncio.to_thread((device := servers.device("a", sums(40 * night))).night, night - 1)
+            await servers.until(lambda: state.reviewed)
+            device = device if night == 1 else servers.device("a", sums(80), replace=["email"])
+            await asyncio.to_thread(device._prepare, await asyncio.to_thread(device._hello))
+            device._night = night
+            await asyncio.to_thread(device.morning, in_turn=False)
+            if not folder.sha256_of("c1"):
+                pytest.fail("it has no first release")
+    assert folder.sha256_of("c1") == state.clusters["c1"].released.sha256

@@ -190,3 +190,31 @@ def test_a_rule_that_is_taken_out_before_the_next_round_costs_no_held_back_examp
     assert not held_back_in(machine.state) and Disk(machine.state).awaited_nights() == {(1, "c1")}
     hold_again_if_due(machine, [])
     assert held and held_back_in(machine.state) == held
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1433: only code in its own module is hashed")
+
+
+@pytest.mark.parametrize(
+    "module",
+    [
+        "def known(word): return word in NAMES\ndef find(text): return [w for w in text.split() if known(w)]",
+        "class Finder:\n def known(self, word): return word in NAMES\n"
+        " def __call__(self, text): return filter(self.known, text.split())\nfind = Finder()",
+        "class Finder:\n @staticmethod\n def known(word): return word in NAMES\n"
+        " def find(self, text): return filter(self.known, text.split())\nfind = Finder().find",
+        "find = partial(lambda text, known: filter(known, text.split()), known=lambda word: word in NAMES)",
+        pytest.param("names = NAMES\ndef find(text): return names & {*text.split()}", marks=UNSEEN),
+    ],
+    ids=["a helper", "a method", "a static method", "a partial's argument", "a list"],
+)
+def test_an_edit_is_seen_in_what_the_function_uses(tmp_path, module):
+    def start(names):
+        exec(module.replace("NAMES", names), made := {"partial": partial, "__name__": "finders"})
+        (disk := Disk(tmp_path)).start_replacing([made["find"]])
+        return disk
+
+    hold_back(start('{"Ann"}'), 1, "c1", [([1, 2], 1)])
+    for names, kept in ('{"Ann"}', 1), ('{"Ann", "Bob"}', 0):
+        start(names)
+        assert len(held_back_in(tmp_path)) == kept

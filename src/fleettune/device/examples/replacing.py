@@ -101,17 +101,35 @@ def _full_name(rule: Rule) -> str:
 
 
 def code_hashes(rules: Iterable[Rule]) -> list[int]:
-    """Of each function's own code, which may change while its name does not, and of the functions that it wraps."""
+    """Of each function's own code, which may change while its name does not, and of those that it wraps or names.
+
+    Data is left out, since a list of today's customers would erase the held-back examples every day.
+    """
     codes, waiting = dict[int, tuple[object, object]](), list[Any](rules)
+    classes = list[type]()
     while waiting:
         if callable(each := waiting.pop()) and id(each) not in codes:
             function = each if hasattr(each, "__qualname__") else type(each).__call__
             codes[id(each)] = each, getattr(function, "__code__", None)
-            waiting += [function, each.func if isinstance(each, partial) else getattr(each, "__wrapped__", None)]
+            classes += type(getattr(each, "__self__", each)).__mro__
+            waiting += [function, getattr(each, "__wrapped__", None), *_named_by(function, classes)]
+            waiting += [each.func, *each.args, *each.keywords.values()] if isinstance(each, partial) else []
             for cell in getattr(each, "__closure__", None) or ():
                 with suppress(ValueError):  # an empty cell
                     waiting.append(cell.cell_contents)
     return sorted({zlib.crc32(_spelt_out(code).encode()) for _, code in codes.values()})
+
+
+def _named_by(function: Any, classes: Iterable[type]) -> Iterator[object]:
+    """What its code names of its own module, as a global or as a method of one of these classes."""
+    codes = [getattr(function, "__code__", None)]
+    scopes = [getattr(function, "__globals__", {}), *map(vars, dict.fromkeys(classes))]
+    while codes:
+        if isinstance(code := codes.pop(), CodeType):
+            codes += code.co_consts
+            named = (scope.get(name) for scope in scopes for name in code.co_names)
+            own = (each.__func__ if isinstance(each, classmethod) else each for each in named)
+            yield from (e for e in own if callable(e) and getattr(e, "__module__", None) == function.__module__)
 
 
 def _spelt_out(value: object) -> str:

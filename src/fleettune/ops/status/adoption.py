@@ -110,7 +110,11 @@ def warnings(adoption: Adoption, task: str) -> list[str]:
     overriding = f"If the right answers have changed, {order} overrides that."
     sentences = (
         (adoption.worse_on, f"Nothing changed on {{}}, where {version} measures worse. {overriding}"),
-        (adoption.unmeasured_on, f"Nothing has changed on {{}}, which could not measure {version} yet."),
+        (
+            adoption.unmeasured_on,
+            f"Nothing has changed on {{}}, which could not measure {version} yet. That takes a split server, and after "
+            "`forget` or a new rule for secrets, another round.",
+        ),
         (
             adoption.answered_badly,
             f"The examples of {{}} are answered badly by {version}. Check their answers, or, if they are of another "
