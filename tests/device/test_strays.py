@@ -344,3 +344,19 @@ async def test_a_clusters_last_device_is_not_held_up_by_strays_that_wait_for_it(
             await servers.ledger.propose(records.CloseRound(1, ""))
             await asyncio.gather(*nights)
         assert state.devices["last"].position == 48 and not state.devices["last"].lacks_company
+
+
+async def test_examples_that_are_to_be_held_back_count_towards_founding_a_cluster(tmp_path, monkeypatch):
+    counts, check_in = set(), Servers.check_in
+
+    def noting(self, request):
+        counts.update([request.sighting.examples] * request.is_stray)
+        return check_in(self, request)
+
+    monkeypatch.setattr(Servers, "check_in", noting)
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=8)
+        await declare(servers, "sums", sums(20))
+        await servers.open_round(["a"])
+        await start(servers, "a", chats(50))
+    assert counts - {0} == {50}, "two such devices have the 100 examples that a cluster needs"

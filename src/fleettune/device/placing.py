@@ -104,6 +104,8 @@ class Placing:
         """Fills in the cluster and the fingerprint."""
         examples, fingerprints, run = backlog.examples, self._fingerprints, self.chooser.run_at(first)
         self.chooser.describe(request, self.centres, first)
+        if request.HasField("sighting") and run.start <= len(examples) // 2 < run.stop:  # they are from the middle
+            request.sighting.examples += len(backlog.held_back)
         if self._cluster:
             request.cluster, request.is_surely_stray = self._cluster, False
         elif self._has_strays and first < len(examples) and self.chooser.are_few:

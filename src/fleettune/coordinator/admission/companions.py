@@ -118,9 +118,15 @@ class Companions:
         return {cluster: counted for cluster, counted in able.items() if company.is_in_reserve(name, counted, secret)}
 
     def _could_rehearse(self, name: str, request: pb.CheckInRequest) -> dict[str, company.Company]:
-        """One that waits for company itself helps only an earlier cluster that lacks a quorum."""
+        """One that waits for company itself helps only an earlier cluster that lacks a quorum.
+
+        A stray must first say what it makes of any new centres, which it hears of only in its own check-in.
+        """
         state, device = self._ledger.state, self._ledger.state.devices[name]
         if not state.round.open or device.excuse or device.is_slow:
+            return {}
+        is_stray = device.remaining and device.backlog_report and device.backlog_report.is_stray
+        if is_stray and not self._view.fingerprints.is_heard(name, state):
             return {}
         return {
             cluster: counted

@@ -45,6 +45,10 @@ class FingerprintCache:
         self._keep({device: report})
         self._unshared[device] = report
 
+    def is_heard(self, device: str, state: State) -> bool:
+        """Whether it has weighed the present centres."""
+        return device in self._latest and self._latest[device].grouping == state.grouping
+
     def of_enrolled(self, state: State) -> dict[str, Report]:
         """The reports of enrolled devices. Any others are dropped."""
         self._latest = {

@@ -18,6 +18,7 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
+from fleettune.ledger.company import HERE_IN_A_LEG_S
 from fleettune.ledger.records import Regroup, Retire
 from fleettune.ledger.rules import Rejected
 from fleettune.ledger.state import State
@@ -60,6 +61,8 @@ class _Census:
     strays: set[str]
     """Those that it waits to hear: all that had asked for it, and all for which it has proposed centres."""
     deadline: float
+    latest: float
+    """No rehearsal puts the deadline off beyond this, since a liar could dawdle in one."""
     has_proposed: bool = False
     fingerprints: Set[bytes] = frozenset()
     """Of the strays for which it has proposed centres."""
@@ -97,10 +100,12 @@ class Regrouper:
             if retirement := _retirement(state):
                 return retirement
             strays = {name for name, each in state.devices.items() if each.stray_since > state.round.opened_in}
-            self.census = _Census(state.number, strays, now + HEARING_S)
+            self.census = _Census(state.number, strays, now + HEARING_S, now + state.round.window_s / 10)
         census, heard = self.census, {name: each for name, each in reports.items() if each.grouping == state.grouping}
         self._sharpener.note(state, heard)
         since = {name: state.devices[name].stray_since for name in census.strays if name not in heard}
+        if any(_is_rehearsing(state, name, now) for name in since):
+            census.deadline = max(census.deadline, min(now + HEARING_S, census.latest))
         if now < census.deadline and not since.items() <= self._silent.items():
             return None
         self._silent |= since
@@ -138,6 +143,12 @@ class Regrouper:
         if not (is_awaited or record.founded or record.members or state.proposed):
             return None
         return record if side_clusters.go_on(state, record, present) else replace(record, counted=census.began_in)
+
+
+def _is_rehearsing(state: State, name: str, now: float) -> bool:
+    """A stray may have begun a leg while it waited for founders, and makes no call until that ends."""
+    leg = state.legs.get(state.devices[name].leg or 0)
+    return bool(leg and leg.assignment.is_rehearsal and now < leg.heard_at + HERE_IN_A_LEG_S)
 
 
 def _needs_company(state: State) -> bool:
