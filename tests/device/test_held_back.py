@@ -204,9 +204,12 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1433:
         "class Finder:\n @staticmethod\n def known(word): return word in NAMES\n"
         " def find(self, text): return filter(self.known, text.split())\nfind = Finder().find",
         "find = partial(lambda text, known: filter(known, text.split()), known=lambda word: word in NAMES)",
+        "def find(text, known=lambda word: word in NAMES): return filter(known, text.split())",
+        "class Proxy:\n def __getattr__(self, name): return Proxy()\n def __call__(self, text): return []\n"
+        "server = Proxy()\ndef find(text): return [word for word in server(text) if word in NAMES]",
         pytest.param("names = NAMES\ndef find(text): return names & {*text.split()}", marks=UNSEEN),
     ],
-    ids=["a helper", "a method", "a static method", "a partial's argument", "a list"],
+    ids=["a helper", "a method", "a static method", "a partial's argument", "a default", "beside a proxy", "a list"],
 )
 def test_an_edit_is_seen_in_what_the_function_uses(tmp_path, module):
     def start(names):
@@ -218,3 +221,19 @@ def test_an_edit_is_seen_in_what_the_function_uses(tmp_path, module):
     for names, kept in ('{"Ann"}', 1), ('{"Ann", "Bob"}', 0):
         start(names)
         assert len(held_back_in(tmp_path)) == kept
+
+
+def test_a_function_that_loads_its_detector_at_its_first_call_is_not_taken_for_an_edited_one(tmp_path):
+    def start():
+        def find(text):
+            nonlocal detector
+            detector = detector or finder('{"Ann"}')
+            return detector(text)
+
+        detector = None
+        (disk := Disk(tmp_path)).start_replacing([find])
+        return disk, find
+
+    hold_back(start()[0], 1, "c1", [([1, 2], 1)])
+    disk, find = start()
+    assert find("Ann") and not disk.hear_of_rules([find]) and len(held_back_in(tmp_path)) == 1
