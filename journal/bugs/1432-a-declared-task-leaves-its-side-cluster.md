@@ -23,4 +23,5 @@ So a small ordinary cluster was missed too.
 
 **Tests.** `test_a_task_is_not_declared_beside_the_side_cluster_that_does_its_work`, and those after it.
 
-**Cost.** The last column is a needless question. A script that declares a task after a small unnamed cluster was founded may need `--apart`.
+**Cost.** The last column is a needless question. A script that declares a task after a small unnamed cluster was founded may need `--apart`, as the page on upgrading says (1725).
+Asking only if the file's evidence also leaves a doubt was tried. For three devices' 25 examples, needless questions fell from 43% to 37%, and 0.5% of needed ones were lost, so it was not kept.
