@@ -6,7 +6,7 @@ The aim was 80% of the calm rate with 7,000 devices waiting.
 ## What is built
 
 - **The door lets in only what intake would serve.** Intake has no room while any update waits for a slot. At most four hellos are unanswered at once. The rest wait in the lobby, before their handshake.
-- **A door whose loop is late leaves most callers to the kernel.** It then has four handshakes under way, accepts two callers at each look, and shortens the kernel's queue to 16, so that those which it does accept are fresh. It serves each address's newest first, and skips any that has hung up. So its cost does not grow with the backlog. Only aggregators do this.
+- **A door whose loop is late leaves most callers to the kernel.** It then has four handshakes under way, accepts two callers at each look, and shortens the kernel's queue to 16, so that those which it does accept are fresh. It serves each address's newest first, and skips any that has hung up. So its cost does not grow with the backlog. Only aggregators do this. They also do so when [most handshakes lead to no call](bugs/1641-an-aggregator-began-more-handshakes-than-it-could-finish.md).
 - **An owner forgets a leg that has ended.** A split server says which of a step's legs have no slot. One that has had a pass is then named no more, though its update is unanswered. Questions about a device are looked up by its name, and one that is repeated is answered once.
 - **Coordinators give no leg while devices queue at every aggregator.** A heartbeat has the number in the lobby, if it is the aggregator's own work or lateness that keeps them there. Silent devices are in no lobby, and sockets that are hoarded at an idle aggregator do not count, so neither stops the fleet. Rehearsals go on, since they have no update.
 

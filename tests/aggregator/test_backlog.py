@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -13,7 +14,7 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.store.context import running
 from fleettune.store.settling import Settling, Unfinished, answer_coordinators
 from fleettune.wire import calls
-from fleettune.wire.door import Door
+from fleettune.wire.door import Door, Guest
 from tests.support.light import CONFIG, check_in
 from tests.support.rig import running_rig
 from tests.support.simulation.clock import in_simulated_time
@@ -105,3 +106,21 @@ async def test_a_slow_owner_settles_every_leg_however_many_devices_wait_for_that
             [asyncio.create_task(until_settled(each)) for each in range(devices)], timeout=60
         )
     assert not waiting
+
+
+@pytest.mark.parametrize(
+    ("callers", "is_paced"), [("w" * 16, True), ("wwc" * 16, True), ("wc" * 32, False), ("s" * 64, False)]
+)
+@in_simulated_time
+async def test_a_door_begins_few_handshakes_once_most_of_the_fleets_lead_to_no_call(callers, is_paced):
+    """Each caller wastes its handshake, or calls, or is a stranger. The event loop is never late."""
+    door = Door(384, free=lambda: 96)
+    door._lobby = Mock(queued=0, knocking=1)
+    for caller in callers:
+        door._guests["1"], door._yet_to_call["1"] = Guest(has_knocked=caller != "s"), Mock()
+        if caller == "c":
+            door.guest("inside-1", "device")
+        door._left("1")
+    door._pace(Mock(), time.monotonic())
+    door._yet_to_call = {str(number): Mock(answered_at=0) for number in range(4)}
+    assert door._would_serve_another() != is_paced

@@ -28,6 +28,8 @@ _ACCEPTS_AT_ONCE = 64
 _KERNEL_QUEUE = 4096
 _FEW_AT_ONCE, _FEW_ACCEPTS, _SHORT_KERNEL_QUEUE, _SHORT_OF_TIME_S = 4, 2, 16, 1.0
 """For a server that paces its callers: see journal/standing-backlog.md."""
+_MOST_WASTED, _AFTER_WASTE_S = 16, 30.0
+"""Handshakes run on other threads, so they can be too many to finish though the event loop is never late."""
 _UNACKNOWLEDGED_MS = 120_000
 
 
@@ -36,6 +38,7 @@ class Guest:
     """A connection that has a place."""
 
     splice: Splice | None = None
+    has_knocked: bool = False
     name: str = ""
     came_at: float = field(default_factory=time.monotonic)
     kept_until: float = 0.0
@@ -85,6 +88,8 @@ class Door:
         self._on_business: set[str] = set()
         self._free, self._held_back_at, self._late_at, self._looked_at = free, -math.inf, -math.inf, math.inf
         self._yet_to_call: dict[str, Splice] = {}
+        self._wasted, self._wasteful_at = 0, -math.inf
+        """By how many the fleet's handshakes that led to no call have lately outnumbered those that did."""
         self._reported = self._kept_waiting = self._kept_before = 0
 
     def report_backlog(self) -> int:
@@ -102,7 +107,8 @@ class Door:
         """The connection on which a device has called. `peer` is the other end of the server's own socket."""
         if (guest := self._guests.get(number := _number_of(peer))) is None:
             return Guest()
-        self._yet_to_call.pop(number, None)
+        if self._yet_to_call.pop(number, None):
+            self._wasted = max(0, self._wasted - 1)
         if name:
             guest.name, self._latest[name] = name, guest
         return guest
@@ -145,7 +151,8 @@ class Door:
                     guest.splice.close()
 
     def _pace(self, listener: socket.socket, now: float) -> None:
-        if now > self._looked_at + 1.5 * LOOK_EVERY_S:
+        is_wasteful = self._lobby.knocking and now < self._wasteful_at + _AFTER_WASTE_S
+        if is_wasteful or now > self._looked_at + 1.5 * LOOK_EVERY_S:
             self._late_at = self._held_back_at = now
         self._looked_at = now
         listener.listen(_SHORT_KERNEL_QUEUE if self._is_short_of_time else _KERNEL_QUEUE)
@@ -188,6 +195,7 @@ class Door:
             if not self._would_serve_another():
                 self._kept_waiting = max(self._kept_waiting, self._lobby.knocking)
                 return
+            has_knocked = self._lobby.knocking > 0
             caller, number = self._lobby.take(newest=self._is_short_of_time), str(next(self._numbers))
             if caller.has_hung_up():
                 caller.socket.close()
@@ -200,7 +208,7 @@ class Door:
             else:
                 guests = self._trusted if other else self._guests
                 guests[number] = Guest(
-                    splice := Splice(caller.socket, inner, caller.hello, partial(self._left, number))
+                    splice := Splice(caller.socket, inner, caller.hello, partial(self._left, number)), has_knocked
                 )
                 self._yet_to_call[number] = splice
 
@@ -216,7 +224,10 @@ class Door:
 
     def _left(self, number: str) -> None:
         guest = self._guests.pop(number, None) or self._trusted.pop(number)
-        self._yet_to_call.pop(number, None)
+        if self._yet_to_call.pop(number, None) and guest.has_knocked and self._lobby.knocking:
+            self._wasted += 1
+            if self._wasted >= _MOST_WASTED:
+                self._wasted, self._wasteful_at = 0, time.monotonic()
         if self._latest.get(guest.name) is guest:
             del self._latest[guest.name]
             self._on_business.discard(guest.name)
