@@ -43,9 +43,9 @@ def read(file: BinaryIO) -> Any:
     return pickle.loads(file.read(*_LENGTH.unpack(length))) if (length := file.read(_LENGTH.size)) else None
 
 
-def peer_of(writer: asyncio.StreamWriter) -> int:
+def peer_of(connection: socket.socket) -> int:
     """The process at the other end. Raises `PermissionError` if it is another user's."""
-    facts = writer.get_extra_info("socket").getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size)
+    facts = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size)
     pid, user, _ = _PEER.unpack(facts)
     if user != os.geteuid():
         raise PermissionError(f"process {pid}, of user {user}, is at the worker's socket")

@@ -185,7 +185,7 @@ class Head:
         outbox = Outbox(writer)
         self._callers += 1
         with closing(writer), suppress(EOFError, OSError):
-            peer_of(writer)
+            peer_of(writer.get_extra_info("socket"))
             while True:
                 for number, method, given in await receive(reader):
                     if isinstance(result := method(self, *given), asyncio.Future):  # a pass, which is spared a task

@@ -61,7 +61,7 @@ class WorkerLink:
                 own.connect(self._address)  # uvloop cannot dial an abstract name
                 reader, writer = await asyncio.open_unix_connection(sock=own.dup(), limit=BUFFER_BYTES)
                 with closing(writer):
-                    pid, self._outbox = peer_of(writer), Outbox(writer)
+                    pid, self._outbox = peer_of(own), Outbox(writer)  # a reset may have closed the writer
                     async with running(self._watch(pid)):
                         await self._hear_replies(reader)
             self.status = self.status._replace(boot=0, engines=0)
