@@ -14,6 +14,7 @@ It measures each later release at that task before it takes it. If the release i
 **Left.** Only the disk knows what the link has left, and only its examples can measure that task. So a link stays if it moved before the disk was lost, or under 0.2.0. To the ledger, such a device looks like one that began in that cluster.
 
 **Tests.** `tests/gate/test_former_task.py`, whose wiped device is an expected failure, and `test_an_unconfirmed_cluster_that_unlearns_a_devices_task_does_not_have_its_link`.
+On real processes, with `recipe.rate` lowered so that a first release passed, four devices' links moved, and went back at the next release. Each kept 64 of 64 right.
 
 **Cost.** A device that has really changed its task has its former adapter again until the cluster is named or released. Meanwhile it fetches both clusters' releases.
 After `forget` it keeps the release that it has for up to 30 rounds, unless the cluster is named or released.
