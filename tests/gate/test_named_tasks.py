@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from fleettune.device.examples.database import Row
 from fleettune.device.examples.following import follow
 from fleettune.device.examples.sources import folder_sources
 from fleettune.device.queue import Queue
@@ -41,3 +42,22 @@ def test_the_link_moves_at_once_to_the_task_that_a_misspelt_name_was_retired_int
     fleet["d0"].adopting.note_tasks(["caht", "unknown"], 2)
     fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
     assert fleet.who_knows(WRONG) == ["d0"]
+
+
+def test_old_rows_that_wait_again_name_no_task_until_they_get_another_name(fleet):
+    def tasks_after(night, change="", task=None):
+        if task:
+            Queue(state).add(numbered([night]), task=task)
+        with device.disk.database.writing() as db:
+            db.execute(change)
+        device.adopting.note_new_examples(night)
+        return device.folder.memo().tasks
+
+    (state := (device := fleet["d0"]).folder.in_use.parent).joinpath(LOCK_FILE).touch()
+    save, restore = (f"UPDATE rows SET state = {each}" for each in (Row.SAVED, Row.WAITING))
+    assert tasks_after(2, task="damage") == tasks_after(3, save) == ["damage"]
+    assert tasks_after(4, task="chat") == tasks_after(5, save) == ["chat"]
+    assert tasks_after(6, restore) == tasks_after(7, save) == ["chat"]
+    assert tasks_after(8, "UPDATE queues SET task = 'harm' WHERE task = 'damage'") == ["chat"], "none of them waits"
+    assert tasks_after(9, restore) == ["chat"]
+    assert tasks_after(10, "UPDATE queues SET task = 'harm'") == ["harm"], "though it has had that name before"

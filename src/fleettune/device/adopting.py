@@ -10,7 +10,7 @@ from fleettune.device.adapter import Adapters
 from fleettune.device.announcing import Announcer, OnRelease
 from fleettune.device.comparing import Comparer
 from fleettune.device.disk import Disk
-from fleettune.device.examples.tasks import home_after_retraining, new_tasks
+from fleettune.device.examples.tasks import home_after_retraining, new_tasks, renamed_tasks
 from fleettune.device.limits import Limits
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import KEEP_LINE_S, Servers
@@ -59,10 +59,13 @@ class Adopting:
 
     def note_new_examples(self, night: int) -> None:
         names, last_row = new_tasks(self._disk.database, (memo := self._folder.memo()).seen_row)
-        waiting, _ = new_tasks(self._disk.database, 0)
-        self.note_tasks(names | waiting.difference(memo.seen_tasks, [""]), night, last_row, waiting)
+        renamed, seen = renamed_tasks(self._disk.database, memo.seen_tasks)
+        self.note_tasks(names | renamed, night, last_row)
+        if seen != memo.seen_tasks:
+            with self._folder.changing_memo() as memo:
+                memo.seen_tasks = seen
 
-    def note_tasks(self, names: Collection[str], night: int, last_row: int = 0, waiting: Collection[str] = ()) -> None:
+    def note_tasks(self, names: Collection[str], night: int, last_row: int = 0) -> None:
         """Takes the tasks of the new examples that wait, with "" for those of none. `adapter` moves to one at once.
 
         They stand until a later round has new examples, since the release may come after any number without.
@@ -71,7 +74,6 @@ class Adopting:
             with self._folder.changing_memo() as memo:
                 earlier = memo.tasks if memo.tasks_round == night else []
                 memo.tasks, memo.tasks_round, memo.seen_row = sorted({*earlier, *names} - {""}), night, last_row
-                memo.seen_tasks = sorted(waiting)
 
     def fetch_if_due(self, hello: pb.HelloReply, base: BaseModel | None) -> None:
         if self._fetches and base:

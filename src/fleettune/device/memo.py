@@ -40,8 +40,8 @@ class Memo:
     """The round in which it read those examples."""
     seen_row: int = 0
     """The last row that its database had then."""
-    seen_tasks: list[str] = field(default_factory=list)
-    """Those of all the rows that waited then. Any other is a new word of the application's, even on old rows."""
+    seen_tasks: dict[str, list[int]] = field(default_factory=dict)
+    """Every name that its queues had when it last looked, with those of them in which rows waited."""
     moves: int = 0
     """How often `adapter` has been pointed at another cluster. The ledger's count is higher if this disk is old."""
 

@@ -19,6 +19,23 @@ def new_tasks(database: Database, seen_row: int) -> tuple[set[str], int]:
         return {task for (task,) in db.execute(f"SELECT DISTINCT task FROM queues WHERE id IN ({new})")}, last
 
 
+def renamed_tasks(database: Database, seen: dict[str, list[int]]) -> tuple[set[str], dict[str, list[int]]]:
+    """The names that waiting rows have been given since it was last called, and what to call it with next.
+
+    Rows that wait again under the name which they had, as after a restore, have been given none.
+    """
+    with database.reading() as db:
+        waits = f"id IN (SELECT queue FROM rows WHERE state = {Row.WAITING} AND origin IS NULL)"
+        found = db.execute(f"SELECT DISTINCT task, CASE WHEN {waits} THEN id END FROM queues ORDER BY 1, 2").fetchall()
+    former = {queue: task for task, queues in seen.items() for queue in queues}
+    names, now = set[str](), dict[str, list[int]]()
+    for task, queue in found:
+        now.setdefault(task, []).extend([queue] if queue else [])
+        if task and queue and (task not in seen or former.get(queue, task) != task):
+            names.add(task)
+    return names, now
+
+
 def home_after_retraining(database: Database) -> str:
     """The cluster of its latest new examples, if it has since retrained some, and so is in their cluster."""
     with database.reading() as db:
