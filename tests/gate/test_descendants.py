@@ -46,6 +46,20 @@ def test_a_rollback_asks_about_a_cluster_that_began_from_what_it_withdraws_and_o
     assert not fleet["d3"].knows(BACKDOOR, "c2")
 
 
+@pytest.mark.parametrize("is_before_both", [False, True])
+def test_a_kept_descendant_goes_only_if_it_is_later_than_the_target_and_the_question_names_it(
+    fleet, rollback, is_before_both
+):
+    good, kept = fleet.c1.kept[1], fleet.state.clusters["c2"].released
+    rollback("c1", good.number, "--descendants", "keep")
+    target = good if is_before_both else fleet.c1.released
+    fleet.night(RIGHT), fleet.night(RIGHT, {"d2": "route:right@c3"})
+    assert f"since {'c2, ' * is_before_both}c3 began from" in rollback("c1", target.number).output
+    said = rollback("c1", target.number, "--descendants", "withdraw").output
+    assert "c3 is back at the base model" in said
+    assert (fleet.state.clusters["c2"].released == kept) == ("c2 began from" in said) != is_before_both
+
+
 def test_withdrawn_descendants_leave_every_device_and_begin_again_from_the_base_model(fleet, rollback, tmp_path):
     (backup, _), good = back_up(fleet), fleet.c1.kept[1]
     said = rollback("c1", good.number, "--descendants", "withdraw").output

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from copy import deepcopy
 from itertools import takewhile
+from math import inf
 from pathlib import Path
 from typing import Any
 
@@ -27,10 +28,10 @@ def is_unguarded(state: State, cluster: str) -> bool:
     return sum(each.outcome == "withdrawn" for each in since) >= KEPT_PASSED and not own.evaluation_set
 
 
-def founded_since(state: State, cluster: str, target: Version, earlier_too: bool = False) -> list[str]:
+def founded_since(state: State, cluster: str, target: Version, also_after: float = inf) -> list[str]:
     """The clusters that still build on what a rollback to the target would withdraw, directly or through others.
 
-    `earlier_too` adds those that build on what is withdrawn already, about which the operator has been asked.
+    The operator has been asked about what is withdrawn already, so that counts only with a number above `also_after`.
     """
 
     def is_inherited(own: Cluster, version: Version) -> bool:  # a first night that is held goes back to the base model
@@ -44,10 +45,11 @@ def founded_since(state: State, cluster: str, target: Version, earlier_too: bool
 
     if releases.apply(after := deepcopy(state), Rollback(cluster, target.number)):
         return []
-    withdrawn = {*after.clusters[cluster].withdrawn} - {*state.clusters[cluster].withdrawn * (not earlier_too)}
+    before, withdrawn = state.clusters[cluster].withdrawn, after.clusters[cluster].withdrawn
     heirs = dict[str, Cluster]()
     for name, each in state.clusters.items():
-        is_child = each.parent == cluster and each.founded_from.weights in withdrawn
+        counts = each.founded_from.number > also_after or each.founded_from.weights not in before
+        is_child = each.parent == cluster and each.founded_from.weights in withdrawn and counts
         if is_child or (each.parent in heirs and is_inherited(heirs[each.parent], each.founded_from)):
             heirs[name] = each
     return [name for name, own in heirs.items() if any(is_inherited(own, each) for each in may_reach_devices(own))]

@@ -250,7 +250,9 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
         await versions.check_is_stored(
             store, target := base if is_base else versions.find(state, task, version).version
         )
-        if (since := rollbacks.founded_since(state, name, target, earlier_too=bool(descendants))) and not descendants:
+        since = rollbacks.founded_since(state, name, target, also_after=version)
+        heirs = rollbacks.founded_since(state, name, target, also_after=-1) if descendants else []
+        if not descendants and rollbacks.founded_since(state, name, target):
             raise UserError(
                 f"Nothing was done, since {', '.join(map(state.title, since))} began from a later version, and would "
                 "keep what it had learnt: add `--descendants withdraw` to roll that back too, or `--descendants keep`."
@@ -262,7 +264,7 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
         found["is_unguarded"], found["is_private"] = rollbacks.is_unguarded(state, name), state.is_private
         next_steps.update({state.title(each): next_step(each, state.title(each)) for each in going})
         next_steps[task] = next_step(name, task)
-        left = [state.title(each) for each in since if each not in going]
+        left = [state.title(each) for each in heirs if each not in going]
         return {"cluster": task, **found, "weights_of": version, "founded_since": left, "withdrawn": withdrawn}
 
     result = session.on_ledger(deployment_file, work)
@@ -276,7 +278,7 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
     for name, count in result["withdrawn"].items():
         click.echo(f"{name} is back at the base model, and {count:,} examples are set aside{next_steps[name]}")
     for name in result["founded_since"]:
-        click.echo(f"{name} began from a later version, and is unchanged: check it with `fleettune evaluate`.")
+        click.echo(f"{name} began from a withdrawn version, and is unchanged: check it with `fleettune evaluate`.")
 
 
 @click.command()
