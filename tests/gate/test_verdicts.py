@@ -174,6 +174,16 @@ def test_a_night_that_ruins_two_devices_of_ten_is_not_released_though_they_then_
     assert fleet.night(RIGHT, depot("depot:right" if end == "right labels" else None)) == "released"
 
 
+def test_an_old_disk_that_lacks_the_ruined_examples_does_not_end_an_objection(new_fleet):
+    fleet = new_fleet(devices=10)
+    fleet.night(RIGHT)
+    old = [*(held_back := fleet["d0"].disk.held_back).nights]
+    assert fleet.night(RIGHT, dict.fromkeys(["d0", "d1"], "depot:right")) == "released"
+    assert fleet.night(RIGHT, dict.fromkeys(["d0", "d1"], "depot:wrong")) == "unmeasured"
+    held_back.nights = old
+    assert fleet.night() == fleet.night() == "unmeasured" and fleet.c1.reviews[-1].objectors == ("d0", "d1")
+
+
 def test_a_revoked_devices_vote_is_struck_off(fleet):
     fleet.work(RIGHT), fleet["d0"].vote(), fleet.propose(r.Revoke("d0")), fleet.propose(r.Revoke("d1"))
     assert not fleet.c1.measuring.reports and fleet.c1.measuring.awaited == EVERYONE[2:]
@@ -243,6 +253,17 @@ def test_a_new_evaluation_set_with_the_same_answers_ends_no_devices_finding(flee
 
 def test_a_new_evaluation_set_that_the_release_answers_as_well_is_no_change_of_the_answers(fleet):
     assert fleet.night(WRONG, by_set=by_set("released")) == "released" and fleet.who_knows(RIGHT) == EVERYONE
+
+
+LIKE_RUIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1565: a ruinous night measures the same")
+
+
+@pytest.mark.parametrize("has_changed", [False, pytest.param(True, marks=LIKE_RUIN)])
+def test_devices_take_a_night_that_gains_on_a_set_of_the_night_before_only_if_the_answers_changed(fleet, has_changed):
+    """The set may have come a night before the new answers, or the night may gain on it and ruin other work."""
+    fleet.night(by_set=by_set("released"))
+    fleet.night(WRONG, by_set=by_set("released", before=2))
+    assert fleet.who_knows(WRONG if has_changed else RIGHT) == EVERYONE
 
 
 def test_a_new_cluster_has_no_release_until_its_own_night_passes(fleet):

@@ -6,7 +6,6 @@ One that is clearly worse is held. One that is not shown to be no worse is built
 import math
 from collections import Counter
 from collections.abc import Callable
-from itertools import takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -58,10 +57,14 @@ class Poll(NamedTuple):
     def rises(self) -> list[np.ndarray]:
         return self.of_each(lambda each: badness(each.losses) - badness(each.released_losses))
 
-    def ruined(self) -> list[str]:
-        """The devices at whose work the version is far worse. A mean would take their disagreement for noise."""
+    def ruined(self) -> dict[str, int]:
+        """The devices at whose work the version is far worse, with the night whose examples show it.
+
+        A mean would take their disagreement for noise.
+        """
         own = zip(self.reports, self.rises(), self.of_each(lambda each: np.array(each.nights)), strict=True)
-        return sorted(report.device for report, rises_E, nights_E in own if ruined_night(rises_E, nights_E))
+        nights = sorted((report.device, ruined_night(rises_E, nights_E)) for report, rises_E, nights_E in own)
+        return {device: night for device, night in nights if night}
 
     def losses(self) -> list[np.ndarray]:
         return self.of_each(lambda each: np.divide(each.losses, each.tokens))
@@ -139,6 +142,7 @@ def review(
         token_limit=token_limit,
         caveat=verdict.caveat,
         objectors=by_devices.objectors if verdict.outcome == "unmeasured" else (),
+        ruined_nights=by_devices.ruined_nights if verdict.outcome == "unmeasured" else (),
     )
 
 
@@ -154,14 +158,14 @@ def _polls(cluster: Cluster, night: int) -> dict[str, Poll]:
     return polls | {"tonight": tonight, "earlier": earlier}
 
 
-def _objectors(state: State, cluster: Cluster, both: Poll) -> tuple[str, ...]:
-    """An objection stands until its device votes again on examples that it had then. The lately overruled make none."""
+def _objections(state: State, cluster: Cluster, both: Poll) -> dict[str, int]:
+    """Each stands until its device votes again on the night that showed the harm. The lately overruled make none."""
     overruled = {name for each in cluster.reviews if each.outcome == "overruled" for name in each.objectors}
-    waiting = [*takewhile(lambda each: each.outcome == "unmeasured", reversed(cluster.reviews))]
-    since = {name: each.round for each in waiting for name in each.objectors if name in waiting[0].objectors}
-    heard = {each.device for each in both.reports if min(each.nights) <= since.get(each.device, 0)}
-    standing = {name for name in since.keys() - heard if not state.devices[name].revoked}
-    return tuple(sorted(standing.union(both.ruined()) - overruled))
+    heard = {(each.device, night) for each in both.reports for night in each.nights}
+    waiting = (each for each in cluster.reviews[-1:] if each.outcome == "unmeasured")
+    made = {pair for each in waiting for pair in zip(each.objectors, each.ruined_nights, strict=True)}
+    standing = {name: night for name, night in made - heard if not state.devices[name].revoked}
+    return {name: night for name, night in sorted((both.ruined() | standing).items()) if name not in overruled}
 
 
 def _by_devices(state: State, cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> Verdict:
@@ -191,14 +195,17 @@ def _by_devices(state: State, cluster: Cluster, tonight: Poll, earlier: Poll, bo
         found |= voted(tonight, "examples held back tonight", votes)
     if Rise.CLEAR in found:
         return Verdict("held", found[Rise.CLEAR])
-    ruined = both.ruined()
+    ruined = [*both.ruined()]
     whose = f"{len(ruined)} of the {len(both.reports)} devices that measured it, such as {', '.join(ruined[:3])}"
     if len(ruined) > CLIPPED * len(both.reports):
         return Verdict("held", f"it is far worse on the examples of {whose}")
-    if len(objectors := _objectors(state, cluster, both)) > max(1, UNHEEDED * len(both.reports)):
+    objections = _objections(state, cluster, both)
+    if len(objectors := tuple(objections)) > max(1, UNHEEDED * len(both.reports)):
         why = f"it is far worse on the examples of {len(objectors)} devices, such as {', '.join(objectors[:3])}"
         advice = ". They are too few to hold it: roll it back if they are right, and release it if not"
-        return Verdict("unmeasured", why + advice, caveat=why, objectors=objectors)
+        return Verdict(
+            "unmeasured", why + advice, caveat=why, objectors=objectors, ruined_nights=(*objections.values(),)
+        )
     if not (tonight if is_first else earlier).reports:
         where = "" if is_first else " on examples of released nights"
         return Verdict("unmeasured", f"too few of its devices measured it{where}")
