@@ -11,6 +11,8 @@ A model followed [the leads](later-checks-of-0.3.0.md#leads) on the store, resto
 | K28: counts after an upgrade from 0.1.0 | Both were mended. `test_an_empty_state_folder_finds_its_saved_lines_by_the_old_bookmark` compares `queue` with the ledger, and `test_a_file_whose_lines_the_two_releases_accept_differently_trains_none_again` has the appended file |
 | K29: a ledger from shortly before 0.1.0 | No fix is possible. The newest snapshot has the writer's own verdicts, so only later records can be judged otherwise. The log holds only proposals, and the same bytes could have come from the release |
 | K39: two sightings under load | The passed deadline on a clock five hours behind is what [bug 988](bugs/988-the-rigs-wrong-clock-broke-calls.md) describes, a fault of the rig. The split server that never came up at a load of 700 matches bug 470, as [below](#two-old-sightings) |
+| The backup of a store whose log has gone back may lack the newest version | It is meant to, since only a restore mends that store, and it names what it lacks. The versions of the lost records cannot be used without them. The night is then set aside, and a device whose update was lost with it may park those examples, which `queue train` settles. The runbook now has the exception |
+| A clone with one emptied node outside the first group gets a fresh claim on the bucket | Not examined |
 | K41 | The first half is bug 1333. `test_each_machine_upgrades_its_node_and_tokens_stay_valid` has a case in which every machine has the authority, and all end well |
 
 ## Two old sightings

@@ -9,6 +9,8 @@ from collections import Counter
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Coroutine, Iterable
 from contextlib import aclosing, asynccontextmanager, closing, suppress
 from dataclasses import dataclass
+from pathlib import Path
+from string import digits
 from typing import Any, NoReturn, Protocol
 
 import msgspec
@@ -20,9 +22,9 @@ from fleettune.store.blobs.claim import ClaimedBucket
 from fleettune.store.blobs.folder import Folder, holds_blobs
 from fleettune.store.blobs.quorum import PATIENCE_S
 from fleettune.store.blobs.replica import Replica, has_hash
-from fleettune.store.disk_probe import IS_FULL
+from fleettune.store.disk_probe import IS_FULL, in_time
 from fleettune.store.identity import identity_of
-from fleettune.store.server import BLOBS_FOLDER, BLOBS_VOUCHED_FILE, LOG_VOUCHED_FILE, StoreNode
+from fleettune.store.server import BLOBS_FOLDER, BLOBS_VOUCHED_FILE, DATA_FOLDER, LOG_VOUCHED_FILE, StoreNode
 from fleettune.wire.files import replace_file
 
 logger = logging.getLogger(__name__)
@@ -290,9 +292,11 @@ async def blobs_health(node: StoreNode, patience_s: float = _HEALTH_S) -> Reply:
 def check_blobs_place(node: StoreNode) -> None:
     """Refuses to start on a place that would lack the store's blobs."""
     try:
-        place = (node.folder / _PLACE_FILE).read_text() if identity_of(node.data_folder) else ""
+        place = _noted_place(node.folder)
     except (OSError, ValueError):
         return
+    if not place and node.blobs == FOLDER and not holds_blobs(node.shared_blobs_folder) and _peer_used_folder(node):
+        place = FOLDER  # or it would mark the empty mount point, and its peers would start on that
     if place != node.blobs and calls.is_place(place):
         raise UserError(
             f"{node.name} has kept its blobs in {place!r}, and the deployment file says {node.blobs!r}: set "
@@ -303,6 +307,20 @@ def check_blobs_place(node: StoreNode) -> None:
             f"The store's blobs were in {node.shared_blobs_folder}, which is gone: mount it or put it back, or restore "
             "a backup into nodes with empty folders."
         )
+
+
+def _noted_place(folder: Path) -> str:
+    return (folder / _PLACE_FILE).read_text() if identity_of(folder / DATA_FOLDER) else ""
+
+
+def _peer_used_folder(node: StoreNode) -> bool:
+    """Of those on its machine, whose folders' names differ from its own only in their number."""
+    for folder in node.folder.parent.glob("*"):
+        with suppress(OSError, ValueError):
+            is_peer = folder.name.rstrip(digits) == node.folder.name.rstrip(digits)
+            if is_peer and in_time(_noted_place, folder) == FOLDER:
+                return True
+    return False
 
 
 async def _shared_folder(node: StoreNode) -> Folder:
