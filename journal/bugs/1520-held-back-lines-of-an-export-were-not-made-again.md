@@ -8,6 +8,6 @@
 
 **Fix.** It is read from an equal line of any file that is there, as for `retrain`. A line that is in no readable file in that round is not sought again.
 
-**Test.** `test_after_a_new_rule_lines_are_held_back_again_from_a_later_export`.
+**Test.** `test_after_a_new_rule_lines_are_held_back_again_from_a_later_export`. The last test of that file is expected to fail, for a file that is away in that round.
 
 **Cost.** One pass over the rows, if any such file has gone.

@@ -8,6 +8,6 @@
 
 **Fix.** The estimate counts pages, and the database is measured again before the addition is committed. The copies of texts that `retrain` makes are still not refused, so they can pass the limit until the next `add` makes room.
 
-**Test.** `test_a_queue_stays_within_its_limit_however_its_examples_fill_pages`.
+**Test.** `test_a_queue_stays_within_its_limit_however_its_examples_fill_pages`. `test_a_queue_stays_within_its_limit_while_its_examples_are_retrained` is expected to fail.
 
 **Cost.** Fewer such examples fit.

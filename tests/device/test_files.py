@@ -140,3 +140,17 @@ def test_a_template_makes_no_prompt_or_answer_of_empty_fields(record, is_sound):
     record = {"note": "Bag soaked.", "desk": "drying", "bay": 0} | record
     assert bool(fields.example_in(record)) == is_sound
     assert fields.in_0_2.example_in(record)
+
+
+@pytest.mark.parametrize(
+    ("named", "record", "is_sound"),
+    [
+        ({}, {"note": ""}, False),
+        ({}, {"note": "", "input": "Box crushed."}, True),
+        ({"input": "Bay: {bay}"}, {"note": " ", "bay": ""}, False),
+        ({"input": "Bay: {bay}"}, {"note": "Box crushed.", "bay": ""}, True),
+    ],
+)
+def test_a_template_makes_no_instruction_of_empty_fields(named, record, is_sound):
+    fields = Fields({"instruction": "Classify: {note}"} | named)
+    assert bool(fields.example_in(record | {"output": "claims"})) == is_sound

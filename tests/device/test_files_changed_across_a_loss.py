@@ -179,3 +179,12 @@ def test_a_file_that_is_edited_across_a_loss_is_parked_though_it_looks_like_a_ne
     machine = old if history == "an old disk" else machine
     machine.write("day.jsonl.1" if history == "renamed" else "day.jsonl", [100, *range(1, 30), 100])
     assert 10 not in machine.night()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1564: the later export's new lines look the same")
+def test_saved_lines_that_the_first_export_after_a_loss_lacks_are_not_trained_again(tmp_path):
+    for line in 10, 11:
+        machine = saved_and_wiped(tmp_path / str(line), "unique")
+        for lines in [each for each in range(30) if each != line], range(30):
+            machine.write("day.jsonl", [*lines][::-1])
+            assert machine.night() == []

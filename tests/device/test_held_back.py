@@ -237,3 +237,14 @@ def test_a_function_that_loads_its_detector_at_its_first_call_is_not_taken_for_a
     hold_back(start()[0], 1, "c1", [([1, 2], 1)])
     disk, find = start()
     assert find("Ann") and not disk.hear_of_rules([find]) and len(held_back_in(tmp_path)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1520: their lines are sought in one round only")
+async def test_after_a_new_rule_lines_are_held_back_again_though_their_file_is_away_for_a_night(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=4)
+        for after, (pairs, rules) in enumerate([(sums(40), []), ([], ["phone"]), (sums(40), ["phone"])]):
+            await servers.open_round(["a"])
+            await asyncio.to_thread(servers.device("a", pairs, replace=rules).night, after)
+            await servers.until(lambda: servers.ledger.state.reviewed)
+    assert held_back_in(tmp_path / "a")

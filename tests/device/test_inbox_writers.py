@@ -137,3 +137,11 @@ def test_a_file_that_differs_from_an_earlier_namesake_only_in_untrained_fields_i
         if is_forgotten:
             machine.queue.erase()
     assert (folder / "rejected/notes.csv").read_text() == text
+
+
+def test_an_inbox_that_cannot_be_listed_is_reported(tmp_path, caplog):
+    (folder := tmp_path / "inbox").mkdir()
+    inbox = Inbox(folder, Machine(tmp_path).queue)
+    with patch("os.scandir", side_effect=PermissionError(13, "Permission denied")):
+        assert inbox.take() == 1
+    assert "Permission denied" in caplog.text

@@ -386,3 +386,19 @@ def test_a_queue_stays_within_its_limit_however_its_examples_fill_pages(tmp_path
         with suppress(QueueFull):
             added += queue.add(("x" * lengths[at % len(lengths)], "yes") for at in range(count))
     assert added and (tmp_path / "examples.db").stat().st_size <= 2**20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1524: an order's rows each get a copy of their text")
+def test_a_queue_stays_within_its_limit_while_its_examples_are_retrained(tmp_path):
+    machine = Machine(tmp_path)
+    Queue(machine.state, most_mb=1).add(each | {"id": "x" * 1800} for each in numbered(range(350)))
+    machine.night()
+    machine.ledger.retrains = [pb.Retrain(number=1, last_leg=2**60, cluster="c1", round=1)]
+    machine.night()
+    assert (machine.state / "examples.db").stat().st_size <= 2**20
+
+
+def test_examples_that_forget_erases_as_they_wait_for_retraining_are_reported(tmp_path):
+    (machine := with_two_nights(tmp_path, "queue")).night(most_legs=0)
+    forget_examples(machine.state)
+    assert (machine.night(), machine.counts["erased"]) == ([], 3)

@@ -125,3 +125,12 @@ def test_lines_of_a_forgotten_file_are_known_by_those_that_were_dropped_as_their
         machine.ledger.retrains.append(order) if then == "retrain" else machine.ledger.restore(backup)
     assert sorted(machine.night()) == {"retrain": [1, 1, 2, 3], "restore": [1, 1, 2, 3, 4], "wipe": []}[then]
     assert not (machine.counts["erased"] or machine.counts["unsure"])
+
+
+def test_saved_lines_that_reach_an_export_late_are_known_under_other_fields(tmp_path):
+    write(machine := Machine(tmp_path, files="unique"), [1, 2, 3, 4])
+    machine.night()
+    read_by_another_field(machine)
+    for lines, new in ([5, 4, 3], [5]), ([5, 4, 3, 2, 1, 6], [6]):
+        write(machine, lines)
+        assert machine.night() == new

@@ -198,6 +198,9 @@ class Queue:
                     for table in "rows", "undone":  # so that they are not held again
                         db.execute(f"UPDATE {table} SET leg = 0 WHERE state = {Row.HELD_BACK} AND leg > 0")
                 count += erase_texts(self._database)
+            with self._database.writing() as db:  # the operator's order still stands, and must hear that they are gone
+                ordered = f"state = {Row.DROPPED} AND origin AND position = {FORGOTTEN} AND NOT {has_text}"
+                db.execute(f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE {ordered}")
             try:
                 self._database.rewrite()
             except OSError as error:

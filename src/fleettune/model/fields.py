@@ -99,10 +99,12 @@ class Fields:
             named = {ours: _filled(theirs, record, bool(self.in_0_2)) for ours, theirs in self._named.items()}
         except Broken as why:
             return why
-        for name in named.keys() & {"prompt", "text", *_ANSWERS} if self.in_0_2 else ():
-            values = [_found(place, record) for place in _PLACE.findall(self._named[name])]
-            if values and all(isinstance(value, str) and not value.strip() for value in values):
-                named[name] = ""  # a template's own words are no prompt or answer
+        for parts in ({"prompt"}, {"text"}, {"instruction", "input"}, *({each} for each in _ANSWERS)):
+            templates = {name for name in parts & named.keys() if self.in_0_2 and _PLACE.search(self._named[name])}
+            values = [_found(place, record) for name in templates for place in _PLACE.findall(self._named[name])]
+            values += [named.get(name, record.get(name)) or "" for name in parts - templates] if templates else []
+            if all(isinstance(value, str) and not value.strip() for value in values):
+                named |= dict.fromkeys(templates, "")  # a template's own words are no prompt or answer
         others = ((name, value) for name, value in record.items() if name not in self._dropped)
         # With a space after its name, a rival makes no shape, and is judged as any field that is not trained.
         ours = {f"{name} " if name in self._rivals else name: value for name, value in others} | named

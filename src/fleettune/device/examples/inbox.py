@@ -49,6 +49,11 @@ class Inbox:
         taken, troubles, too_large = self.folder / TAKEN, set[str](), math.inf
         self._retake_grown()
         kept, unfinished = sorted(self.folder.glob(f"{KEPT}/*/*")), 0
+        try:
+            os.scandir(self.folder).close()
+        except PermissionError as error:  # `glob` takes it for an empty one
+            troubles.add(f"it cannot be listed ({error.strerror}).")
+            unfinished += 1
         for path in kept:
             try:
                 self._look_again(path)

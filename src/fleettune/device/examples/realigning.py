@@ -54,11 +54,19 @@ def realign(db: sqlite3.Connection, present: Mapping[int, Source], files: Files,
                 settled = f"SELECT settled_length FROM queues WHERE id = {former}"
                 db.execute(f"UPDATE queues SET settled_length = ({settled}) WHERE id = ?", [queue])
                 pass_on(db, f"id = {former}")
-        if files != "unique":
-            continue
-        gone = f"FROM queues WHERE kind = {Kind.FILE} AND id NOT IN ({numbers}) AND fields != ? AND heir IS NULL"
+    if files == "unique":
+        _match_across_fields(db, present, check)
+
+
+def _match_across_fields(db: sqlite3.Connection, present: Mapping[int, Source], check: Callable[[], None]) -> None:
+    """For each file that is new, or has lines that wait: those may have been appended to a half-written export."""
+    numbers, waiting = ",".join(map(str, present)), f"SELECT queue FROM rows WHERE state = {Row.WAITING}"
+    gone = f"FROM queues WHERE kind = {Kind.FILE} AND id NOT IN ({numbers}) AND fields != ? AND heir IS NULL"
+    chosen = f"SELECT id, fields FROM queues WHERE id IN ({numbers}) AND (NOT is_open OR id IN ({waiting}))"
+    for queue, own in db.execute(chosen).fetchall():
+        check()
         for fields, formers in db.execute(f"SELECT fields, group_concat(id) {gone} GROUP BY 1", [own]).fetchall():
-            sound = (each.item() for each in lines_by(fields) if each["seq"] != NO_ROW)
+            sound = (each.item() for each in _lines_by(db, queue, present[queue], fields) if each["seq"] != NO_ROW)
             move_across_fields(db, queue, formers, sound)
 
 
