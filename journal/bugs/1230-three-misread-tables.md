@@ -6,7 +6,7 @@
 
 **Cause.** Any line above the header was a title, only an equal header was a header, and a template's own words made its answer non-empty.
 
-**Fix.** A row above the header that makes an example is broken. A second, different header refuses the file. A prompt or answer whose fields are all empty is empty. In a table of one column any line makes an example, so none is a title.
+**Fix.** A row above the header that makes an example is broken. A second, different header refuses the file, even where it has run into the row before. A prompt or answer whose fields are all empty is empty. In a table of one column any line makes an example, so none is a title.
 
 **Test.** `tests/device/test_files.py`.
 

@@ -125,6 +125,14 @@ def test_a_line_above_a_header_of_one_column_is_broken_since_it_may_be_an_exampl
     assert (line, below) == (2, (4, {"text": "Tube torn."})) and "above the header" in why
 
 
+def test_joined_tables_whose_columns_differ_are_refused_though_the_first_lacks_its_last_line_break(tmp_path):
+    first = b"text,label\nBox crushed.,claims"
+    with pytest.raises(OSError, match="line 2 heads another table"):
+        read(tmp_path, "day.csv", first + b"Label,text\ndrying,Bag soaked.\n")
+    _, last = read(tmp_path, "day.csv", first + b"text,label\nBag soaked.,drying\n")
+    assert last == (3, {"text": "Bag soaked.", "label": "drying"})
+
+
 @pytest.mark.parametrize("second", ["label,text", "Label,id,Text", "completion,prompt"])
 def test_joined_tables_whose_columns_differ_are_refused(tmp_path, second):
     with pytest.raises(OSError, match="line 3 heads another table"):

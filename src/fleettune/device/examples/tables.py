@@ -66,8 +66,11 @@ def read_table(file: TextIO, fields: Fields, longest: int) -> Iterator[tuple[int
                 quotes_cells = True
             cells = [quoted.get(at, cell.strip()) for at, cell in enumerate(row)]
             if any(map(str.strip, cells)) and (names := _columns(cells, fields)) != header.names:
-                if len(own_columns.intersection(names)) > 1 and _has_a_shape(names, fields):
-                    raise OSError(f"line {number} heads another table, with other columns: give it a file of its own")
+                for each in names, *_run_into(names, header, own_columns):
+                    if each != header.names and len(own_columns.intersection(each)) > 1 and _has_a_shape(each, fields):
+                        raise OSError(
+                            f"line {number} heads another table, with other columns: give it a file of its own"
+                        )
                 yield number, text, _record(header, cells, written, fields)
     except csv.Error:
         number = header.line + lines_read + 1
@@ -77,6 +80,13 @@ def read_table(file: TextIO, fields: Fields, longest: int) -> Iterator[tuple[int
             f"the row at line {first_in_doubt} can be read in two ways. If its quotes are text, quote their cells and "
             'write each " as "". If they enclose a cell, put the names of the columns in quotes too'
         )
+
+
+def _run_into(names: list[str], header: _Header, own_columns: set[str]) -> list[list[str]]:
+    """The header that a row with too many cells may end in, if its table had no last line break as it was joined."""
+    last, *rest = names[len(header.names) - 1 :] or [""]
+    firsts = [name for name in own_columns if rest and last.casefold().endswith(name.casefold())]
+    return [[max(firsts, key=len), *rest]] if firsts else []
 
 
 def _as_written(row: str, delimiter: str) -> list[str]:
