@@ -11,4 +11,8 @@ It now leaves out the time for which coordinators held such calls, but only on t
 **Seed 1210, R10: a task with no cluster.** The operator retired its cluster 9 s after its last update. Of its 1,323 examples, 1,293 were saved there and 30 held back, so no device had anything to found a cluster with.
 The check now excuses a task only in that case. With one example left, it still asks for a cluster.
 
+**Both excuses were too wide.** A helper who wrote neither planted falsehoods in the two records, and nine passed. The wait was excused though three devices of a cluster were all told to wait,
+two finished ones were never called to rehearse, one call hung for 94 s, the latecomers' first calls hung, the latecomers were of other clusters, or the only device yet to call never did. The task was excused though nobody had ordered that retirement (three ways).
+So company is now any two that have trained or waited in that cluster tonight, a latecomer must come and may be of that cluster, a call counts for 10 s at most, and the rig must have run `retire` on that cluster. All nine are caught.
+
 `tests/promises/test_excuses.py` holds both to those bounds. Both records pass when they are judged again.

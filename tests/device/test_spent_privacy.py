@@ -80,12 +80,15 @@ def test_votes_are_remembered_as_long_as_fingerprints(tmp_path):
     assert 0 in ballots.voters()
 
 
+@pytest.mark.parametrize("labels", [{}, {"route": "c2"}], ids=["unnamed", "named otherwise"])
 @pytest.mark.parametrize("count", [10, 40])
-def test_a_cluster_that_was_chosen_before_a_restore_is_not_taken_for_its_namesake(tmp_path, spent, count):
+def test_a_cluster_that_was_chosen_before_a_restore_is_not_taken_for_its_namesake(tmp_path, spent, count, labels):
     check_in(tmp_path, chats(count))
-    (restored := deepcopy(CENTRES)).labels.clear()
+    restored = deepcopy(CENTRES)
     for refounded, chosen in ("c1", "c2"), ("c2", ""):
         restored.founded_at[refounded] = 9.0
+        if refounded == "c2":
+            restored.labels.clear(), restored.labels.update(labels)
         assert check_in(tmp_path, chats(10), centres=restored)[0] == {chosen} and len(spent) == count
 
 

@@ -16,35 +16,48 @@ from tests.promises.calls.run import Written
         ({"why": "it has yet to be given a slot on a split server"}, 0),
         ({"came_at": 130}, 30),
         ({"window_s": 2000}, 40),
-        ({"beside": "xy"}, 0),
+        ({"trained": "x"}, 90),
+        ({"trained": "xy"}, 0),
+        ({"waiting": "xy"}, 0),
+        ({"trained": "x", "waiting": "y"}, 0),
+        ({"came_at": None}, 0),
+        ({"homes": ["c2"]}, 0),
+        ({"homes": ["c1", "c2"]}, 90),
+        ({"hold_s": 90}, 10),
     ],
     ids=str,
 )
 def test_only_a_true_and_bounded_wait_for_a_latecomer_is_no_stall(change, excused_s):
-    case = {"night": "late", "why": stalls.ALONE, "came_at": 190, "window_s": 14400, "beside": ""} | change
-    sent, times = {"round": 1, "cluster": "c1"}, range(100, 190, 3)
-    calls = {
-        "CheckIn": [
-            *({"device": "a", "t0": t, "t": t + 3, "sent": sent, "got": {"why": case["why"]}} for t in times),
-            {"device": "late", "t0": case["came_at"], "t": case["came_at"], "sent": sent},
-        ],
-        "Backward": [{"t": t, "sent": {"stamp": [name]}, "got": {}} for t in times for name in case["beside"]],
-    }
+    case = {"night": "late", "why": stalls.ALONE, "came_at": 190, "window_s": 14400, "hold_s": 3}
+    case |= {"trained": "", "waiting": "", "homes": []} | change
+    sent, hold_s = {"round": 2, "cluster": "c1"}, case["hold_s"]
+    check_ins = [
+        {"device": name, "t0": t, "t": t + hold_s, "sent": sent, "got": {"why": case["why"]}}
+        for name in "a" + case["waiting"]
+        for t in range(100, 190, hold_s)
+    ]
+    if case["came_at"]:
+        check_ins.append({"device": "late", "t0": case["came_at"], "t": 199, "sent": sent})
+    tickets = [{"device": name, "cluster": "c1", "night": 2, "t": 50} for name in case["trained"]]
+    tickets += [{"device": "late", "cluster": name, "night": 1, "t": 0} for name in case["homes"]]
     run = Mock(
-        every=calls.get,
-        devices=["a", "late"],
+        every=lambda _: check_ins,
         noted=lambda _: [{"t": 0, "begins": case["night"]}],
-        lines=lambda _: [{"t": 1, "night": 1, "window_s": case["window_s"]}],
-        tickets={name: {"device": name, "cluster": "c1"} for name in case["beside"]},
+        lines=lambda _: [{"t": 1, "night": 2, "window_s": case["window_s"]}],
+        tickets=dict(enumerate(tickets)),
         is_slow=lambda _: False,
     )
     assert stalls.waited_for_latecomers(run, "a", 100, 200) == excused_s
 
 
-@pytest.mark.parametrize(("written", "is_kept"), [(["trained", "held"], True), (["trained", "held", "left"], False)])
-def test_a_retired_task_needs_a_new_cluster_only_if_it_has_work_left(written, is_kept):
+@pytest.mark.parametrize(
+    ("left", "ordered", "is_kept"),
+    [([], ["c1"], True), (["left"], ["c1"], False), ([], [], False), ([], ["c2"], False)],
+)
+def test_a_task_needs_no_cluster_only_if_the_operator_retired_its_own_with_no_work_left(left, ordered, is_kept):
     run = Mock(
-        written={one: Written("a", "route", 1, 9) for one in written},
+        written={one: Written("a", "route", 1, 9) for one in ["trained", "held", *left]},
+        commands={"retire": [{"command": ["retire", name]} for name in ordered]},
         devices=["a"],
         tickets={1: {"cluster": "c1"}},
         updates=lambda: [{"leg": 1, "cluster": "c1"}],

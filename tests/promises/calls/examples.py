@@ -165,7 +165,8 @@ def ended_with_its_cluster(run: Run, task: str) -> bool:
     ended = [name for name, its in task_of_each_cluster(run).items() if its == task and name in _retired(run)]
     settled = {one for line in run.updates() if line["cluster"] in ended for one in run.examples_in(line)}
     settled |= {one for device in run.devices for one in run.held_back_by(device)}
-    return len(ended) == 1 and all(one in settled for one, each in run.written.items() if each.task == task)
+    is_ordered = len(ended) == 1 and any(each["command"][1] in ended for each in run.commands["retire"])
+    return is_ordered and all(one in settled for one, each in run.written.items() if each.task == task)
 
 
 def retired_work_is_merged(run: Run) -> Cases:

@@ -16,7 +16,7 @@ OWN_FAULT_S, SERVER_FAULT_S = 62, 20
 SILENCE_S = 10
 NO_COMPANY = ("no_company", "too_late")
 ALONE = "too few of its cluster's devices are present"
-LONGEST_WAIT_SHARE = 0.02
+LONGEST_WAIT_SHARE, LONGEST_HOLD_S = 0.02, 10
 TOGETHER = ("calm", "single", "marooned", "rolling", "examined", "census", "machines", "clock", "engines")
 """The nights in which all devices are on from the start, and servers fail only one at a time."""
 TOO_OLD = "another release"
@@ -61,16 +61,30 @@ def stalls(run: Run) -> Iterator[Stall]:
 def waited_for_latecomers(run: Run, device: str, start: float, end: float) -> float:
     """How long coordinators held its calls for want of company that it truly lacked, while a latecomer was off.
 
-    That may last no longer than the manual says.
+    Neither a call nor the whole wait may last longer than it should.
     """
     if _kind_of_night_at(run, start) != "late":
         return 0.0
     opened = [line for line in run.lines("opened") if line["t"] < start][-1]
     tonight = [call for call in run.every("CheckIn") if call["sent"]["round"] == opened["night"]]
-    came = [min((c["t"] for c in tonight if c["device"] == name), default=end) for name in run.devices]
-    own = (c for c in tonight if c["device"] == device and start <= c["t0"] < min(end, max(came)))
-    held = (c for c in own if ALONE in c.get("got", {}).get("why", "") and not _had_company(run, c))
-    return min(sum(call["t"] - call["t0"] for call in held), LONGEST_WAIT_SHARE * opened["window_s"])
+    own = (call for call in tonight if call["device"] == device and start <= call["t0"] < end)
+    held = (c for c in own if ALONE in c.get("got", {}).get("why", "") and _awaits_a_latecomer(run, tonight, c))
+    return min(sum(min(c["t"] - c["t0"], LONGEST_HOLD_S) for c in held), LONGEST_WAIT_SHARE * opened["window_s"])
+
+
+def _awaits_a_latecomer(run: Run, tonight: list[dict], check_in: dict) -> bool:
+    """Whether one that may be of its cluster has yet to call, and fewer than two others have come to that cluster.
+
+    Those that wait too, or have finished and could rehearse, are company that a coordinator must bring together.
+    """
+    cluster, earlier = check_in["sent"].get("cluster"), [call for call in tonight if call["t0"] <= check_in["t0"]]
+    waiting = (c for c in earlier if ALONE in c.get("got", {}).get("why", "") and c["sent"].get("cluster") == cluster)
+    tickets = [each for each in run.tickets.values() if each["t"] < check_in["t0"]]
+    trained = (each for each in tickets if (each["night"], each["cluster"]) == (check_in["sent"]["round"], cluster))
+    others = {each["device"] for each in (*waiting, *trained) if not run.is_slow(each["device"])} - {check_in["device"]}
+    to_come = {call["device"] for call in tonight} - {call["device"] for call in earlier}
+    homes = ({each["cluster"] for each in tickets if each["device"] == name} for name in to_come)
+    return len(others) < 2 and any(cluster in its or not its for its in homes)
 
 
 def one_fault_pauses_briefly(run: Run) -> Cases:
@@ -239,14 +253,10 @@ def _was_alone(run: Run, check_in: dict) -> bool:
     """Whether it was refused for want of company, in a night that can part devices, and truly had none."""
     if check_in.get("refused") not in NO_COMPANY or run.nights[check_in["sent"]["round"]] in TOGETHER:
         return False
-    return not _had_company(run, check_in)
-
-
-def _had_company(run: Run, check_in: dict) -> bool:
     passes = (call for call in run.every("Backward") if check_in["t"] - 10 < call["t"] < check_in["t"])
     tickets = (run.tickets[call["sent"]["stamp"][0]] for call in passes if "got" in call)
     beside = {each["device"] for each in tickets if each["cluster"] == check_in["sent"].get("cluster")}
-    return len({each for each in beside if not run.is_slow(each)} - {check_in["device"]}) >= 2
+    return len({each for each in beside if not run.is_slow(each)} - {check_in["device"]}) < 2
 
 
 def _overdue(run: Run, what: str) -> Cases:
