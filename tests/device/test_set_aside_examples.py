@@ -180,6 +180,19 @@ def test_a_new_era_trains_a_held_night_only_if_it_had_been_retrained_for_good(tm
     assert (machine.night(), machine.counts["unsure"]) == (([1, 2], 2) if turns % 2 else ([1, 2, 3, 4], 0))
 
 
+def test_a_held_night_stays_parked_whole_though_a_restored_ledger_knows_only_its_beginning(tmp_path):
+    ledger = (machine := Machine(tmp_path, leg_size=2)).ledger
+    machine.write("monday.jsonl", [1, 2, 3, 4]), machine.night(most_legs=1)
+    backup, [first] = ledger.backup(), ledger.answered
+    machine.night()
+    held = pb.Stint(cluster="c1", first_leg=first, last_leg=max(ledger.answered))
+    note_stints(Database(machine.state), pb.HelloReply(stints=[held]))
+    ledger.restore(backup)
+    beginning = pb.Stint(cluster="c1", first_leg=first, last_leg=first)
+    note_stints(Database(machine.state), pb.HelloReply(era=ledger.era, stints=[beginning]))
+    assert (machine.night(), machine.counts["unsure"]) == ([], 2)
+
+
 async def test_a_rebase_trains_a_night_that_came_back_while_its_device_was_off(tmp_path):
     async with running_servers(tmp_path) as servers:
         await servers.start_all()

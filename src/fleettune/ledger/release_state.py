@@ -124,7 +124,7 @@ class Versions(Struct):
     """Weights that have taken a lost baseline's place. They lack what it had learnt, so to beat them is not enough."""
     former_labels: tuple[str, ...] = ()
     """The deployment file may still name it by one of these."""
-    forgotten_reviews: tuple[int, int] = (0, 0)
+    forgotten_reviews: tuple[int, int, int] = (0, 0, 0)
     """What `last_change` makes of the reviews that it no longer keeps."""
 
     @property
@@ -213,13 +213,20 @@ class Versions(Struct):
         passed = [each for each in reversed(self.reviews) if each.has_passed]
         return passed[: next((1 + at for at, each in enumerate(passed) if each.is_change), None)]
 
-    def last_change(self, reviews: list[Review]) -> tuple[int, int]:
-        """By the end of its oldest reviews: the last version that passed before the answers last changed, or 0, and
-        the last that passed at all. A version's legs have lower numbers than it has."""
-        outdated, passed = self.forgotten_reviews
-        for each in (each for each in reviews if each.has_passed):
-            outdated, passed = passed if each.is_change else outdated, each.version
-        return outdated, passed
+    def last_change(self, reviews: list[Review]) -> tuple[int, int, int]:
+        """By the end of its oldest reviews, the versions that were reviewed: just before the answers last changed, just
+        before a withdrawn change that no night has passed since, and last. A version's legs have lower numbers.
+
+        A rollback that brings a withdrawn change back marks its own target as the change.
+        """
+        outdated, withdrawn, last = self.forgotten_reviews
+        for each in reviews:
+            if each.has_passed:
+                outdated, withdrawn = (withdrawn or last) if each.is_change else outdated, 0
+            elif each.is_change and each.outcome == "withdrawn":
+                withdrawn = last
+            last = each.version
+        return outdated, withdrawn, last
 
     def fresh_nights(self, tonight: int) -> set[int]:
         """The nights in question: tonight until it has its verdict, and the unmeasured ones that it builds on."""

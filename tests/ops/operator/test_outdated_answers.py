@@ -41,8 +41,8 @@ async def test_a_rebase_asks_whether_the_answers_changed_however_long_ago(tmp_pa
     async def enact(_ledger, record, _advice):
         fleet.propose(record)
 
-    old = [night(fleet := Fleet()), change_answers(fleet), night(fleet)]
-    new = [night(fleet, "unmeasured"), change_answers(fleet), *(night(fleet) for _ in range(nights_since))]
+    old = [night(fleet := Fleet()), change_answers(fleet), night(fleet), night(fleet, "unmeasured")]
+    new = [change_answers(fleet), *(night(fleet) for _ in range(nights_since))]
     monkeypatch.setattr(rebasing, "enact", enact)
     monkeypatch.setattr(rebasing, "running_servers", AsyncMock(return_value=[]))
     monkeypatch.setattr(rebasing, "_is_backed_up", AsyncMock(return_value=True))
@@ -69,3 +69,9 @@ def test_a_change_of_answers_counts_only_while_no_rollback_has_withdrawn_it():
     assert not outdated_legs(fleet.state, TERMS)
     fleet.propose(r.Rollback("c1", latest))
     assert [is_among(leg, outdated_legs(fleet.state, TERMS)) for leg in (old, new, later)] == [True, False, False]
+
+
+def test_a_night_that_was_withdrawn_and_is_back_is_as_outdated_as_it_was():
+    old, new = night(fleet := Fleet()), change_answers(fleet)
+    fleet.propose(r.Rollback("c1", fleet.good.number)), fleet.propose(r.Rollback("c1", fleet.cluster.kept[3].number))
+    assert [is_among(leg, outdated_legs(fleet.state, TERMS)) for leg in (old, new)] == [True, False]

@@ -157,6 +157,26 @@ async def test_blobs_that_were_all_deleted_come_back_from_a_backup_of_the_same_s
         assert "late" in (await snapshots.latest_state(store)).devices
 
 
+async def test_after_a_restore_deleted_snapshots_come_back_only_from_the_backup_that_was_restored(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(recovery, "LOST_AFTER_S", 0)
+    async with running_trio(tmp_path / "old") as trio:
+        weights = await Night(store := await trio.connect()).new_version()
+        await free_store(None, store)
+        await recovery.back_up(store, restored := tmp_path / "restored")
+        await store.log.append(r.encode(r.Envelope(r.Enroll(["lost"]), 0, 0.0)))
+        await free_store(None, store)
+        await recovery.back_up(store, later := tmp_path / "later")
+    async with running_trio(tmp_path / "new") as trio:
+        await recovery.restore(SimpleNamespace(authority=tmp_path), store := await trio.connect(), restored)
+        await store.log.append(r.encode(r.Envelope(r.Enroll(["late"]), 0, 0.0)))
+        await store.blobs.delete(*await store.blobs.keys())
+        assert not await mend(None, store, [later], gives_up=False)
+        await mend(None, store, [later, restored], gives_up=False)
+        assert await store.blobs.get(weights) and set((await snapshots.latest_state(store)).devices) == {"a", "late"}
+
+
 async def test_a_version_whose_lead_is_lost_does_not_count_as_stored(tmp_path):
     async with running_trio(tmp_path) as trio:
         store = await trio.connect()

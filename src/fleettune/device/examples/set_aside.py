@@ -17,7 +17,6 @@ _IS_SET_ASIDE = """EXISTS (
 )"""
 AWAITS_RETRAINING = f"""(rows.state = {Row.SAVED} AND {_IS_SET_ASIDE}
     AND rows.id NOT IN (SELECT copy_of FROM rows WHERE copy_of AND +state != {Row.DROPPED}))"""
-_NOTE = "INSERT OR REPLACE INTO stints VALUES (?, ?, ?, ?, ?)"
 WITH_PASSES_BACK = """SELECT row FROM unsaved_passes JOIN stints USING (cluster)
     WHERE leg BETWEEN first_leg AND last_leg AND is_back"""
 
@@ -28,7 +27,18 @@ def note_stints(database: Database, hello: pb.HelloReply) -> None:
         known = db.execute("SELECT * FROM stints").fetchall()
     if heard.difference(known):
         with database.writing() as db:
-            db.executemany(_NOTE, heard)
+            _note(db, heard)
+
+
+def _note(db: sqlite3.Connection, stints: Iterable[tuple[str, int, int, bool, int | None]]) -> None:
+    """A restored ledger may know only a stint's beginning. If the rest was set aside, it stays so."""
+    for stint in stints:
+        db.execute(
+            """INSERT OR IGNORE INTO stints SELECT cluster, ?3 + 1, last_leg, is_back, era FROM stints
+            WHERE cluster = ?1 AND first_leg = ?2 AND last_leg > ?3 AND NOT is_back""",
+            stint[:3],
+        )
+        db.execute("INSERT OR REPLACE INTO stints VALUES (?, ?, ?, ?, ?)", stint)
 
 
 def park_undone(db: sqlite3.Connection, position: int, era: int, left_out: Iterable[pb.Legs]) -> None:
@@ -37,7 +47,7 @@ def park_undone(db: sqlite3.Connection, position: int, era: int, left_out: Itera
     It spares a row that the operator has had retrained, unless that is set aside too. Earlier eras' stints then go.
     """
     in_order = sorted(left_out, key=lambda legs: not legs.is_back)  # where two histories differ, they stay set aside
-    db.executemany(_NOTE, [(legs.cluster, legs.start, legs.stop - 1, legs.is_back, None) for legs in in_order])
+    _note(db, [(legs.cluster, legs.start, legs.stop - 1, legs.is_back, None) for legs in in_order])
     db.execute(
         f"""WITH RECURSIVE retrained (id) AS (
             SELECT copy_of FROM rows WHERE copy_of AND state != {Row.DROPPED} AND NOT {_IS_SET_ASIDE}

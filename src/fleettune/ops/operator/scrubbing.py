@@ -1,13 +1,14 @@
 """`fleettune scrub`: checks that every node holds all of the log, and every blob that the ledger needs."""
 
 from collections.abc import Sequence
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from pathlib import Path
 
 from fleettune.errors import UserError
-from fleettune.ledger.records import Restored
+from fleettune.ledger.records import Restored, decode
 from fleettune.ledger.recovery import lost_updates, needed_blobs
 from fleettune.ledger.state import State
+from fleettune.ledger.versioning import RULES
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import recovery
 from fleettune.ops.operator.session import LEDGER_PATIENCE_S, enact
@@ -74,12 +75,22 @@ async def _put_back_a_snapshot(store: Store, backups: Sequence[Path]) -> list[st
     first, last, *_ = await store.log.extent()
     if first == 1 or any(each.sequence >= first - 1 for each in await snapshots.listed(store)):
         return []
-    for folder in (each for each in backups if backup.manifest_in(each).store == store.identity):
+    for folder in [each for each in backups if await _is_of_this_log(store, backup.manifest_in(each))]:
         for key, data in backup.sound_snapshots(folder):
-            if first - 1 <= snapshots.Snapshot.of(key).sequence <= last:
+            if first - 1 <= (snapshot := snapshots.Snapshot.of(key)).sequence <= last and snapshot.rules == RULES:
                 await store.blobs.put(key.rpartition(".")[0], data)
                 return [f"{key} is back, from {folder}."]
     return []
+
+
+async def _is_of_this_log(store: Store, taken: backup.Backup) -> bool:
+    """Whether it is this store's, or the log has the record of its restore, right after its end."""
+    first, last, *_ = await store.log.extent()
+    if taken.store == store.identity or not first <= taken.last_sequence + 1 <= last:
+        return taken.store == store.identity
+    async with aclosing(store.log.follow(taken.last_sequence)) as entries:
+        record = decode((await anext(entries)).data).record
+    return isinstance(record, Restored) and record.store == taken.store
 
 
 async def _derived_blobs(store: Store, state: State) -> set[str]:
