@@ -10,4 +10,4 @@
 
 **Test.** `test_a_restore_with_no_room_for_its_mark_is_not_served_and_can_be_run_again`.
 
-**Cost.** None.
+**Cost.** By reading, a restore that was killed once its log had nearly filled the disk now needs room to be made before it goes on.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/ledger/test_stints_across_a_restore.py`.
 
-**Cost.** None.
+**Cost.** It caused 1702. If a backup is from mid-night, a rollback after its restore does not keep out the rest of that night, which is trained again and judged like any lost work. So it always was for a device that called before the rollback.
