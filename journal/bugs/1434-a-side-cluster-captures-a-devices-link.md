@@ -17,4 +17,4 @@ It measures each later release at that task before it takes it. If the release i
 On real processes, with `recipe.rate` lowered so that a first release passed, four devices' links moved, and went back at the next release. Each kept 64 of 64 right.
 
 **Cost.** A device that has really changed its task has its former adapter again until the cluster is named or released. Meanwhile it fetches both clusters' releases.
-After `forget` it keeps the release that it has for up to 30 rounds, unless the cluster is named or released.
+After `forget`, or a rollback that leaves none of its nights of the former task, it keeps the release that it has for up to 30 rounds, unless the cluster is named or released.
