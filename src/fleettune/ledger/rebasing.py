@@ -15,8 +15,13 @@ def outdated_legs(state: State, terms: Terms) -> list[Legs]:
     """Those from before each cluster's last change of answers, if a rebase to these terms has them trained again."""
     if only_raises_rank(state.terms, terms) or (state.is_private and terms.epsilon):
         return []
-    ends = {name: cluster.last_change(cluster.reviews)[0] for name, cluster in state.clusters.items()}
-    return [Legs(name, 0, end) for name, end in ends.items() if end]
+    return [Legs(name, 0, end) for name in state.clusters if (end := _outdated_before(state, name))]
+
+
+def _outdated_before(state: State, name: str) -> int:
+    """A cluster that was retired into another did the same task."""
+    cluster = state.clusters[name]
+    return max(cluster.last_change(cluster.reviews)[0], _outdated_before(state, cluster.into) if cluster.into else 0)
 
 
 def rebase(state: State, record: Rebase) -> str | None:

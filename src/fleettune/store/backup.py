@@ -158,23 +158,27 @@ async def restore(
     keys = {key for key in await store.blobs.keys() if Label.of(key).kind != RESTORING}
     is_untrimmed = present.first == backup.first_sequence or not present.last
     has_no_more = is_untrimmed and present.last <= backup.last_sequence and keys <= set(backup.blobs)
-    if not ((mark in await restore_marks(store) or has_no_more) and await _agrees_with(store, present, folder)):
+    is_resumed = mark in await restore_marks(store)
+    if not ((is_resumed or has_no_more) and await _agrees_with(store, present, folder)):
         raise UserError(
             "The store already holds another log, or this backup in full: restore into nodes with empty folders."
         )
-    await store.blobs.put(label, content)
-    await store.replace([*backup.history, *earlier])
-    await store.log.trim(backup.first_sequence - 1)
-    for key in backup.blobs:
-        await store.blobs.put(key.rpartition(".")[0], blob_in(folder, key))
-    entries = (entry for entry in entries_in(folder) if entry.sequence > present.last)
+    has_blobs = is_resumed and present.last >= backup.first_sequence  # an earlier run has come to the log
     try:
+        await store.blobs.put(label, content)
+        await store.replace([*backup.history, *earlier])
+        await store.log.trim(backup.first_sequence - 1)
+        for key in backup.blobs:
+            await store.blobs.put(key.rpartition(".")[0], blob_in(folder, key))
+        entries, has_blobs = (entry for entry in entries_in(folder) if entry.sequence > present.last), True
         while window := list(islice(entries, _ENTRIES_IN_FLIGHT)):
             await asyncio.gather(*map(store.log.reinstate, window))
         if closing_entry is not None:
             await store.log.append(closing_entry)
     except StoreFull as error:
-        raise LogDoesNotFit(*error.args) from None
+        if has_blobs:
+            raise LogDoesNotFit(*error.args) from None
+        raise
     await store.blobs.delete(*await store.blobs.keys(RESTORING))
     return backup
 

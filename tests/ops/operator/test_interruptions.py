@@ -83,6 +83,30 @@ async def test_a_restore_with_no_room_for_its_mark_is_not_served_and_can_be_run_
         assert await store.blobs.get(head)
 
 
+async def test_a_restore_that_is_killed_once_its_log_has_filled_the_disk_goes_on_from_a_snapshot(tmp_path, monkeypatch):
+    async def put_unless_the_log_has_the_room(label, data):
+        first, last, *_ = await store.log.extent()
+        if first <= last and not label.startswith("state"):
+            raise StoreFull("The disk keeps its last room for snapshots.")
+        return await put(label, data)
+
+    monkeypatch.setattr(recovery, "LOST_AFTER_S", 0)
+    deployment, folder = SimpleNamespace(authority=tmp_path), tmp_path / "backup"
+    async with running_trio(tmp_path / "old") as trio:
+        head = await Night(store := await trio.connect()).new_version()
+        await recovery.back_up(store, folder)
+    async with running_trio(tmp_path / "new") as trio:
+        put = (store := await trio.connect()).blobs.put
+        with monkeypatch.context() as patch:
+            patch.setattr(store.blobs, "put", put_unless_the_log_has_the_room)
+            with monkeypatch.context() as killing, pytest.raises(Killed):
+                killing.setattr(store.log, "append", die)
+                await recovery.restore(deployment, store, folder)
+            await recovery.restore(deployment, store, folder)
+        await serve(store, OLD)
+        assert await store.blobs.get(head)
+
+
 @pytest.mark.parametrize("killed_at", [(rebasing, "enact"), (Blobs, "delete")], ids=["its record", "a deletion"])
 async def test_a_killed_rebase_has_not_begun_or_is_not_served(tmp_path, monkeypatch, killed_at):
     monkeypatch.setattr(recovery, "LOST_AFTER_S", 0)

@@ -75,3 +75,12 @@ def test_a_night_that_was_withdrawn_and_is_back_is_as_outdated_as_it_was():
     old, new = night(fleet := Fleet()), change_answers(fleet)
     fleet.propose(r.Rollback("c1", fleet.good.number)), fleet.propose(r.Rollback("c1", fleet.cluster.kept[3].number))
     assert [is_among(leg, outdated_legs(fleet.state, TERMS)) for leg in (old, new)] == [True, False]
+
+
+@pytest.mark.parametrize("into", ["c1", None])
+def test_a_cluster_that_was_retired_into_the_task_has_its_old_answers_too(into):
+    (fleet := Fleet()).open()
+    fleet.report_backlog("bob", 8, other := fleet.found("c1"))
+    leg = fleet.leg("bob", other, 8)
+    fleet.publish(other), fleet.close(), fleet.propose(r.Retire(other, "", into)), night(fleet), change_answers(fleet)
+    assert is_among(leg, [each for each in outdated_legs(fleet.state, TERMS) if each.cluster == other]) == bool(into)
