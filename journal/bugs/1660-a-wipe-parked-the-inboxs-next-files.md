@@ -6,8 +6,8 @@
 
 **Cause.** The new disk could not tell which batches the lost leg had, and each file of an inbox is a named batch.
 
-**Fix.** Under ε a check-in's encrypted note is a Bloom filter of the names of the disk's unsaved batches, and of those that it doubts itself. A disk that hears of the leg parks only batches with such a name. It goes by names and not by content, since a batch that comes again may have grown.
+**Fix.** Under ε a check-in's encrypted note is a Bloom filter of the disk's unsaved examples and their batches' names, and of those that it doubts itself. A disk that hears of the leg parks only batches with such a name, and such examples of other named batches. Names alone were bug 1726.
 
 **Test.** The last two in `tests/device/test_spent.py`.
 
-**Cost.** 144 bytes in each check-in and assignment under ε, and a column in `examples.db`. A new name is parked by chance once in about 30 if the lost disk had 100 unsaved batches. All are if an earlier release began the leg.
+**Cost.** 2,064 bytes in each check-in and assignment under ε, and a column in `examples.db`. By calculation, a new example or batch is parked by chance once in 200 if the lost disk had 1,000 unsaved examples, and once in 13 with 3,000. All are from 16,000, or if an earlier release began the leg.

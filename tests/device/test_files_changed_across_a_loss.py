@@ -126,6 +126,18 @@ def test_files_that_are_read_by_other_fields_after_a_loss_are_parked_once(tmp_pa
     assert machine.night() == [900, 901]
 
 
+@pytest.mark.parametrize("files", ["append", "replace", "unique"])
+def test_a_file_that_comes_a_night_later_than_others_is_parked_under_other_fields(tmp_path, files):
+    write_with_notes(machine := Machine(tmp_path, files=files, fields=Fields({"system": "note"})), "card.jsonl", [1, 2])
+    machine.night()
+    machine.wipe()
+    machine.fields = Fields()
+    (machine.data / "card.jsonl").unlink()
+    for name, lines, trained in ("1.jsonl", [3], []), ("2.jsonl", [4], [4]), ("card.jsonl", [1, 2], []):
+        write_with_notes(machine, name, lines)
+        assert machine.night() == trained
+
+
 def test_a_change_of_fields_nights_after_a_loss_parks_nothing(tmp_path):
     machine = saved_and_wiped(tmp_path)
     (machine.data / "day.jsonl").unlink()

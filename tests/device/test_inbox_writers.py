@@ -12,6 +12,7 @@ from fleettune.device.examples import inbox
 from fleettune.device.examples.database import Database
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.queue import Queue
+from fleettune.model.fields import Fields
 from tests.device.test_queue import drop
 from tests.support.examples import Machine, numbered
 
@@ -127,10 +128,11 @@ def test_a_half_written_file_that_was_rejected_is_taken_once_it_is_whole_though_
     assert (Inbox(folder, machine.queue).take(), machine.night()) == (0, [4])
 
 
+@pytest.mark.parametrize("fields", [{}, {"day": ""}], ids=str)
 @pytest.mark.parametrize("is_forgotten", [False, True])
-def test_a_file_that_differs_from_an_earlier_namesake_only_in_untrained_fields_is_kept(tmp_path, is_forgotten):
+def test_a_file_that_differs_from_an_earlier_namesake_only_in_untrained_fields_is_kept(tmp_path, is_forgotten, fields):
     (folder := tmp_path / "inbox").mkdir()
-    inbox = Inbox(folder, (machine := Machine(tmp_path)).queue)
+    inbox = Inbox(folder, (machine := Machine(tmp_path)).queue, fields=Fields(fields))
     for day, left_over, trained in ("01", 0, [1]), ("01", 0, []), ("02", 1, []):
         (folder / "notes.csv").write_text(text := f"prompt,completion,day\n1,yes,2027-01-{day}\n")
         assert (inbox.take(), machine.night()) == (left_over, trained)

@@ -402,3 +402,10 @@ def test_examples_that_forget_erases_as_they_wait_for_retraining_are_reported(tm
     (machine := with_two_nights(tmp_path, "queue")).night(most_legs=0)
     forget_examples(machine.state)
     assert (machine.night(), machine.counts["erased"]) == ([], 3)
+
+
+def test_followed_lines_that_wait_for_retraining_are_never_trained_once_all_is_forgotten(tmp_path):
+    (machine := with_two_nights(tmp_path, "files")).night(most_legs=0)
+    for waiting_too in True, False:
+        forget_examples(machine.state, waiting_too)
+        assert machine.night() == []

@@ -125,9 +125,10 @@ async def test_no_example_is_in_the_replica_twice_after_a_disk_is_lost_in_mid_le
     assert servers.ledger.state.devices["a"].pull + leg.stored_examples == EXAMPLES
 
 
-async def test_a_lost_disks_leg_of_many_small_batches_is_not_taught_twice(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("most_runs", "batches"), [(20, EXAMPLES), (leg_notes.MOST_RUNS, 270)])
+async def test_a_lost_disks_leg_of_many_small_batches_is_not_taught_twice(tmp_path, monkeypatch, most_runs, batches):
     def add_each_as_a_batch():
-        for number, pair in enumerate(sums(EXAMPLES)):
+        for number, pair in enumerate(sums(batches)):
             Queue(tmp_path / "a").add([pair], batch=str(number))
 
     def die_in_the_fourth_pass(call, reply):
@@ -137,7 +138,7 @@ async def test_a_lost_disks_leg_of_many_small_batches_is_not_taught_twice(tmp_pa
         return reply
 
     made = []
-    monkeypatch.setattr(leg_notes, "MOST_RUNS", 20)
+    monkeypatch.setattr(leg_notes, "MOST_RUNS", most_runs)
     async with running_servers(tmp_path) as servers:
         await servers.start_all(codec="exact")
         await servers.open_round(["a"])
@@ -147,8 +148,9 @@ async def test_a_lost_disks_leg_of_many_small_batches_is_not_taught_twice(tmp_pa
         shutil.rmtree(tmp_path / "a")
         add_each_as_a_batch()
         await night(servers.device("a", []))
-        await servers.until(lambda: servers.ledger.state.devices["a"].position == EXAMPLES)
-        assert servers.ledger.state.devices["a"].pull == EXAMPLES
+        assert not history(servers, "a", "refused")
+        await servers.until(lambda: servers.ledger.state.devices["a"].position == batches)
+        assert servers.ledger.state.devices["a"].pull == batches
 
 
 def replayed_after_a_loss(folder, kept: range, has_a_note: bool = True) -> list[int]:

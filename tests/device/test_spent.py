@@ -109,11 +109,12 @@ async def test_under_epsilon_a_wipe_in_mid_leg_parks_only_the_batches_that_the_l
         await servers.until(lambda: servers.ledger.state.reviewed)
         await servers.open_round(["a"])
         queue.add(sums(21), batch="monday")
+        queue.add(sums(20), batch="monday again")
         (inbox := tmp_path / "inbox").mkdir()
         (inbox / "tuesday.csv").write_text("prompt,completion\n1,yes\n2,no\n")
         Inbox(inbox, queue).take()
         await night(servers.device("a", []), after=1)
-    assert queue.counts() == {"monday": {"parked": 21}, "tuesday.csv": {"saved": 2}}
+    assert queue.counts() == {"monday": {"parked": 21}, "monday again": {"parked": 20}, "tuesday.csv": {"saved": 2}}
 
 
 def test_a_disk_that_is_lost_in_its_turn_passes_on_the_batches_that_it_doubted(tmp_path):

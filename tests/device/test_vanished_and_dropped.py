@@ -53,7 +53,6 @@ def as_of_0_2(machine: Machine) -> None:
             "has_lapsed",
             "is_partial",
             "salt_in_0_2",
-            "records",
             "written_at",
             "broken_marks",
         ):

@@ -6,6 +6,7 @@ from contextlib import nullcontext
 from fleettune.coordinator.admission.check_in import CheckInService
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.scheduler import Scheduler
+from fleettune.coordinator.admission.validation import MAX_ROWS_BYTES
 from fleettune.coordinator.admission.wait_queue import WaitQueue
 from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.clusters.candidates import CandidateService
@@ -36,7 +37,7 @@ from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.serving import Handler, Handlers, Limits, serving, serving_strangers
 
-LIMITS = Limits(request_bytes=4096, read_s=10, connections=1536, idle_s=30)
+LIMITS = Limits(request_bytes=4096 + 2 * MAX_ROWS_BYTES, read_s=10, connections=1536, idle_s=30)
 """Few enough connections that all their handshakes end before the callers give up: see `journal/large-fleets.md`."""
 MOST_NAMED = 16
 """Of the split servers, in a heartbeat. Every one of them hears it, so it must not grow with their number."""

@@ -21,6 +21,7 @@ from fleettune.device.examples.adding import Spool, beginning_of, give_texts_bac
 from fleettune.device.examples.adding import insert as _insert
 from fleettune.device.examples.database import (
     FORGOTTEN,
+    OF_FILES,
     OF_PRESENT_FILES,
     UNSURE,
     Database,
@@ -114,11 +115,11 @@ class Queue:
         """As `add`, for a file of JSON lines, a JSON array or a table."""
         return self._add(records_in(path, fields), path.name, task, batch, skip_broken=skip_broken)
 
-    def add_dropped(self, records: Numbered, name: str, task: str) -> Added:
+    def add_dropped(self, records: Numbered, name: str, task: str, checksum: bytes | None = None) -> Added:
         """Adds a file's records, unless one of that name and content has been added."""
-        return self._add(records, name, task, name, is_name_unique=False)
+        return self._add(records, name, task, name, is_name_unique=False, checksum=checksum)
 
-    def add_rest(self, records: Numbered, name: str, task: str) -> int:
+    def add_rest(self, records: Numbered, name: str, task: str, checksum: bytes | None = None) -> int:
         """Adds what a file has gained since `add_dropped` took it. Returns how many examples."""
         with self._spooled(records, name) as (spool, _), self._database.writing() as db:
             self._make_room(db, spool.size)
@@ -127,7 +128,7 @@ class Queue:
                 raise NotExamples(f"Nothing was added, since {name} no longer begins with what was taken from it.")
             queue, length, chain = known
             _insert(db, queue, length, chain, islice(spool, length, None))
-            db.execute("UPDATE queues SET salt = ?, records = ? WHERE id = ?", [spool.content, spool.records, queue])
+            db.execute("UPDATE queues SET salt = ?, checksum = ? WHERE id = ?", [spool.content, checksum, queue])
             self._make_room(db, 0)
         return spool.count - length
 
@@ -190,7 +191,7 @@ class Queue:
                     forgotten = f"state = {Row.DROPPED}, position = iif(state IN {UNSURE}, 0, {FORGOTTEN})"
                     db.execute(f"UPDATE rows SET {forgotten} WHERE state < {Row.DROPPED} AND {chosen}")
                     if waiting_too:
-                        lines = f"state < {Row.DROPPED} AND {OF_PRESENT_FILES}"
+                        lines = f"state < {Row.DROPPED} AND ({OF_PRESENT_FILES} OR origin)"
                         count += db.execute(f"UPDATE rows SET {forgotten} WHERE {lines}").rowcount
                     both = f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK} AND cluster != '' AND {has_text}"
                     count += max(0, one(db, f"SELECT count(*) FROM held_back WHERE {IS_CONFIRMED}") - one(db, both))
@@ -200,6 +201,7 @@ class Queue:
                 count += erase_texts(self._database)
             with self._database.writing() as db:  # the operator's order still stands, and must hear that they are gone
                 ordered = f"state = {Row.DROPPED} AND origin AND position = {FORGOTTEN} AND NOT {has_text}"
+                ordered += f" AND NOT EXISTS (SELECT 1 FROM rows AS its WHERE its.id = rows.origin AND its.{OF_FILES})"
                 db.execute(f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE {ordered}")
             try:
                 self._database.rewrite()
@@ -219,6 +221,7 @@ class Queue:
         *,
         skip_broken: bool = False,
         is_name_unique: bool = True,
+        checksum: bytes | None = None,
     ) -> Added:
         if task and not TASK_NAME.fullmatch(task):
             raise UserError(f"Nothing was added, since no task can be named {task!r}: see `fleettune task`.")
@@ -229,10 +232,10 @@ class Queue:
             with self._database.writing() as db:
                 spool.is_of_0_2 = bool(name and was_added_by_0_2(db, name, spool))
                 queue = _earlier(db, name, task, spool.content, is_name_unique) if name else 0
-                if not is_name_unique and one(db, "SELECT records != ? FROM queues WHERE id = ?", spool.records, queue):
+                if one(db, "SELECT checksum != ? FROM queues WHERE id = ?", checksum, queue):
                     raise NotExamples(
-                        f"Nothing was added, since {source} differs from an earlier file of that name only in fields "
-                        "that are not trained: if its examples are new, give it another name."
+                        f"Nothing was added, since {source} differs from an earlier file of that name only in what "
+                        "is not trained: if its examples are new, give it another name."
                     )
                 if queue and has_texts(db, queue, spool):
                     return Added(0, broken, was_there=True, given=spool.count)
@@ -247,7 +250,7 @@ class Queue:
                 else:  # a batch's rows are the same on every disk that it is added to
                     new = f"INSERT INTO queues (kind, name, task, salt, salt_in_0_2) VALUES ({Kind.ADDED}, ?, ?, ?, ?)"
                     queue = inserted(db, new, name, task, spool.content, spool.content_in_0_2)
-                    db.execute("UPDATE queues SET records = ? WHERE id = ?", [spool.records, queue])
+                    db.execute("UPDATE queues SET checksum = ? WHERE id = ?", [checksum, queue])
                     length, chain = 0, hashed(name, spool.content)
                 chain = _insert(db, queue, length, chain, spool)
                 self._make_room(db, 0)  # that size was an estimate

@@ -31,8 +31,6 @@ class Spool:
         self._file = file
         self.count = self.size = 0
         self._content = self.content_in_0_2 = hashed()
-        self.records = 0
-        """The hash of all of them, with the fields that are not trained."""
         self.is_of_0_2 = False
         """Whether they are a batch that release 0.2.0 added."""
 
@@ -54,7 +52,6 @@ class Spool:
         before = isinstance(record, Reread) and example_in_0_2(json.loads(_as_json(record.before)))
         mark = signed(digest_of(before)) if before else digest
         self._content, self.content_in_0_2 = chained(self._content, digest), chained(self.content_in_0_2, mark)
-        self.records = hashed(self.records, text)
         self.size += max(self._file.write(b"%d %d %b\n" % (digest, mark, text.encode())), _paged(text)) + _ROW_BYTES
 
     def __iter__(self) -> Iterator[Spooled]:

@@ -35,7 +35,7 @@ from fleettune.device.examples.saving import (
     queues_with,
 )
 from fleettune.device.examples.sources import Source
-from fleettune.device.examples.unmatched import other_opening, park_rewritten, park_salted_otherwise
+from fleettune.device.examples.unmatched import other_opening, park_rewritten, park_salted_otherwise, read_otherwise
 from fleettune.model.fields import Fields
 
 UNTRAINED = f"+state < {Row.SKIPPED}"
@@ -93,6 +93,7 @@ def seek(db: sqlite3.Connection, files: Files, is_whole: bool, since: int = 0) -
     if lacking and sought.fields and sought.fields != hash_of_fields(db):  # so no line has the hash that it had
         untrained = f"{OF_PRESENT_FILES} AND +state <= {Row.SKIPPED} AND NOT is_called_new"
         settle(db, untrained, Row.PARKED, max(lacking), since)
+        left = replace(left, spans=read_otherwise(left.spans)) if hash_of_fields(db) else left
     if not lacking or hash_of_fields(db):
         left = replace(left, fields=0)
     park_salted_otherwise(db, left.spans, files, since)

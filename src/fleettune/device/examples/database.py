@@ -94,7 +94,7 @@ CREATE TABLE queues (
     broken INTEGER NOT NULL DEFAULT 0,   -- a file's broken lines
     reported INTEGER NOT NULL DEFAULT 0, -- how many of them the servers have been told of
     holes BLOB NOT NULL DEFAULT x'',     -- where they are: the number of the row after each run of them, in 32 bits
-    checksum BLOB,                       -- of its bytes, when it was last parsed
+    checksum BLOB,                       -- of its bytes, when it was last parsed or taken from the inbox
     fields TEXT,                         -- the `--field`s by which it was read. NULL if release 0.1.0 read it
     heir INTEGER                         -- the queue of the same file, once it was mended or read by other fields
 );
@@ -169,8 +169,6 @@ _TO_FORMAT_4 = (
     ) WITHOUT ROWID""",
     # A batch's content as release 0.2.0 would have read it. NULL if that release added it.
     "ALTER TABLE queues ADD COLUMN salt_in_0_2 INTEGER",
-    # The hash of a batch's records, with their untrained fields. NULL if it is not known.
-    "ALTER TABLE queues ADD COLUMN records INTEGER",
     # When a followed file was last written, as of its last reading.
     "ALTER TABLE queues ADD COLUMN written_at INTEGER",
     # A checksum in 32 bits of each broken line and its place, with the `reported` ones first.

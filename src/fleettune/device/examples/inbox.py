@@ -11,7 +11,7 @@ from pathlib import Path
 
 from fleettune.device.examples.files import NO_FIELDS, Numbered
 from fleettune.device.examples.findings import Findings
-from fleettune.device.examples.sources import Source, is_data_file, with_tasks, written_at
+from fleettune.device.examples.sources import Source, is_data_file, jsonl_source, with_tasks, written_at
 from fleettune.device.examples.writers import boot_id, has_writer
 from fleettune.device.queue import Added, NotExamples, Queue, QueueFull, records_in
 from fleettune.model.fields import Fields
@@ -109,15 +109,16 @@ class Inbox:
 
     def _add_noting(self, note: Path, path: Path, stamp: str, may_grow: bool) -> Added:
         """If the device is killed before the file is kept, the note says that the queue may have its beginning."""
-        records, task = partial(self._records, path, stamp, may_grow), self._task_of(path)
+        records = partial(self._records, path, stamp, may_grow)
+        facts = path.name, self._task_of(path), jsonl_source(path).checksum()
         if note.exists():
             with suppress(NotExamples):
-                return Added(self.queue.add_rest(records(), path.name, task), Findings(), was_there=True)
-            return self.queue.add_dropped(records(), path.name, task)
+                return Added(self.queue.add_rest(records(), *facts), Findings(), was_there=True)
+            return self.queue.add_dropped(records(), *facts)
         if may_grow:
             note.touch()
         try:
-            return self.queue.add_dropped(records(), path.name, task)
+            return self.queue.add_dropped(records(), *facts)
         except (NotExamples, QueueFull, OSError):
             note.unlink(missing_ok=True)
             raise
@@ -140,7 +141,7 @@ class Inbox:
                     path.rename(place)
                 return
             records = self._records(path, _stamp(path), not _is_closed(path, stamp))
-            count = self.queue.add_rest(records, path.name, self._task_of(path))
+            count = self.queue.add_rest(records, path.name, self._task_of(path), jsonl_source(path).checksum())
             log.info("Took %s more examples from %s.", f"{count:,}", path.name)
             stamp = now
         self._delete_if_finished(path, stamp)

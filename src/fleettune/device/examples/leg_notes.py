@@ -11,10 +11,9 @@ from itertools import groupby, islice
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from fleettune.device.examples.bookmark import FILTER_BITS, FULL_FILTER
 from fleettune.device.examples.database import CHAIN_BYTES, Database, Row, one
 from fleettune.device.examples.saving import note_rows, queues_with
-from fleettune.device.examples.spent import batches_at_risk
+from fleettune.device.examples.spent import ALL_AT_RISK, batches_at_risk
 from fleettune.wire import fleet_pb2 as pb
 
 MOST_RUNS = 256
@@ -52,13 +51,13 @@ class LegNotes:
     def of_batches(self) -> bytes:
         """Under `privacy.epsilon` another disk replays nothing, and must only know which batches to park."""
         with self._database.reading() as db:
-            return AESSIV(self._key).encrypt(batches_at_risk(db).to_bytes(FILTER_BITS // 8), _OF_BATCHES)
+            return AESSIV(self._key).encrypt(batches_at_risk(db), _OF_BATCHES)
 
-    def batches_in(self, taught: pb.Taught) -> int:
+    def batches_in(self, taught: pb.Taught) -> bytes:
         """Any, if that leg has no such note."""
         with suppress(InvalidTag, ValueError):
-            return int.from_bytes(AESSIV(self._key).decrypt(taught.rows, _OF_BATCHES))
-        return FULL_FILTER
+            return AESSIV(self._key).decrypt(taught.rows, _OF_BATCHES)
+        return ALL_AT_RISK
 
     def recall(self, taught: pb.Taught) -> None:
         """Notes which rows another disk's leg has taught, as far as their hashes prove it."""

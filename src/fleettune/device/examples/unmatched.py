@@ -12,6 +12,7 @@ from fleettune.device.examples.saving import name_of
 
 _NO_PATH = 1
 """The name of a span that casts no more doubt on its path, where each later day's file may repeat one of its lines."""
+_ANY_LINE = 1
 _IS_UNTRAINED = f"+state <= {Row.SKIPPED} AND NOT is_called_new"
 _PARK = f"UPDATE rows SET state = {Row.PARKED}, position = ?, since = ? WHERE queue = ? AND {_IS_UNTRAINED}"
 
@@ -30,7 +31,9 @@ def park_rewritten(
     for queue, path in db.execute(f"SELECT id, name FROM queues WHERE kind = {Kind.FILE} AND is_open").fetchall():
         judged.add(name := name_of(Kind.FILE, path))
         own = [span for span in of_files if span.name == name and (span.last or not has_trained)]
-        if files == "unique":
+        if any(span.last == span.least == _ANY_LINE for span in own):
+            db.execute(_PARK, [max(span.position for span in own), since, queue])
+        elif files == "unique":
             if own or _has_a_line(db, f"queue = {queue} AND {_IS_UNTRAINED}", of_files):
                 db.execute(_PARK, [max(span.position for span in of_files), since, queue])
         elif files == "append" and own and not (may_be_a_clone and _may_repeat_a_clone(db, queue)):
@@ -38,6 +41,11 @@ def park_rewritten(
             if is_unknown or _has_a_line(db, f"queue = {queue} AND +state <= {Row.REWRITTEN}", own):
                 db.execute(_PARK, [max(span.position for span in own), since, queue])
     return tuple(span._replace(name=_NO_PATH) if span.name in judged else span for span in spans)
+
+
+def read_otherwise(spans: Sequence[Span]) -> tuple[Span, ...]:
+    """As they are to be sought under other fields, where only a path can tell of a file that comes later."""
+    return tuple(span._replace(last=_ANY_LINE, least=_ANY_LINE) if span.name % 2 else span for span in spans)
 
 
 def _has_a_line(db: sqlite3.Connection, rows: str, spans: Sequence[Span]) -> bool:

@@ -1,0 +1,13 @@
+# 1722. After a wipe and another `--field`, a file that came a night late was acknowledged again
+
+**Found by.** A model testing the fix of bug 1662.
+
+**Showed.** 93 of a card's 100 lines were acknowledged twice, since another file had been read first.
+
+**Cause.** The doubt ended with the first reading that had any file.
+
+**Fix.** Each span that is still lacking then parks the first file that comes to its path. A late file under another path, or older than the spans, looks like a new one, as in bug 1380.
+
+**Test.** `test_a_file_that_comes_a_night_later_than_others_is_parked_under_other_fields`.
+
+**Cost.** A new file at such a path is parked once.
