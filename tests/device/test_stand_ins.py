@@ -134,3 +134,16 @@ def test_saved_lines_that_reach_an_export_late_are_known_under_other_fields(tmp_
     for lines, new in ([5, 4, 3], [5]), ([5, 4, 3, 2, 1, 6], [6]):
         write(machine, lines)
         assert machine.night() == new
+
+
+def test_parked_lines_that_the_user_calls_new_are_trained_though_a_former_export_has_them_parked(tmp_path):
+    write(machine := Machine(tmp_path, files="unique"), [1, 2, 3])
+    machine.night()
+    machine.wipe()
+    write(machine, [3, 2, 1])
+    assert machine.night() == []
+    read_by_another_field(machine)
+    (machine.data / "day.jsonl").unlink()
+    write(machine, [2, 3, 1], "new.jsonl")
+    assert (machine.night(), machine.queue.settle(train=True, names=["new.jsonl"])) == ([], 3)
+    assert machine.night() == [2, 3, 1]

@@ -43,7 +43,8 @@ def move_across_fields(db: sqlite3.Connection, queue: int, formers: str, lines: 
             SELECT id, digest, max(state) AS state FROM rows
             WHERE queue IN ({formers}) AND +state > {Row.SKIPPED} AND +state != {Row.COPY} GROUP BY 2
         ) AS its JOIN read_before USING (digest)
-        CROSS JOIN rows AS own ON own.queue = {queue} AND own.seq = read_before.seq WHERE its.state > +own.state""",
+        CROSS JOIN rows AS own ON own.queue = {queue} AND own.seq = read_before.seq
+        WHERE its.state > +own.state AND NOT own.is_called_new""",
     )
     _hand_over(db)
     _list_moves(  # a leg that was cut off may have taught lines that are not saved
