@@ -1,6 +1,6 @@
 # A night of 3,000 devices
 
-The aim was that a night with starved aggregators and faults merges 99% of normal devices in full. **It merged 99.1%, but only after two jams had been mended in mid-night.** The whole night has not been run again.
+The aim was that a night with starved aggregators and faults merges 99% of normal devices in full. The first night jammed twice. **With both jams mended, the second merged 99.6%.** Each is one run, and at most 900 devices were on at once.
 
 ## Method
 
@@ -9,13 +9,13 @@ fleettune workload W --easy --declare --devices 3000 --examples 16 --seed 5959 -
 fleettune emulate W --out run --no-capture --aggregators 2 --coordinators 2 --split-servers 2
 ```
 
-It began on `e01557fd`, on the small model and four cores, which tests shared for much of the night.
+Both ran on the small model and four cores, which tests shared at times.
 
 - **Starving.** Both aggregators shared one core with a busy loop, at niceness 10. Each got 5 to 18% of it.
 - **Faults**, each of 15 s. A coordinator, a worker, an aggregator and a store node were killed at 15, 30, 45 and 60% of the examples. A split server and an aggregator were paused at 70 and 80%.
 - **Memory.** A device at work holds 21 MB, so all at once would need 63 GB. The emulator was patched to switch on only 900 at a time, and to switch off nine in ten once they had finished. So the backlog was at most 900, and few could rehearse or vote.
 
-## What happened
+## The first night, from `e01557fd`
 
 | Seconds | Devices done | |
 | --- | --- | --- |
@@ -32,4 +32,17 @@ It began on `e01557fd`, on the small model and four cores, which tests shared fo
 
 The devices' histories and the ledger both have 43,906 examples saved, in 3,935 updates, and `audit` found no breach in the archive. The verdict was not waited for, since most voters were switched off.
 
-No aggregator ended by itself, and no server logged a traceback, so the 29 endings of [the largest night](hundred-thousand.md) are still unexplained. Starved ones did take clusters from each other with no fault, while they were jammed.
+## The second night
+
+It had the first fix of 1640 and that of 1641, and `coordinator.measure_s = 15`. Nothing was touched while it ran. It closed after 1,121 s, and took 26 GB at most.
+
+| Devices with usable examples | In full | Refused |
+| --- | --- | --- |
+| Normal | 2,586 of 2,597 | 11 `too_few_examples` |
+| Slow | 324 of 325 | 1 `too_few_examples` |
+
+`audit` found no breach in 4,017 updates, of which 7 were carried. No adapter was exported.
+
+## Aggregators that end
+
+In neither night did one end by itself, and no server logged a traceback, so the 29 endings of [the largest night](hundred-thousand.md) are still unexplained. Starved ones did take clusters from each other with no fault, while they were jammed.

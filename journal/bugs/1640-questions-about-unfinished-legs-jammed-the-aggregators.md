@@ -7,8 +7,11 @@
 
 **Cause.** For each such device, a coordinator asked the owner four times a second, and every aggregator hears every question. So the questions, some 2,700 a second by that count, took all of the aggregators' time, and an answer came after its asker had given up.
 
-**Fix.** A server has at most eight questions about a cluster open, and repeats them 16 times a second in all. The others wait for their turn. When the coordinators of that night were restarted with this, steps began again within 30 s.
+**Fix.** A server asks at most 16 unanswered questions a second about a cluster, and first questions go before repeats.
 
-**Test.** `test_a_slow_owner_settles_every_leg_however_many_devices_wait_for_that`.
+The first fix kept eight questions open for 3 s each. When the coordinators of that night were restarted with it, steps began again within 30 s, and the second night ran on it.
+But a model reading it saw that eight legs which cannot be settled yet keep the rest from their turn. So a turn now lasts for one question. No large night has run on that.
 
-**Cost.** Where many legs wait for one version, a device may hear that it is stored a few seconds later.
+**Tests.** `test_a_slow_owner_settles_every_leg_however_many_devices_wait_for_that`, and `test_legs_that_cannot_be_settled_yet_keep_no_other_from_its_turn`.
+
+**Cost.** Where hundreds of a cluster's legs wait for one version at one coordinator, each is asked about less often: 400 in 25 s.

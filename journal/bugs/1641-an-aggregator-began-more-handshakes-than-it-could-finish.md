@@ -12,7 +12,7 @@ The rest is inferred: they shared the time, and each connection was closed as an
 
 **Test.** `test_a_door_begins_few_handshakes_once_most_of_the_fleets_lead_to_no_call`, of the rule alone.
 
-**Not shown.** Those aggregators were restarted with this fix, and took in the backlog at about four a second. The restart alone might have done that.
+**Not shown.** Those aggregators were restarted with this fix, and took in the backlog at about four a second. The restart alone might have done that. The second night, with this fix, did not jam.
 600 light devices did not repeat the jam on the earlier code, at shares of about 10 and 17%.
 
 **Cost.** Devices that hang up in mid-handshake while others queue can keep an aggregator to four handshakes at once.

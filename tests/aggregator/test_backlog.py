@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import random
 import time
 from unittest.mock import AsyncMock, Mock
 
@@ -124,3 +125,22 @@ async def test_a_door_begins_few_handshakes_once_most_of_the_fleets_lead_to_no_c
     door._pace(Mock(), time.monotonic())
     door._yet_to_call = {str(number): Mock(answered_at=0) for number in range(4)}
     assert door._would_serve_another() != is_paced
+
+
+@pytest.mark.parametrize("stuck", [1, 40])
+@in_simulated_time
+async def test_legs_that_cannot_be_settled_yet_keep_no_other_from_its_turn(stuck):
+    async def publish(_, question: bytes) -> None:
+        if (legs := msgpack.decode(question, type=Unfinished)).device == "other":
+            settling._hear(msgpack.encode((legs, 1)))
+
+    async def keep_calling(device: int) -> None:
+        while True:
+            await asyncio.sleep(dice.uniform(0, 0.5))
+            await settling.settle(Unfinished("c1", 1, str(device), 9))
+
+    settling, dice = Settling(Mock(publish=publish)), random.Random(0)
+    async with running(*map(keep_calling, range(stuck))):
+        for _ in range(20):
+            await asyncio.sleep(0.7)
+            assert await settling.settle(Unfinished("c1", 1, "other", 9)) == 1

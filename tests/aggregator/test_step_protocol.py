@@ -3,11 +3,12 @@
 import asyncio
 from itertools import permutations
 
+import msgspec
 import pytest
 
 from fleettune.aggregator import holders
 from fleettune.split.slot import UNLISTED_S
-from fleettune.wire.steps import Apply, Collect, Fork, Found, Read, Share, Step
+from fleettune.wire.steps import AnyOrder, Apply, Collect, Fork, Found, Read, Share, Step
 from tests.support.simulation.clock import in_simulated_time
 from tests.support.simulation.fleet import OF_THE_NETWORK, RESTARTS, Fleet
 
@@ -61,6 +62,22 @@ async def test_every_device_trains_on_when_links_between_workers_break(cut):
         await fleet.until_every_device_stores(within_s=15)
         fleet.cut = {(caller, called) for caller, called in cut.split()}
         await fleet.until_every_device_stores(within_s=60, passes=10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1643: only a link that fails is done without")
+@in_simulated_time
+async def test_every_device_trains_on_when_links_between_workers_become_slow(monkeypatch):
+    async def carry_slowly(machine: str, name: str, data: bytes) -> bytes:
+        if machine not in ("owner", name[0]) and not isinstance(msgspec.msgpack.decode(data, type=AnyOrder), Step):
+            await asyncio.sleep(40)  # weights or a sum, with signs of life throughout
+        return await carry(machine, name, data)
+
+    async with Fleet(seed=0, devices=8).running() as fleet:
+        await fleet.until_every_device_stores(within_s=15)
+        carry, before = fleet._carry, fleet.stored.copy()
+        monkeypatch.setattr(fleet, "_carry", carry_slowly)
+        await asyncio.sleep(60)
+    assert all(fleet.stored[name] >= before[name] + 10 for name in before)
 
 
 @in_simulated_time

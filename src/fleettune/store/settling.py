@@ -14,12 +14,12 @@ from msgspec import Struct, msgpack
 from fleettune.store.bus import Bus
 
 _ASKED, _ANSWERED = "settle", "settled"
-ASK_EVERY_S, HOLD_S = 0.25, 3.0
-"""A check-in may wait so long for its turn, and again for the answer. It may then be held as long as usual, and is
-still answered before its device gives up."""
-MOST_OPEN, MOST_REPEATED = 8, 4
-"""The questions about one cluster at once, and those of all that are repeated at that rate. Every aggregator hears
-each, so one that is behind must not be asked more for it."""
+ASK_EVERY_S, MOST_ASKS = 0.25, 12
+"""A check-in may wait as long for its first turn. It may then be held as usual, and is still answered before its device
+gives up."""
+MOST_UNANSWERED = 4
+"""Of the questions about one cluster in each `ASK_EVERY_S`. Every aggregator hears each, so one that is behind must
+not be asked more for it."""
 
 
 class Unfinished(Struct, frozen=True, array_like=True):
@@ -35,7 +35,7 @@ class Settling:
 
     def __init__(self, bus: Bus) -> None:
         self._bus, self._answers = bus, dict[Unfinished, asyncio.Future[int]]()
-        self._turns = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MOST_OPEN))
+        self._turns = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(MOST_UNANSWERED))
 
     @classmethod
     async def on(cls, bus: Bus) -> Self:
@@ -44,26 +44,28 @@ class Settling:
 
     async def settle(self, legs: Unfinished) -> int | None:
         """The sequence by which the ledger has all of their passes, or None if it may not have them yet."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(HOLD_S) as patience, self._turns[legs.cluster]:
-                patience.reschedule(None)
-                return await self._ask(legs)
-        return None
-
-    async def _ask(self, legs: Unfinished) -> int | None:
-        answer, left_s = asyncio.Future[int](), HOLD_S
+        answer, turns = asyncio.Future[int](), self._turns[legs.cluster]
         self._answers[legs] = answer
         try:
-            while left_s > 0:
-                await self._bus.publish(_ASKED, msgpack.encode(legs))
-                wait_s = min(left_s, ASK_EVERY_S * max(1, len(self._answers) / MOST_REPEATED))
-                await asyncio.wait([answer], timeout=wait_s)
-                if answer.done():
-                    return answer.result()
-                left_s -= wait_s
+            with suppress(TimeoutError):
+                async with asyncio.timeout(MOST_ASKS * ASK_EVERY_S) as patience, turns:
+                    patience.reschedule(None)
+                    await self._ask(legs, answer)
+                for _ in range(MOST_ASKS - 1):
+                    if answer.done():
+                        break
+                    if turns.locked():  # a first question goes before any that is repeated
+                        await asyncio.wait([answer], timeout=ASK_EVERY_S)
+                        continue
+                    async with turns:
+                        await self._ask(legs, answer)
         finally:
             self._answers.pop(legs, None)
-        return None
+        return answer.result() if answer.done() else None
+
+    async def _ask(self, legs: Unfinished, answer: asyncio.Future[int]) -> None:
+        await self._bus.publish(_ASKED, msgpack.encode(legs))
+        await asyncio.wait([answer], timeout=ASK_EVERY_S)
 
     def _hear(self, message: bytes) -> None:
         legs, sequence = msgpack.decode(message, type=tuple[Unfinished, int])
