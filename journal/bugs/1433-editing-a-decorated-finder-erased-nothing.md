@@ -8,7 +8,7 @@
 
 **Fix.** The hashes follow `__wrapped__`, a `partial`'s function and arguments, the callables in a closure or among its defaults, and the functions and methods of its own module that its code names. A first version crashed on a proxy that answers to any name.
 
-**Left.** Data is not hashed, nor code in another module or in an object's attribute. Run `forget` after changing one. The manual's own example has a list of today's customers, and an edited list looks just like the next day's. To hash it would erase the held-back examples daily, and read them again under a list that lacks their own customers.
+**Left.** Data is not hashed, nor code in another module, or that only a variable or an attribute holds. Run `forget` after changing one. The manual's own example has a list of today's customers, and an edited list looks just like the next day's. To hash it would erase the held-back examples daily, and read them again under a list that lacks their own customers.
 
 **Test.** `test_an_edit_is_seen_through_whatever_wraps_the_function`, and `test_an_edit_is_seen_in_what_the_function_uses`, whose list is an expected failure.
 

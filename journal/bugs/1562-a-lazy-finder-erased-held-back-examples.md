@@ -6,7 +6,7 @@
 
 **Cause.** The callables in its closure were hashed at every call to a coordinator, so the loaded detector passed for an edit.
 
-**Fix.** A process hashes each function once, when it first sees it.
+**Fix.** A process follows only the cells of a closure that held a callable when it first saw that function. The first fix kept each rule's hashes, and made 1741 and 1743.
 
 **Test.** `test_a_function_that_loads_its_detector_at_its_first_call_is_not_taken_for_an_edited_one`.
 

@@ -1,7 +1,9 @@
 """What a device holds back is never trained, whatever happens to its files and notes, and the rest is trained once."""
 
 import asyncio
+import gc
 import shutil
+import weakref
 from functools import lru_cache, partial
 
 import numpy as np
@@ -207,9 +209,20 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1433:
         "def find(text, known=lambda word: word in NAMES): return filter(known, text.split())",
         "class Proxy:\n def __getattr__(self, name): return Proxy()\n def __call__(self, text): return []\n"
         "server = Proxy()\ndef find(text): return [word for word in server(text) if word in NAMES]",
+        "class Finder:\n def known(self, word): return word in NAMES\n"
+        "finder = Finder()\ndef find(text): return filter(finder.known, text.split())",
         pytest.param("names = NAMES\ndef find(text): return names & {*text.split()}", marks=UNSEEN),
     ],
-    ids=["a helper", "a method", "a static method", "a partial's argument", "a default", "beside a proxy", "a list"],
+    ids=[
+        "a helper",
+        "a method",
+        "a static method",
+        "a partial's argument",
+        "a default",
+        "beside a proxy",
+        "a global's method",
+        "a list",
+    ],
 )
 def test_an_edit_is_seen_in_what_the_function_uses(tmp_path, module):
     def start(names):
@@ -237,6 +250,30 @@ def test_a_function_that_loads_its_detector_at_its_first_call_is_not_taken_for_a
     hold_back(start()[0], 1, "c1", [([1, 2], 1)])
     disk, find = start()
     assert find("Ann") and not disk.hear_of_rules([find]) and len(held_back_in(tmp_path)) == 1
+
+
+def test_a_function_that_loads_its_detector_into_a_global_is_not_taken_for_an_edited_one(tmp_path):
+    module = "class Detector:\n def __call__(self, text): return [text]\ndetector = None\n"
+    module += "def find(text):\n global detector\n detector = detector or Detector()\n return detector(text)"
+    exec(module, made := {"__name__": "finders"})
+    (disk := Disk(tmp_path)).start_replacing([partial(made["find"])])
+    hold_back(disk, 1, "c1", [([1, 2], 1)])
+    assert made["find"]("Ann")
+    Disk(tmp_path).start_replacing([partial(made["find"])])
+    assert len(held_back_in(tmp_path)) == 1
+
+
+def test_a_finder_that_the_application_has_dropped_is_freed(tmp_path):
+    class Customers:
+        def find(self, text):
+            return []
+
+    customers = Customers()
+    Disk(tmp_path).start_replacing([customers.find, (lambda own: lambda text: own.find(text))(customers)])
+    kept = weakref.ref(customers)
+    del customers
+    gc.collect()
+    assert kept() is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1520: their lines are sought in one round only")

@@ -23,11 +23,12 @@ from fleettune.device.examples import catching_up, forerunners, from_0_1, saving
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
+from fleettune.device.examples.finder_code import code_hashes
 from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import HeldBack
 from fleettune.device.examples.holding_again import lacking_nights
 from fleettune.device.examples.realigning import pass_on
-from fleettune.device.examples.replacing import Replacer, Rule, code_hashes
+from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.queue import Queue
 from fleettune.device.state_folder import place_of, require_room
 from fleettune.errors import UserError

@@ -2,15 +2,12 @@
 
 import hmac
 import re
-import zlib
 from array import array
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from functools import partial
-from inspect import getattr_static
 from random import Random
 from string import ascii_lowercase, digits
-from types import CodeType, FunctionType, MethodType
 from typing import Any
 
 from fleettune.device.examples.digest import digest_of
@@ -40,8 +37,6 @@ _FRAME |= {"type", "function", "name", "arguments", "id", "tool_call_id", "descr
 _ROLES = ("system", "developer", "user", "assistant", "tool")
 _NAMES = re.compile(r"[\w\s,;:/&-]*|(?i:[\W_]*+(?:(?:phone|e-?mail|card)s?[\W_]*+)+)")
 """A rule of plain words, or of the kinds' names, was meant as a name. As a pattern it would find no secret."""
-_FIRST_SEEN = dict[tuple[int, int], tuple[object, set[int]]]()
-"""By identity: each function, which is kept so that no other gets its id, and its hashes."""
 
 
 class Replacer:
@@ -101,64 +96,6 @@ def _full_name(rule: Rule) -> str:
         named = rule if hasattr(rule, "__qualname__") else type(rule)
         return f"{getattr(named, '__module__', '')}:{named.__qualname__}"
     return rule if isinstance(rule, str) else rule.pattern
-
-
-def code_hashes(rules: Iterable[Rule]) -> list[int]:
-    """Of each function's own code, which may change while its name does not, and of those that it wraps or names.
-
-    Data is left out, since a list of today's customers would erase the held-back examples every day. Each function is
-    taken as this process first saw it, since what it loads as it runs is no edit.
-    """
-    hashes = set[int]()
-    for rule in filter(callable, rules):
-        key = (id(rule.__func__), id(rule.__self__)) if isinstance(rule, MethodType) else (id(rule), 0)
-        if key not in _FIRST_SEEN:
-            _FIRST_SEEN[key] = rule, _hashes_of(rule)
-        hashes |= _FIRST_SEEN[key][1]
-    return sorted(hashes)
-
-
-def _hashes_of(rule: object) -> set[int]:
-    """It asks only plain functions for attributes, since a proxy answers to any name."""
-    seen, waiting, classes, hashes = dict[int, object](), [rule], list[type](), set[int]()
-    while waiting:
-        if not callable(each := waiting.pop()) or id(each) in seen:
-            continue
-        seen[id(each)] = each
-        waiting.append(getattr_static(each, "__wrapped__", None))
-        if isinstance(each, MethodType):
-            classes += type(each.__self__).__mro__
-            waiting.append(each.__func__)
-        elif isinstance(each, FunctionType):
-            hashes.add(zlib.crc32(_spelt_out(each.__code__).encode()))
-            waiting += [*(each.__defaults__ or ()), *(each.__kwdefaults__ or {}).values(), *_named_by(each, classes)]
-            for cell in each.__closure__ or ():
-                with suppress(ValueError):  # an empty cell
-                    waiting.append(cell.cell_contents)
-        elif isinstance(each, partial):
-            waiting += [each.func, *each.args, *each.keywords.values()]
-        else:
-            classes += type(each).__mro__
-            waiting.append(type(each).__call__)
-    return hashes
-
-
-def _named_by(function: FunctionType, classes: Iterable[type]) -> Iterator[object]:
-    """What its code names of its own module, as a global or as a method of one of these classes."""
-    codes, scopes = [function.__code__], [function.__globals__, *map(vars, dict.fromkeys(classes))]
-    while codes:
-        code = codes.pop()
-        codes += [each for each in code.co_consts if isinstance(each, CodeType)]
-        named = (scope.get(name) for scope in scopes for name in code.co_names)
-        own = (each.__func__ if isinstance(each, classmethod | staticmethod) else each for each in named)
-        yield from (e for e in own if callable(e) and getattr(e, "__module__", None) == function.__module__)
-
-
-def _spelt_out(value: object) -> str:
-    """The same in every process, and wherever in its file the code stands."""
-    if isinstance(value, CodeType):
-        return ascii((value.co_code, value.co_names, *map(_spelt_out, value.co_consts)))
-    return ascii(sorted(map(ascii, value)) if isinstance(value, frozenset) else value)
 
 
 def _named_search(rule: Rule) -> tuple[str, _Search]:
