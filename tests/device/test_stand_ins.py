@@ -147,3 +147,18 @@ def test_parked_lines_that_the_user_calls_new_are_trained_though_a_former_export
     write(machine, [2, 3, 1], "new.jsonl")
     assert (machine.night(), machine.queue.settle(train=True, names=["new.jsonl"])) == ([], 3)
     assert machine.night() == [2, 3, 1]
+
+
+def test_lines_that_the_user_calls_new_are_trained_once_though_their_equals_stay_parked(tmp_path):
+    write(machine := Machine(tmp_path, files="unique"), [1, 2, 3])
+    machine.night()
+    machine.wipe()
+    write(machine, [3, 2, 1])
+    assert machine.night() == []
+    (machine.data / "day.jsonl").unlink()
+    write(machine, [2, 3, 1], "new.jsonl")
+    assert (machine.night(), machine.queue.settle(train=True, names=["new.jsonl"])) == ([], 3)
+    assert machine.night() == [2, 3, 1]
+    machine.queue.settle(train=True)
+    write(machine, [1, 3, 2])
+    assert machine.night() == []

@@ -8,7 +8,7 @@ from itertools import groupby
 from typing import NamedTuple
 
 from fleettune.device.examples.bookmark import Bookmark, Older, Span, filter_bits
-from fleettune.device.examples.database import AMONG, FORGOTTEN, Files, Kind, Row, hashed, one
+from fleettune.device.examples.database import AMONG, FORGOTTEN, UNSURE, Files, Kind, Row, hashed, one
 
 KEPT_LEGS = 32
 """The latest ones. A replica may have the first rows of any that is unfinished, or that a restore makes so again."""
@@ -93,7 +93,10 @@ def save(db: sqlite3.Connection, leg: LegRows, examples: int) -> None:
 
 
 def settle_twins(db: sqlite3.Connection, files: Files) -> None:
-    """Of the rows that are one example, only the first waits, and none once any is trained or unsure."""
+    """Of the rows that are one example, only the first waits, and none once any is trained or unsure.
+
+    Once the user has called one of them new, those that are still unsure do not count.
+    """
     if files == "unique":
         same, among = "digest", f"kind = {Kind.FILE}"
     else:
@@ -101,11 +104,13 @@ def settle_twins(db: sqlite3.Connection, files: Files) -> None:
         among = "family IN (SELECT family FROM queues GROUP BY family HAVING count(*) > 1)"
     of_those, is_open = f"queue IN (SELECT id FROM queues WHERE {among})", f"state IN ({Row.WAITING}, {Row.TWIN})"
     db.execute(
-        f"""UPDATE rows SET position = alike.position, state = CASE
+        f"""UPDATE rows SET position = iif(furthest > {Row.SKIPPED}, alike.position, NULL), state = CASE
             WHEN furthest > {Row.DROPPED} THEN {Row.COPY}
             WHEN furthest > {Row.SKIPPED} THEN furthest ELSE {Row.TWIN} END
         FROM (
-            SELECT {same} AS example, max(state) AS furthest, min(id) FILTER (WHERE {is_open}) AS first,
+            SELECT {same} AS example, min(id) FILTER (WHERE {is_open}) AS first,
+                iif(max(is_called_new AND {is_open}), max(state) FILTER (WHERE state NOT IN {UNSURE}), max(state))
+                    AS furthest,
                 max(position) FILTER (WHERE state > {Row.SKIPPED}) AS position
             FROM rows WHERE {of_those} AND {same} IN (SELECT {same} FROM rows WHERE {is_open} AND {of_those})
             GROUP BY 1 HAVING count(*) > 1
