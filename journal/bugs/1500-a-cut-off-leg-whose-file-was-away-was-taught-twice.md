@@ -8,6 +8,8 @@
 
 **Fix.** Every leg that is no replay first notes the stored rows that are still untrained: those that wait, are away, or are skipped tonight. Once they wait again, the device names their leg, and replays them.
 
+**Left.** Lines that come back in a new export: [1720](1720-a-cut-off-leg-that-returns-in-a-new-export-is-taught-twice.md).
+
 **Test.** `test_a_cut_off_leg_is_replayed_when_its_file_is_back_though_another_was_trained_meanwhile`.
 
 **Cost.** None. The ledger keeps four such legs for each device, and a lost disk forgets these notes, as in 951.

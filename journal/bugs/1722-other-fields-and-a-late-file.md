@@ -6,8 +6,10 @@
 
 **Cause.** The doubt ended with the first reading that had any file.
 
-**Fix.** Each span that is still lacking then parks the first file that comes to its path. A late file under another path, or older than the spans, looks like a new one, as in bug 1380.
+**Fix.** Each span that is still lacking then parks the first file that comes to its path.
 
-**Test.** `test_a_file_that_comes_a_night_later_than_others_is_parked_under_other_fields`.
+**Left.** A late file under another path, or older than the spans, looks like a new one, as in bug 1380, and is acknowledged again. No fix was tried for that.
+
+**Test.** `test_a_file_that_comes_a_night_later_than_others_is_parked_under_other_fields`. `test_a_late_file_is_parked_under_other_fields_though_no_span_has_its_path` is expected to fail.
 
 **Cost.** A new file at such a path is parked once.

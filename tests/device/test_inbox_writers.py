@@ -14,6 +14,7 @@ from fleettune.device.examples.inbox import Inbox
 from fleettune.device.queue import Queue
 from fleettune.model.fields import Fields
 from tests.device.test_queue import drop
+from tests.device.test_vanished_and_dropped import as_of_0_2
 from tests.support.examples import Machine, numbered
 
 
@@ -139,6 +140,23 @@ def test_a_file_that_differs_from_an_earlier_namesake_only_in_untrained_fields_i
         if is_forgotten:
             machine.queue.erase()
     assert (folder / "rejected/notes.csv").read_text() == text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1527: the earlier file's bytes are not known")
+@pytest.mark.parametrize("history", ["taken by 0.2.0", "a lost state folder"])
+def test_a_new_file_is_trained_or_kept_though_its_namesakes_bytes_are_not_known(tmp_path, history):
+    (folder := tmp_path / "inbox").mkdir()
+    machine = Machine(tmp_path)
+    (folder / "notes.csv").write_text("prompt,completion,day\n1,yes,2027-01-01\n")
+    Inbox(folder, machine.queue).take(), machine.night()
+    if history == "a lost state folder":
+        machine.wipe()
+    else:
+        with Database(machine.state).writing() as db:
+            db.execute("UPDATE queues SET checksum = NULL")
+        as_of_0_2(machine)
+    (folder / "notes.csv").write_text("prompt,completion,day\n1,yes,2027-01-02\n")
+    assert Inbox(folder, Queue(machine.state)).take() or machine.night() or machine.counts["unsure"]
 
 
 def test_an_inbox_that_cannot_be_listed_is_reported(tmp_path, caplog):

@@ -4,7 +4,6 @@ import asyncio
 import json
 import shutil
 from copy import deepcopy
-from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -135,13 +134,18 @@ async def test_examples_that_still_wait_are_replayed_once_their_first_passes_are
     assert (state.devices["a"].position, state.devices["a"].pull) == (32, 8)
 
 
+LEFT_OF_1500 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1720: the notes name former rows")
+
+
+@pytest.mark.parametrize(("mode", "order"), [("append", 1), pytest.param("unique", -1, marks=LEFT_OF_1500)])
 async def test_a_cut_off_leg_is_replayed_when_its_file_is_back_though_another_was_trained_meanwhile(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, mode, order
 ):
-    async def train(files: list[str]) -> None:
+    async def train(files: list[str], order: int = 1) -> None:
         await servers.open_round(["a"])
-        device = servers.device("a", [])
-        device._sources = lambda _: [Source(name, partial(sums, 16, 100 * len(name))) for name in files]
+        (device := servers.device("a", []))._files = mode
+        lines = {name: sums(16, 100 * len(name))[:: order if name == "card" else 1] for name in files}
+        device._sources = lambda _: [Source(name, lines[name].copy) for name in files]
         await night(device, after=state.round.number - 1)
 
     async with running_servers(tmp_path) as servers:
@@ -156,8 +160,8 @@ async def test_a_cut_off_leg_is_replayed_when_its_file_is_back_though_another_wa
         await train(["other"])
         await servers.until(lambda: state.reviewed)
         [cut_off] = state.devices["a"].earlier_taught
-        await train(["card", "other"])
-        assert (state.devices["a"].position, state.devices["a"].pull) == (32, 16 - cut_off.unsaved)
+        await train(["card", "other"], order)
+    assert (state.devices["a"].position, state.devices["a"].pull) == (32, 16 - cut_off.unsaved)
 
 
 @pytest.mark.parametrize("command", ["restore", "rebase"])

@@ -84,3 +84,26 @@ def test_a_cluster_that_was_retired_into_the_task_has_its_old_answers_too(into):
     leg = fleet.leg("bob", other, 8)
     fleet.publish(other), fleet.close(), fleet.propose(r.Retire(other, "", into)), night(fleet), change_answers(fleet)
     assert is_among(leg, [each for each in outdated_legs(fleet.state, TERMS) if each.cluster == other]) == bool(into)
+
+
+LIKE_A_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1780: a rollback marks its target too")
+
+
+@pytest.mark.parametrize("is_undone", [False, pytest.param(True, marks=LIKE_A_MARK)])
+def test_the_answers_between_two_changes_are_outdated_though_a_rollback_was_undone(is_undone):
+    legs = night(fleet := Fleet()), change_answers(fleet), change_answers(fleet)
+    for target in (2, 4) if is_undone else ():
+        fleet.propose(r.Rollback("c1", fleet.cluster.kept[target].number))
+    assert [is_among(leg, outdated_legs(fleet.state, TERMS)) for leg in legs] == [True, True, False]
+
+
+HAS_ITS_HEIRS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1781: any change of the heir counts")
+
+
+@pytest.mark.parametrize("into", [None, pytest.param("c1", marks=HAS_ITS_HEIRS)])
+def test_another_task_that_is_retired_into_one_after_its_change_has_no_old_answers(into):
+    (fleet := Fleet()).open()
+    fleet.report_backlog("bob", 8, other := fleet.found())
+    leg = fleet.leg("bob", other, 8)
+    fleet.publish(other), fleet.close(), night(fleet), change_answers(fleet), fleet.propose(r.Retire(other, "", into))
+    assert not is_among(leg, [each for each in outdated_legs(fleet.state, TERMS) if each.cluster == other])
