@@ -10,7 +10,7 @@
 **Fix.** A server asks at most 16 unanswered questions a second about a cluster, and first questions go before repeats.
 
 The first fix kept eight questions open for 3 s each. When the coordinators of that night were restarted with it, steps began again within 30 s, and the second night ran on it.
-But a model reading it saw that eight legs which cannot be settled yet keep the rest from their turn. So a turn now lasts for one question. No large night has run on that.
+But a model reading it saw that eight legs which cannot be settled yet keep the rest from their turn. So a turn now lasts for one question. On that, a night of 700 devices with the same faults merged 606 of 608 normal ones in full. None of 3,000 has run on it.
 
 **Tests.** `test_a_slow_owner_settles_every_leg_however_many_devices_wait_for_that`, and `test_legs_that_cannot_be_settled_yet_keep_no_other_from_its_turn`.
 
