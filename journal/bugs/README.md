@@ -341,7 +341,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 471 | [A leg that is cut off before an upgrade is taught again](471-a-leg-cut-off-before-an-upgrade-is-taught-again.md) | mended |
 | 472 | [A device was sent to an unreachable machine's split servers in turn](472-a-device-tried-a-hidden-machines-servers-in-turn.md) | mended |
 | 473 | [Each new replica put off the merge of acknowledged updates](473-each-new-replica-put-off-the-merge.md) | mended |
-| 474 | [A device at its byte cap forgot the next opening after a failed call](474-a-capped-device-forgot-the-opening.md) | open |
+| 474 | [A device at its byte cap forgot the next opening after a failed call](474-a-capped-device-forgot-the-opening.md) | mended in part |
 | 475 | [Examples that recur are taken for another task](475-recurring-examples-are-taken-for-another-task.md) | mended for copies; a limit for near-copies |
 | 480 | [A full GPU ended the whole worker](480-a-full-gpu-ended-the-worker.md) | mended |
 | 481 | [A GPU's engine had 15 s to begin, and calls waited for it](481-a-gpu-that-was-beginning.md) | mended |
@@ -418,7 +418,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 785 | [A TSV's rows merged at a quote, and a quoted cell lost its indentation](785-table-rows-merged-and-cells-lost-indentation.md) | mended |
 | 786 | [Fields were dropped unasked, and `"train": 0` was trained](786-fields-were-dropped-unasked.md) | mended |
 | 787 | [A conversation loses its tools and reasoning, and its end token is doubled](787-a-conversation-loses-its-tools-and-reasoning.md) | mended |
-| 788 | [Followed lines are acknowledged twice](788-followed-lines-are-acknowledged-twice.md) | mended |
+| 788 | [Followed lines are acknowledged twice](788-followed-lines-are-acknowledged-twice.md) | mended in part |
 | 789 | [Erasing needed as much room as the text](789-erasing-needed-as-much-room-as-the-text.md) | mended |
 | 790 | [An emptied queue was made anew](790-an-emptied-queue-was-made-anew.md) | mended |
 | 791 | [`queue train` was undone each night](791-queue-train-was-undone-each-night.md) | mended |
@@ -430,7 +430,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 800 | [Forgotten examples were trained, and written back](800-forgotten-examples-were-trained.md) | mended |
 | 801 | [`fetch` sent secrets under `privacy.replace`](801-fetch-sent-secrets-under-privacy-replace.md) | mended |
 | 802 | [`forget` left erased text in the database](802-forget-left-erased-text-in-the-database.md) | mended |
-| 803 | [A census wrote single devices' fingerprints to the ledger](803-a-census-keeps-single-fingerprints.md) | mended |
+| 803 | [A census wrote single devices' fingerprints to the ledger](803-a-census-keeps-single-fingerprints.md) | mended in part |
 | 804 | [An example entered a vote and a fingerprint](804-an-example-enters-a-vote-and-a-fingerprint.md) | mended |
 | 805 | [Under ε, a wipe in mid-leg parks the next day's examples too](805-a-wipe-parks-the-next-days-examples.md) | mended |
 | 806 | [Control characters in users' text reached the terminal](806-control-characters-reached-the-terminal.md) | mended |
@@ -466,7 +466,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 918 | [A small queue was full for good](918-a-small-queue-was-full-for-good.md) | mended |
 | 919 | [After a rollback was undone, examples with outdated answers voted again](919-an-undone-rollback-revives-old-votes.md) | mended |
 | 920 | [The night in which a cluster was found could not be trained again](920-a-found-clusters-first-night-could-not-be-retrained.md) | mended |
-| 921 | [After a restore, a night that was rolled back is trained again](921-restore-trains-a-rolled-back-night-again.md) | mended |
+| 921 | [After a restore, a night that was rolled back is trained again](921-restore-trains-a-rolled-back-night-again.md) | mended in part |
 | 922 | [Lowering `token_limit` ended all releases](922-a-lower-token-limit-ends-releases.md) | mended |
 | 923 | [After the restore of a backup that was three releases old, no night was released](923-an-old-backup-ends-verdicts.md) | mended |
 | 924 | [`retrain` taught what was in the weights](924-retrain-taught-what-was-in-the-weights.md) | mended |
@@ -499,7 +499,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 966 | [A TSV's rows still merged, if one between the quotes had two quotes](966-a-tsvs-rows-still-merged.md) | mended |
 | 967 | [`fetch` ignored the device's own `--replace`](967-fetch-ignored-the-devices-own-rules.md) | mended |
 | 968 | [`forget` copied the waiting text to the temporary folder](968-forget-copied-the-queue-to-tmp.md) | mended |
-| 969 | [A small queue was still full for good](969-small-queue-was-still-full-for-good.md) | mended |
+| 969 | [A small queue was still full for good](969-small-queue-was-still-full-for-good.md) | mended in part |
 | 970 | [A rollback to a higher number withdrew nothing](970-rollback-to-a-higher-number.md) | mended |
 | 971 | [`adapter` moved to another task after a rename and a restore, or a lost disk](971-link-moves-after-a-rename-or-a-lost-disk.md) | mended |
 | 972 | [A finding against withdrawn weights kept sound releases out](972-finding-against-withdrawn-weights.md) | mended |
@@ -514,7 +514,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 987 | [The promise check's V2 compares the releases of two tasks](987-v2-compares-releases-of-two-tasks.md) | mended |
 | 988 | [In the promise check, a clock that was set back broke every call between servers](988-the-rigs-wrong-clock-broke-calls.md) | mended |
 | 989 | [An aggregator's backlog was missed for one heartbeat](989-a-backlog-was-missed-for-a-beat.md) | mended |
-| 990 | [The test of a backlog timed out on a quiet machine](990-a-starved-aggregator-can-still-jam.md) | mended |
+| 990 | [The test of a backlog timed out on a quiet machine](990-a-starved-aggregator-can-still-jam.md) | mended in part |
 | 991 | [A census ended without one of its strays, and their task had no cluster that night](991-a-census-ended-without-a-stray.md) | mended |
 | 992 | [`release` and `rollback` took a version that could not be read](992-a-lost-version-could-be-released.md) | mended |
 | 993 | [The hosts `127.1` and `ip6-localhost.` listened on every address](993-short-loopback-hosts-listened-everywhere.md) | mended |
@@ -530,7 +530,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1026 | [A finding against weights that a restore had undone kept sound releases out](1026-finding-outlasts-a-restore.md) | open |
 | 1027 | [`Trainer(replace=...)` did not reach `fetch` before the first `train`](1027-trainers-rules-did-not-reach-fetch.md) | mended |
 | 1028 | [`--field` dropped what lay beside a prompt in a list, and templates stored junk](1028-field-dropped-siblings-in-a-list.md) | mended |
-| 1029 | [A new day's log was taken for the last one, mended](1029-a-new-log-was-taken-for-the-last-one-mended.md) | mended |
+| 1029 | [A new day's log was taken for the last one, mended](1029-a-new-log-was-taken-for-the-last-one-mended.md) | mended in part |
 | 1040 | [A restore released a version that had been rolled back twice](1040-restore-released-a-version-withdrawn-twice.md) | mended |
 | 1041 | [A restore withdrew a held night that the operator had released](1041-restore-withdrew-an-overruled-night.md) | mended |
 | 1042 | [`scrub --give-up` released a held version that had been on trial](1042-give-up-released-a-trial.md) | mended |
@@ -547,7 +547,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1066 | [A rebase or a restore forgets a pause](1066-a-rebase-or-a-restore-forgets-a-pause.md) | open in part |
 | 1075 | [A chatty log still passed for a mend](1075-a-chatty-log-still-passed-for-a-mend.md) | mended |
 | 1076 | [A few familiar examples trained in the wrong task](1076-examples-with-no-vote-joined-the-last-cluster.md) | mended |
-| 1077 | [The default rules changed what answers depend on, in silence](1077-default-rules-changed-prompts-in-silence.md) | mended |
+| 1077 | [The default rules changed what answers depend on, in silence](1077-default-rules-changed-prompts-in-silence.md) | mended in part |
 | 1078 | [Queued conversations with `tools` were skipped for good](1078-queued-tools-could-never-be-trained.md) | mended |
 | 1079 | [A mended and rotated file was acknowledged twice](1079-a-mended-and-rotated-file-was-trained-twice.md) | mended |
 | 1080 | [After a restart, an ε in one machine's file is forgotten](1080-epsilon-in-one-file-is-forgotten.md) | mended |
@@ -563,7 +563,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1104 | [Following failed on a read-only root](1104-following-failed-with-no-temporary-folder.md) | mended |
 | 1105 | [A memory limit of cgroup v1 was ignored](1105-memory-limits-of-cgroup-v1-were-ignored.md) | mended |
 | 1106 | [Rehearsal used unsaved examples, and could end a night](1106-rehearsal-used-unsaved-examples.md) | mended |
-| 1107 | [A lost disk's unfinished leg was taught twice](1107-a-lost-disks-leg-was-taught-twice.md) | mended |
+| 1107 | [A lost disk's unfinished leg was taught twice](1107-a-lost-disks-leg-was-taught-twice.md) | mended in part |
 | 1110 | [Under a disk quota, a release was downloaded again at every call](1110-release-is-downloaded-at-every-call-under-a-quota.md) | mended |
 | 1111 | [A request that was too large for its server was repeated for ever](1111-oversized-request-is-repeated-for-ever.md) | mended |
 | 1112 | [Withdrawn weights stayed in use while the rollback's target could not be read](1112-unreadable-release-keeps-withdrawn-weights-in-use.md) | mended |
@@ -609,7 +609,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1227 | [A new rule for secrets missed every device that had begun its round](1227-a-new-rule-missed-devices-in-a-round.md) | mended |
 | 1228 | [`retrain` of a former task moved `adapter` back to it](1228-retrain-moved-the-link.md) | mended |
 | 1229 | [SIGTERM waited for the whole reading of the data folder](1229-stop-waits-for-the-reading.md) | mended |
-| 1230 | [Three tables were misread with code 0](1230-three-misread-tables.md) | mended in part |
+| 1230 | [Three tables were misread with code 0](1230-three-misread-tables.md) | mended |
 | 1231 | [The rule `phone` scrambled some dates, times and decimals](1231-dates-were-scrambled.md) | mended in part |
 | 1232 | [Under `--files unique`, a wiped device trained its export again if that came a round late](1232-late-export-after-a-wipe.md) | mended |
 | 1233 | [After a change to or from `--files replace`, a wiped device trained unchanged files again](1233-wipe-after-a-change-of-files.md) | mended |
@@ -620,7 +620,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1242 | [In an upgraded deployment, a rebase trained nights that had been held](1242-an-upgrade-forgot-held-nights.md) | mended in part |
 | 1243 | [Going back from a rebase parked new examples together with saved ones](1243-going-back-parked-new-examples.md) | mended |
 | 1244 | [After `rekey`, `adapter` moved to another task](1244-rekey-moved-the-link.md) | mended |
-| 1245 | [`retire` and `status` misled about a task that devices name](1245-retiring-a-named-task.md) | mended in part |
+| 1245 | [`retire` and `status` misled about a task that devices name](1245-retiring-a-named-task.md) | mended |
 | 1246 | [`evaluate` advised a rollback to a withdrawn version](1246-evaluate-advised-a-withdrawn-version.md) | mended |
 | 1247 | [After an upgrade from 0.1.0, `status` offered a `retrain` that was refused](1247-status-offered-a-retrain-that-is-refused.md) | mended |
 | 1248 | [Renaming a task turned its own metric off](1248-a-new-name-ended-a-tasks-metric.md) | mended |
@@ -675,13 +675,71 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1405 | [`retrain` misses an earlier export after a new field](1405-retrain-misses-an-earlier-export-after-a-new-field.md) | mended |
 | 1406 | [A restore made an order of the rollback that had ended a trial](1406-a-restore-made-a-trials-end-an-order.md) | mended |
 | 1407 | [An objection ended once its device had lost the examples](1407-an-objection-ended-with-its-examples.md) | mended |
-| 1415 | [A damaged log costs a backup its last night](1415-a-damaged-log-costs-a-backup-its-last-night.md) | open |
+| 1415 | [A damaged log costs a backup its last night](1415-a-damaged-log-costs-a-backup-its-last-night.md) | mended |
 | 1416 | [`rollback` offers a `retrain` that is refused](1416-rollback-offers-a-retrain-that-is-refused.md) | mended |
 | 1430 | [A wait after a new rule for secrets was blamed on a split server](1430-a-wait-after-a-new-rule-was-blamed-on-a-split-server.md) | mended in part |
 | 1431 | [`evaluate` overlooked a side cluster](1431-evaluate-overlooked-a-side-cluster.md) | mended |
-| 1432 | [A declared task leaves its side cluster](1432-a-declared-task-leaves-its-side-cluster.md) | open |
+| 1432 | [A declared task leaves its side cluster](1432-a-declared-task-leaves-its-side-cluster.md) | mended |
 | 1433 | [Editing a decorated finder erased nothing](1433-editing-a-decorated-finder-erased-nothing.md) | mended in part |
 | 1434 | [A side cluster captures a device's link](1434-a-side-cluster-captures-a-devices-link.md) | mended in part |
 | 1445 | [Two tasks of free text with the same lengths and words share a cluster](1445-two-tasks-of-free-text-with-the-same-lengths-and-words-share-a-cluster.md) | open |
 | 1446 | [A depot with long labels of its own is taken for another task](1446-a-depot-with-long-labels-of-its-own-is-taken-for-another-task.md) | open |
 | 1447 | [Twelve thousand callers in one second slow a night](1447-twelve-thousand-callers-in-one-second-slow-a-night.md) | open |
+| 1500 | [A cut-off leg was taught twice if its file was away when the device next trained](1500-a-cut-off-leg-whose-file-was-away-was-taught-twice.md) | mended |
+| 1501 | [A server's start could crash servers on other machines](1501-a-servers-start-crashed-others.md) | mended |
+| 1520 | [After a new rule, held-back lines of an earlier export were not made again](1520-held-back-lines-of-an-export-were-not-made-again.md) | mended in part |
+| 1521 | [A rule that was added and taken out again erased the held-back examples for good](1521-a-rule-that-was-taken-out-erased-held-back-examples.md) | mended |
+| 1522 | [`forget --all` stopped no followed line from being trained](1522-forget-all-left-followed-lines-waiting.md) | mended |
+| 1523 | [A rollback on a disk that stayed full ran no `--on-release`](1523-a-rollback-on-a-full-disk-ran-no-hook.md) | mended |
+| 1524 | [The queue took nearly twice `--queue-mb`](1524-the-queue-took-twice-its-limit.md) | mended in part |
+| 1525 | [Many followed files take a device past `--memory-mb`](1525-many-followed-files-pass-the-memory-limit.md) | open |
+| 1526 | [SIGTERM waited for the whole inbox](1526-a-stop-waited-for-the-whole-inbox.md) | mended |
+| 1527 | [The inbox deleted a file whose content was new, as a repeat](1527-the-inbox-deleted-a-new-file-as-a-repeat.md) | mended in part |
+| 1540 | [A restore that lacked a rollback's target undid the rollback](1540-a-restore-without-its-target-undid-a-rollback.md) | mended |
+| 1541 | [`scrub --from` put back no snapshot that had been deleted, and then nothing else](1541-scrub-put-back-no-deleted-snapshot.md) | mended |
+| 1542 | [A nearly full disk left half a restore, which servers served](1542-a-full-disk-left-half-a-restore-in-service.md) | mended |
+| 1543 | [Setting a backup's last night aside parked every later night](1543-setting-a-backups-last-night-aside-parked-later-ones.md) | mended |
+| 1544 | [A second rollback had a restore undo the first](1544-a-second-rollback-had-a-restore-undo-the-first.md) | mended |
+| 1545 | [A flipped bit in a backup's manifest dropped the release](1545-a-misspelt-key-in-the-manifest-dropped-a-release.md) | mended |
+| 1560 | [`--descendants withdraw` wiped a kept task that the question did not name](1560-withdraw-wiped-a-kept-task.md) | mended |
+| 1561 | [After a restore, `adapter` went back to the device's former task](1561-old-rows-moved-the-link-after-a-restore.md) | mended |
+| 1562 | [A finder that loads its detector lazily erased the held-back examples at every start](1562-a-lazy-finder-erased-held-back-examples.md) | mended |
+| 1563 | [After a new `--field`, saved lines that reached an export late were acknowledged again](1563-late-lines-of-an-export-were-acknowledged-again.md) | mended |
+| 1564 | [Under `unique`, a wiped device trains saved lines again if its first export lacks them](1564-lines-that-the-first-export-lacks-are-trained-again.md) | open |
+| 1565 | [An evaluation set that is given a night early never ends devices' old evidence](1565-a-set-given-a-night-early.md) | open |
+| 1566 | [A template of empty fields was trained if it was the `instruction`](1566-an-empty-instruction-was-trained.md) | mended |
+| 1567 | [One objector's old disk ended its objection](1567-an-old-disk-ended-an-objection.md) | mended |
+| 1600 | [Leftovers that got new rows unsaid a named task](1600-leftovers-with-new-rows-unsaid-a-named-task.md) | mended |
+| 1601 | [After a rebase, a device's few examples waited though their task was declared again](1601-a-few-examples-waited-after-a-rebase.md) | mended |
+| 1602 | [A misspelt task's name did not move `adapter` once it was retired into the right task](1602-a-retired-name-moved-no-link.md) | mended |
+| 1603 | [Examples that were to be held back did not count towards a new cluster](1603-held-back-examples-did-not-count-towards-a-cluster.md) | mended |
+| 1604 | [A census did not hear a stray that was rehearsing, and founded nothing](1604-a-census-missed-a-stray-that-rehearsed.md) | mended |
+| 1620 | [A rebase trained a task's old and new answers together](1620-a-rebase-trained-old-and-new-answers-together.md) | mended |
+| 1621 | [A rollback overlooked descendants that had no release](1621-a-rollback-overlooked-descendants-with-no-release.md) | mended |
+| 1622 | [A node with an empty disk marked a blobs' folder that was not mounted](1622-an-empty-node-marked-an-unmounted-blobs-folder.md) | mended |
+| 1640 | [Questions about unfinished legs jammed starved aggregators](1640-questions-about-unfinished-legs-jammed-the-aggregators.md) | mended |
+| 1641 | [An aggregator whose loop was never late began more handshakes than it could finish](1641-an-aggregator-began-more-handshakes-than-it-could-finish.md) | mended |
+| 1642 | [A worker that died as it was dialled could end its split server](1642-a-worker-that-died-as-it-was-dialled-ended-its-split-server.md) | mended |
+| 1643 | [A slow link between two workers stalls their cluster](1643-a-slow-link-between-workers-stalls-its-cluster.md) | open |
+| 1660 | [Under ε, a wipe in mid-leg parked the inbox's next files](1660-a-wipe-parked-the-inboxs-next-files.md) | mended |
+| 1661 | [`retrain` missed a large rewritten file that was settled by `queue drop`](1661-retrain-missed-a-file-that-was-settled-by-drop.md) | mended |
+| 1662 | [A wiped device with another `--field` trained its files again](1662-other-fields-after-a-loss-trained-files-again.md) | mended |
+| 1663 | [`forget` dropped examples that waited for `retrain`, in silence](1663-forget-dropped-ordered-examples-in-silence.md) | mended |
+| 1664 | [An inbox that could not be listed looked empty](1664-an-inbox-that-could-not-be-listed-looked-empty.md) | mended |
+| 1665 | [A long note of a leg's rows made a check-in too large](1665-a-long-note-made-a-check-in-too-large.md) | mended |
+| 1700 | [`scrub --from` took no snapshot from the backup that had just been restored](1700-scrub-refused-the-backup-that-was-restored.md) | mended |
+| 1701 | [`--earlier-answers leave-out` trained some of the old answers](1701-leave-out-trained-some-old-answers.md) | mended |
+| 1702 | [After a restore and a rollback, devices trained the rest of a held night](1702-a-restore-shortened-a-held-night.md) | mended |
+| 1720 | [A cut-off leg is taught twice if its lines come back in a new export](1720-a-cut-off-leg-that-returns-in-a-new-export-is-taught-twice.md) | open |
+| 1721 | [`forget --all` left followed lines that waited for `retrain`](1721-forget-all-left-ordered-lines.md) | mended |
+| 1722 | [After a wipe and another `--field`, a file that came a night late was acknowledged again](1722-other-fields-and-a-late-file.md) | mended in part |
+| 1724 | [The inbox deleted a new namesake if `--field` dropped the fields that differ](1724-the-inbox-deleted-a-namesake-whose-fields-were-passed-over.md) | mended |
+| 1725 | [`task` refused what 0.2.0 had accepted, and no upgrade step said so](1725-task-was-refused-with-no-upgrade-step.md) | mended |
+| 1726 | [Under ε, a wiped device's cut-off passes were trained twice under another batch's name](1726-cut-off-passes-came-again-under-another-name.md) | mended |
+| 1740 | [An edit to a method that the finder calls was not seen](1740-an-edit-to-a-method-that-the-finder-calls-was-not-seen.md) | mended |
+| 1741 | [Every finder was kept for ever](1741-every-finder-was-kept-for-ever.md) | mended |
+| 1742 | [`queue train NAME` was undone by the next reading](1742-queue-train-was-undone-by-the-next-reading.md) | mended |
+| 1743 | [A detector in a global passed for an edit](1743-a-detector-in-a-global-passed-for-an-edit.md) | mended |
+| 1744 | [Lines that the user called new were parked again](1744-lines-that-the-user-called-new-were-parked-again.md) | mended |
+| 1780 | [After two changes of answers and an undone rollback, `leave-out` trains the middle answers](1780-leave-out-trains-the-middle-answers.md) | open |
+| 1781 | [`leave-out` parks an unlike task that was retired into one whose answers had changed](1781-leave-out-parks-a-task-that-was-joined-later.md) | open |
