@@ -7,7 +7,8 @@ from fleettune.coordinator.clusters.proposing import SMALL_FLEET
 from fleettune.coordinator.clusters.regrouping import MOST_FOUNDINGS
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
-from tests.support.fleets import SKETCHER, Day, Fleet, SimulatedDevice
+from tests.support import fleets
+from tests.support.fleets import SKETCHER, Day, Fleet, SimulatedDevice, noised
 from tests.support.placing import chats
 from tests.support.servers import sums
 
@@ -61,3 +62,12 @@ def test_a_liar_founds_only_a_few_in_a_night():
     for _ in range(3 * MOST_FOUNDINGS):
         fleet.claim({"van0": wire.encode(512 * dice.normal(0, 0.05, wire.WIDTH), 512)})
     assert len(state.centres) == 1 + MOST_FOUNDINGS
+
+
+UNLUCKY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1790: its own noise passes for other work")
+
+
+@pytest.mark.parametrize("draw", [0, pytest.param(8552, marks=UNLUCKY)])
+def test_a_lone_device_trains_in_the_cluster_that_its_own_fingerprint_founds(monkeypatch, draw):
+    monkeypatch.setattr(fleets, "noised", lambda examples, *_: noised(examples, draw))
+    assert Fleet().night({"van": [("sum", each) for each in sums(40)]}).trained == {("sum", "c1"): 40}
