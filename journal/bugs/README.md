@@ -741,6 +741,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1742 | [`queue train NAME` was undone by the next reading](1742-queue-train-was-undone-by-the-next-reading.md) | mended |
 | 1743 | [A detector in a global passed for an edit](1743-a-detector-in-a-global-passed-for-an-edit.md) | mended |
 | 1744 | [Lines that the user called new were parked again](1744-lines-that-the-user-called-new-were-parked-again.md) | mended |
+| 1760 | [A file that is trimmed and then rotated is trained again](1760-a-file-that-is-trimmed-and-then-rotated-is-trained-again.md) | open |
 | 1780 | [After two changes of answers and an undone rollback, `leave-out` trains the middle answers](1780-leave-out-trains-the-middle-answers.md) | open |
 | 1781 | [`leave-out` parks an unlike task that was retired into one whose answers had changed](1781-leave-out-parks-a-task-that-was-joined-later.md) | open |
 | 1790 | [A lone device is refused by the cluster that it founded](1790-a-lone-device-is-refused-by-the-cluster-that-it-founded.md) | open |
