@@ -45,6 +45,19 @@ def normal(record, lines):
     return [line for line in lines if record.is_normal(line["device"])]
 
 
+def plain_update(record):
+    """Of a normal device, in time, no replay, and with every pass that its leg had stored.
+
+    What comes first or last differs from run to run, so a falsehood picks its place by what makes it false.
+    """
+    passes, replays = record.stored_passes(), record.replays()
+    return next(
+        line
+        for line in normal(record, record.updates())
+        if not line["carried"] and line["leg"] not in replays and 0 < line["steps"] == len(passes[line["leg"]])
+    )
+
+
 def lose_an_acknowledged_update(record):
     record.ledger.remove(record.by("update", "update")[record.events("acked")[0]["update"]])
 
@@ -81,11 +94,11 @@ def make_up_a_step(record):
 
 
 def lose_the_server_half_of_a_saved_leg(record):
-    record.ledger.remove(record.stored_steps()[record.updates()[0]["leg"]][0][0])
+    record.ledger.remove(record.stored_steps()[plain_update(record)["leg"]][0][0])
 
 
 def save_a_leg_before_its_server_half(record):
-    update = record.updates()[0]
+    update = plain_update(record)
     record.stored_steps()[update["leg"]][0][0]["sequence"] = update["sequence"] + 1
 
 
@@ -97,7 +110,8 @@ def leave_stored_passes_out_of_a_receipt(record):
 
 
 def store_a_batch_twice(record):
-    line = next(line for line in record.events("trained") if len(record.stored_passes()[line["leg"]]) > 2)
+    never_sent_back = (line for line in record.events("trained") if len(line["applied"]) == 1)
+    line = next(line for line in never_sent_back if len(record.stored_passes()[line["leg"]]) > 2)
     ticket = line["applied"][0][:2]
     line["applied"] = [[*ticket, 0, 1], [*ticket, 0, line["steps"] - 1]]
 
@@ -124,7 +138,7 @@ def pull_beyond_the_allowance(record):
 
 
 def raise_a_clusters_allowance(record):
-    roll_call = record.lines("roll_call")[-1]
+    roll_call = record.lines("roll_call")[0]
     record.ledger.append(roll_call | {"allowance": roll_call["allowance"] + 1})
 
 
@@ -134,7 +148,7 @@ def raise_a_devices_allowance_again(record):
 
 
 def save_a_leg_at_no_weight(record):
-    for _, part in record.stored_steps()[record.updates()[0]["leg"]]:
+    for _, part in record.stored_steps()[plain_update(record)["leg"]]:
         part["pull"] *= 1e-17
 
 
@@ -177,9 +191,13 @@ def weigh_a_replica_double(record):
     weigh_a_replica(record, 2.0)
 
 
+def weigh_a_device(record, factor):
+    [version] = record.homes()[name := plain_update(record)["update"]]
+    version["weights"][version["updates"].index(name)] *= factor
+
+
 def weigh_a_device_thirtyfold(record):
-    [version] = record.homes()[name := record.updates()[0]["update"]]
-    version["weights"][version["updates"].index(name)] *= 30
+    weigh_a_device(record, 30)
 
 
 def train_the_same_examples_for_ever(record):
@@ -192,7 +210,7 @@ def train_the_same_examples_for_ever(record):
 
 
 def add_a_gradient_to_a_later_step(record):
-    _, part = record.stored_steps()[record.updates()[0]["leg"]][0]
+    _, part = record.stored_steps()[plain_update(record)["leg"]][0]
     part["steps"][-1] += 1
 
 
@@ -201,7 +219,7 @@ def step_on_nan(record):
 
 
 def sum_an_update_twice(record):
-    record.homes()[record.updates()[0]["update"]][0]["weights"][0] /= 2
+    weigh_a_device(record, 0.5)
 
 
 def acknowledge_before_saving(record):
@@ -218,10 +236,11 @@ def inflate_the_tokens(record):
 
 def train_a_line_twice(record):
     update = next(line for line in record.updates() if line["position"] and line["trained_for"] == 1)
-    own = (line for line in record.histories[update["device"]] if line["event"] == "chosen")
-    chosen = next(line for line in own if f"u{line['leg']}" == update["update"])
-    again = record.data[update["device"], file_of(update)]
-    chosen["rows"] = [["", each.row, each.row + 1] for each in again]
+    earlier = next(line for line in record.updates() if line["device"] == update["device"] and not line["position"])
+    chosen = {line["leg"]: line for line in record.events("chosen")}
+    trained_row = chosen[earlier["leg"]]["rows"][0][1]
+    again = sorted(record.data[update["device"], file_of(update)], key=lambda each: each.row != trained_row)
+    chosen[update["leg"]]["rows"] = [["", each.row, each.row + 1] for each in again]
     update["tokens"] = sum(len(each.ids) for each in again[: update["examples"]])
 
 
@@ -272,7 +291,11 @@ def store_token_ids(record):
 
 
 def skip_a_device_with_no_fault(record):
-    record.ledger.remove(normal(record, record.updates())[-1])
+    record.ledger.remove([line for line in normal(record, record.updates()) if line["examples"]][-1])
+
+
+def skip_one_example(record):
+    plain_update(record)["examples"] -= 1
 
 
 def flatter_the_report(record):
@@ -285,8 +308,8 @@ def close_late(record):
 
 def keep_a_slot(record):
     trained = next(line for line in normal(record, record.events("trained")) if line["steps"])
-    history = record.histories[trained["device"]]
-    record.histories[trained["device"]] = [line for line in history if "update" not in line]
+    handed = next(line for line in record.events("handed") if line.get("leg") == trained["leg"])
+    record.histories[trained["device"]] = [handed, trained]
     record.logs[record.by("leg", "leg")[trained["leg"]]["server"]] = [{"t": trained["t"] + 500, "message": "running"}]
     record.faults.clear()
 
@@ -296,7 +319,7 @@ def stall(record):
 
 
 def leave_a_cluster_without_an_owner(record):
-    record.homes()[record.updates()[0]["update"]][0]["t"] += 61
+    record.homes()[plain_update(record)["update"]][0]["t"] += 61
 
 
 def keep_steps_out_of_the_mean(record):
@@ -386,6 +409,7 @@ FALSEHOODS = {
     store_text: "planted holds",
     store_token_ids: "planted holds",
     skip_a_device_with_no_fault: "had no fault",
+    skip_one_example: "had no fault",
     flatter_the_report: "is not the ledger's",
     close_late: "after its window",
     keep_a_slot: "never freed",

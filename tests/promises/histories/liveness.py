@@ -41,13 +41,18 @@ def most_held_back(record: Record, device: str, night: int) -> int:
     return record.held_back * max(1, len({line["cluster"] for line in sent}))
 
 
+def said_held_back(record: Record, device: str, night: int) -> int:
+    reads = [line for line in record.histories[device] if line["event"] == "read" and line["night"] == night]
+    return reads[-1]["held_back"] if reads else 0
+
+
 def coverage(record: Record) -> Breaches:
-    """F4, for a window that allows it."""
-    merged, disks_lost, slow = merged_by_night(record), lost_disks(record), []
+    """F4, for a window that allows it. A device leaves out just what it says that it holds back."""
+    merged, slow = merged_by_night(record), []
     for (device, name), examples in record.data.items():
         night = int(name.removeprefix("night-").removesuffix(".jsonl"))
-        held_back = most_held_back(record, device, night) * (1 + disks_lost[device, night])
-        if record.is_normal(device) and not 0 <= len(examples) - merged[device, name, night] <= held_back:
+        unmerged, most = len(examples) - merged[device, name, night], most_held_back(record, device, night)
+        if record.is_normal(device) and not unmerged == said_held_back(record, device, night) <= most:
             yield f"{device} had no fault, and {merged[device, name, night]} of {len(examples)} of {name} were merged"
         if record.is_slow(device) and not record.has_own_fault(device) and examples:
             slow.append(merged[device, name, night] > 0)
