@@ -7,6 +7,10 @@ Each device trained 196 middle answers beside 196 of the last, and the mixture w
 
 **Cause.** A rollback that brings a withdrawn change back marks its own target as the change. `last_change` takes the third night's `is_change` for that mark, though the night is a change of its own.
 
-**Open.** No fix was tried. A review would have to tell the two marks apart.
+It also forgot an unmeasured night that followed a withdrawn change, and a second rollback marked a night that had changed nothing, so `leave-out` parked new answers.
 
-**Test.** `test_the_answers_between_two_changes_are_outdated_though_a_rollback_was_undone`, expected to fail.
+**Fix.** A rollback marks the change that it brings back, and not its target. The next rollback past that change takes the mark off. `is_change` thus has one meaning.
+
+**Test.** `test_the_answers_between_two_changes_are_outdated_though_a_rollback_was_undone`, and the two after it. One tries every three rollbacks among four nights, whichever are changes.
+
+**Cost.** A field in each review.

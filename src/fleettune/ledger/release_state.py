@@ -124,7 +124,7 @@ class Versions(Struct):
     """Weights that have taken a lost baseline's place. They lack what it had learnt, so to beat them is not enough."""
     former_labels: tuple[str, ...] = ()
     """The deployment file may still name it by one of these."""
-    forgotten_reviews: tuple[int, int, int] = (0, 0, 0)
+    forgotten_reviews: tuple[int, int] = (0, 0)
     """What `last_change` makes of the reviews that it no longer keeps."""
 
     @property
@@ -210,23 +210,16 @@ class Versions(Struct):
     @property
     def trusted_reviews(self) -> list[Review]:
         """Of the nights that have passed since the answers last changed, the latest first."""
-        passed = [each for each in reversed(self.reviews) if each.has_passed]
-        return passed[: next((1 + at for at, each in enumerate(passed) if each.is_change), None)]
+        since = max((at for at, each in enumerate(self.reviews) if each.outdates_earlier), default=0)
+        return [each for each in reversed(self.reviews[since:]) if each.has_passed]
 
-    def last_change(self, reviews: list[Review]) -> tuple[int, int, int]:
-        """By the end of its oldest reviews, the versions that were reviewed: just before the answers last changed, just
-        before a withdrawn change that no night has passed since, and last. A version's legs have lower numbers.
-
-        A rollback that brings a withdrawn change back marks its own target as the change.
-        """
-        outdated, withdrawn, last = self.forgotten_reviews
+    def last_change(self, reviews: list[Review]) -> tuple[int, int]:
+        """By the end of its oldest reviews, the versions that were reviewed just before the answers last changed, and
+        last. A version's legs have lower numbers."""
+        outdated, last = self.forgotten_reviews
         for each in reviews:
-            if each.has_passed:
-                outdated, withdrawn = (withdrawn or last) if each.is_change else outdated, 0
-            elif each.is_change and each.outcome == "withdrawn":
-                withdrawn = last
-            last = each.version
-        return outdated, withdrawn, last
+            outdated, last = last if each.outdates_earlier else outdated, each.version
+        return outdated, last
 
     def fresh_nights(self, tonight: int) -> set[int]:
         """The nights in question: tonight until it has its verdict, and the unmeasured ones that it builds on."""

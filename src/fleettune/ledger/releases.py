@@ -276,8 +276,8 @@ def _roll_back(state: State, cluster: Cluster, record: r.Rollback) -> str | None
         if each is verdict:
             cluster.reviews[place] = each if each.outcome == "released" else replace(each, outcome="overruled")
         elif (each.version > made_in or each.weights in beside) and each.outcome != "held":
-            cluster.reviews[place] = replace(each, outcome="withdrawn")
-    _keep_changes(cluster, target)
+            cluster.reviews[place] = replace(each, outcome="withdrawn", is_back=False)
+    _keep_changes(cluster)
     cluster.unreviewed, cluster.measuring, cluster.is_chosen_by_hand = {}, None, True
     _order(state, cluster, cluster.head)
     unsound = later | beside | {each.weights for each in cluster.reviews if not each.has_passed}
@@ -301,12 +301,12 @@ def _other_branches(cluster: Cluster, target: Version, offered: list[Version]) -
     return {weights for weights, number in made.items() if number > known_from or weights in set_aside} - behind
 
 
-def _keep_changes(cluster: Cluster, target: Version) -> None:
+def _keep_changes(cluster: Cluster) -> None:
     """A rollback that undoes another brings back any change of the answers that is behind its target."""
     behind = {each.last_weights for each in cluster.stints if not each.why_set_aside}
-    is_back = any(each.is_change and each.outcome == "withdrawn" and each.weights in behind for each in cluster.reviews)
-    if is_back and (review := cluster.review_of(target)):
-        cluster.reviews[cluster.reviews.index(review)] = replace(review, is_change=True)
+    for place, each in enumerate(cluster.reviews):
+        if each.is_change and each.outcome == "withdrawn" and each.weights in behind:
+            cluster.reviews[place] = replace(each, is_back=True)
 
 
 def _reissue(state: State, cluster: Cluster, number: int) -> str | None:

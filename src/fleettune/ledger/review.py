@@ -51,7 +51,14 @@ class Review(msgspec.Struct, frozen=True):
     """The devices on whose word alone it was left for the operator: they say that it ruins their work."""
     ruined_nights: tuple[int, ...] = ()
     """For each of those, the night whose examples show it."""
+    is_back: bool = False
+    """Of a change that was withdrawn: whether a rollback to a later night has put it behind the head again."""
 
     @property
     def has_passed(self) -> bool:
         return self.outcome in ("released", "passed", "overruled")
+
+    @property
+    def outdates_earlier(self) -> bool:
+        """Whether it is a change of the answers that stands."""
+        return self.is_change and (self.has_passed or self.is_back)

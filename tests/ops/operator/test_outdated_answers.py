@@ -1,5 +1,6 @@
 """A rebase trains a task's old answers beside its new ones only if the operator says so."""
 
+from itertools import product
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -86,15 +87,31 @@ def test_a_cluster_that_was_retired_into_the_task_has_its_old_answers_too(into):
     assert is_among(leg, [each for each in outdated_legs(fleet.state, TERMS) if each.cluster == other]) == bool(into)
 
 
-LIKE_A_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1780: a rollback marks its target too")
-
-
-@pytest.mark.parametrize("is_undone", [False, pytest.param(True, marks=LIKE_A_MARK)])
+@pytest.mark.parametrize("is_undone", [False, True])
 def test_the_answers_between_two_changes_are_outdated_though_a_rollback_was_undone(is_undone):
     legs = night(fleet := Fleet()), change_answers(fleet), change_answers(fleet)
     for target in (2, 4) if is_undone else ():
         fleet.propose(r.Rollback("c1", fleet.cluster.kept[target].number))
     assert [is_among(leg, outdated_legs(fleet.state, TERMS)) for leg in legs] == [True, True, False]
+
+
+@pytest.mark.parametrize("changes", list(product([False, True], repeat=3)), ids=str)
+def test_after_any_three_rollbacks_the_last_change_behind_the_head_is_the_one_that_counts(changes):
+    for targets in product(range(4), repeat=3):
+        legs = [night(fleet := Fleet()), *((change_answers if each else night)(fleet) for each in changes)]
+        for target in targets:
+            fleet.propose(r.Rollback("c1", fleet.cluster.kept[2 + target].number))
+        last = max((1 + at for at, is_change in enumerate(changes[: targets[-1]]) if is_change), default=0)
+        assert [leg for leg in legs if is_among(leg, outdated_legs(fleet.state, TERMS))] == legs[:last], targets
+        voting = {each.round for each in fleet.cluster.trusted_reviews}
+        assert 2 + targets[-1] in voting and (not last or min(voting) >= 2 + last), targets
+
+
+def test_a_night_between_a_withdrawn_change_and_the_next_change_is_outdated():
+    change_answers(fleet := Fleet())
+    fleet.propose(r.Rollback("c1", fleet.good.number))
+    legs = night(fleet, "unmeasured"), change_answers(fleet)
+    assert [is_among(leg, outdated_legs(fleet.state, TERMS)) for leg in legs] == [True, False]
 
 
 HAS_ITS_HEIRS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1781: any change of the heir counts")
