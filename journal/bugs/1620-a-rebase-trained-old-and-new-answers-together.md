@@ -10,7 +10,7 @@
 
 Always leaving them out was reasoned about, and not built. A night that liars got held is released by the same command, and the new model would then lose all that came before it.
 
-**Left.** Nothing that is stored tells of a change before an earlier release's last 30 reviews (1242). A wiped device has no note of its examples' nights, as the runbook says. One choice covers all tasks, and the clusters that were retired into them. Nothing says that any other retired cluster did the same task, so its examples are trained.
+**Left.** Nothing that is stored tells of a change before an earlier release's last 30 reviews (1242). A wiped device has no note of its examples' nights, as the runbook says. One choice covers all tasks. A cluster that was retired into one has [a choice of its own](1781-leave-out-parks-a-task-that-was-joined-later.md). Nothing says that any other retired cluster did the same task, so its examples are trained.
 
 **Test.** `tests/ops/operator/test_outdated_answers.py`.
 

@@ -7,6 +7,10 @@ They are parked, not lost, but the manual's next step is `queue drop`.
 
 **Cause.** `_outdated_before` takes a retired cluster to have done its heir's task, so that a twin's old answers are left out too. `retire --into` also joins unlike work. So that fix made this bug.
 
-**Open.** No fix was tried, and the message is as it was. [The manual](../../docs/new-model.md) now says what is parked.
+**Fix.** `leave-out` does nothing until each such cluster is given to `--same-task` or `--other-task`, and the record of the rebase has the answer. The first refusal names only clusters that had a change of their own.
 
-**Test.** `test_another_task_that_is_retired_into_one_after_its_change_has_no_old_answers`, expected to fail.
+Going by whether the retirement came before the change was reasoned about, and not built. A twin with old answers can be retired late, and its examples would be trained with the new ones in silence.
+
+**Test.** `test_another_task_that_is_retired_into_one_after_its_change_has_no_old_answers`, and the one after it.
+
+**Cost.** Two options, and a question for each such cluster, even one that never trained. Unlike work that trained in the heir before its change is parked with the heir's, since a leg has only a cluster.

@@ -1,5 +1,7 @@
 """A new base model, which keeps the fleet and nothing that was learnt; or a higher rank, which keeps all."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from fleettune.ledger.records import Legs, Rebase, Terms
@@ -11,17 +13,18 @@ def only_raises_rank(old: Terms | None, new: Terms) -> bool:
     return bool(old and old.version_rank < new.version_rank and replace(old, version_rank=new.version_rank) == new)
 
 
-def outdated_legs(state: State, terms: Terms) -> list[Legs]:
+def outdated_legs(state: State, terms: Terms, other_tasks: Collection[str] = ()) -> list[Legs]:
     """Those from before each cluster's last change of answers, if a rebase to these terms has them trained again."""
     if only_raises_rank(state.terms, terms) or (state.is_private and terms.epsilon):
         return []
-    return [Legs(name, 0, end) for name in state.clusters if (end := _outdated_before(state, name))]
+    return [Legs(name, 0, end) for name in state.clusters if (end := _outdated_before(state, name, other_tasks))]
 
 
-def _outdated_before(state: State, name: str) -> int:
-    """A cluster that was retired into another did the same task."""
+def _outdated_before(state: State, name: str, other_tasks: Collection[str]) -> int:
+    """A cluster that was retired into another did the same task, unless the operator says otherwise."""
     cluster = state.clusters[name]
-    return max(cluster.last_change(cluster.reviews)[0], _outdated_before(state, cluster.into) if cluster.into else 0)
+    heirs = _outdated_before(state, cluster.into, other_tasks) if cluster.into and name not in other_tasks else 0
+    return max(cluster.last_change(cluster.reviews)[0], heirs)
 
 
 def rebase(state: State, record: Rebase) -> str | None:
@@ -41,7 +44,7 @@ def rebase(state: State, record: Rebase) -> str | None:
     stays_private, era = state.is_private and bool(record.terms.epsilon), state.era
     if state.terms and state.terms.model != record.terms.model:  # devices then drop their fingerprints
         state.old_sketches = False
-    outdated = outdated_legs(state, record.terms) if record.leaves_out_outdated else []
+    outdated = outdated_legs(state, record.terms, record.other_tasks) if record.leaves_out_outdated else []
     state.left_out = [*state.left_out, *legs_set_aside(state), *outdated]
     state.skipped_ids += len(state.clusters)
     state.terms, state.clusters, state.legs, state.proposed = record.terms, {}, {}, []

@@ -42,6 +42,8 @@ class Rebase(Record, frozen=True):
     terms: Terms
     leaves_out_outdated: bool = False
     """Whether devices park the examples from before each task's last change of answers."""
+    other_tasks: tuple[str, ...] = ()
+    """The clusters that were retired into another, and whose answers did not change with that one's."""
 
 
 class NightSettings(Record, frozen=True):

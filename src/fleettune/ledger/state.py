@@ -120,7 +120,7 @@ class Cluster(Versions):
     founded_at: float = 0.0
     """By the store's clock. It tells this cluster from one of the same name in another history."""
     into: str = ""
-    """The cluster that the operator has retired it into, as being the same task."""
+    """The cluster that the operator has retired it into, whether or not their work is alike."""
     ended_in: int = 0
     """The latest round when it was retired."""
     owner_term: ServerTerm = ServerTerm()

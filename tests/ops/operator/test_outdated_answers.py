@@ -1,5 +1,6 @@
 """A rebase trains a task's old answers beside its new ones only if the operator says so."""
 
+from functools import partial
 from itertools import product
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -36,20 +37,25 @@ def is_among(leg: Leg, left_out: list[r.Legs]) -> bool:
     return any(each.start <= leg.number < each.stop and not each.is_back for each in left_out)
 
 
-@pytest.mark.parametrize("nights_since", [0, KEPT_REVIEWS - 1, KEPT_REVIEWS + 1])
-@pytest.mark.parametrize("choice", [None, "train", "leave-out"])
-async def test_a_rebase_asks_whether_the_answers_changed_however_long_ago(tmp_path, monkeypatch, choice, nights_since):
-    async def enact(_ledger, record, _advice):
+@pytest.fixture
+def rebase(tmp_path, monkeypatch):
+    async def enact(fleet, record, _advice):
         fleet.propose(record)
 
-    old = [night(fleet := Fleet()), change_answers(fleet), night(fleet), night(fleet, "unmeasured")]
-    new = [change_answers(fleet), *(night(fleet) for _ in range(nights_since))]
     monkeypatch.setattr(rebasing, "enact", enact)
     monkeypatch.setattr(rebasing, "running_servers", AsyncMock(return_value=[]))
     monkeypatch.setattr(rebasing, "_is_backed_up", AsyncMock(return_value=True))
     deployment = Deployment.of({"machines": machines(["localhost"], 7400, 2)}, tmp_path, "The test's settings")
     store = SimpleNamespace(blobs=AsyncMock(keys=AsyncMock(return_value=[])))
-    change = rebasing.change_model(deployment, store, fleet, tmp_path, earlier_answers=choice)
+    return partial(rebasing.change_model, deployment, store, backup_folder=tmp_path)
+
+
+@pytest.mark.parametrize("nights_since", [0, KEPT_REVIEWS - 1, KEPT_REVIEWS + 1])
+@pytest.mark.parametrize("choice", [None, "train", "leave-out"])
+async def test_a_rebase_asks_whether_the_answers_changed_however_long_ago(rebase, choice, nights_since):
+    old = [night(fleet := Fleet()), change_answers(fleet), night(fleet), night(fleet, "unmeasured")]
+    new = [change_answers(fleet), *(night(fleet) for _ in range(nights_since))]
+    change = rebase(fleet, earlier_answers=choice)
     if not choice:
         with pytest.raises(UserError, match=r"a night of c1.*--earlier-answers leave-out"):
             await change
@@ -114,13 +120,52 @@ def test_a_night_between_a_withdrawn_change_and_the_next_change_is_outdated():
     assert [is_among(leg, outdated_legs(fleet.state, TERMS)) for leg in legs] == [True, False]
 
 
-HAS_ITS_HEIRS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1781: any change of the heir counts")
+def with_two_more_clusters() -> tuple[Fleet, dict[str, Leg]]:
+    """The answers of c1 change after c2 and c3 have trained."""
+    fleet, legs = Fleet(), {}
+    for _ in range(2):
+        fleet.open(), fleet.report_backlog("bob", 8, name := fleet.found())
+        legs[name] = fleet.leg("bob", name, 8)
+        fleet.publish(name), fleet.close()
+    legs["c1"] = night(fleet)
+    change_answers(fleet)
+    return fleet, legs
 
 
-@pytest.mark.parametrize("into", [None, pytest.param("c1", marks=HAS_ITS_HEIRS)])
-def test_another_task_that_is_retired_into_one_after_its_change_has_no_old_answers(into):
-    (fleet := Fleet()).open()
-    fleet.report_backlog("bob", 8, other := fleet.found())
-    leg = fleet.leg("bob", other, 8)
-    fleet.publish(other), fleet.close(), night(fleet), change_answers(fleet), fleet.propose(r.Retire(other, "", into))
-    assert not is_among(leg, [each for each in outdated_legs(fleet.state, TERMS) if each.cluster == other])
+@pytest.mark.parametrize(
+    ("heirs", "said", "parked"),
+    [
+        ({"c2": None}, {}, {"c1"}),
+        ({"c2": "c1"}, {"other_tasks": ["chat"]}, {"c1"}),
+        ({"c2": "c1"}, {"earlier_answers": "train"}, set()),
+        ({"c2": "c1", "c3": "c1"}, {"other_tasks": ["chat"], "same_tasks": ["c3"]}, {"c1", "c3"}),
+        ({"c3": "c2", "c2": "c1"}, {"other_tasks": ["c2"]}, {"c1"}),
+        ({"c3": "c2", "c2": "c1"}, {"same_tasks": ["c2", "c3"]}, {"c1", "c2", "c3"}),
+    ],
+)
+async def test_another_task_that_is_retired_into_one_after_its_change_has_no_old_answers(rebase, heirs, said, parked):
+    fleet, legs = with_two_more_clusters()
+    fleet.propose(r.NameCluster("c2", "chat"))
+    for name, heir in heirs.items():
+        fleet.propose(r.Retire(name, "", heir))
+    await rebase(fleet, **{"earlier_answers": "leave-out"} | said)
+    assert not fleet.state.clusters
+    assert {each.cluster for each in fleet.state.left_out if is_among(legs[each.cluster], [each])} == parked
+
+
+@pytest.mark.parametrize(
+    ("said", "why"),
+    [
+        ({"earlier_answers": None}, r"a night of c1\."),
+        ({}, "c2 was retired into c1.*--same-task c2.*--other-task c2"),
+        ({"same_tasks": ["c2"], "other_tasks": ["c2"]}, "not to both"),
+        ({"other_tasks": ["c1", "c2"]}, "c1 was not retired into"),
+        ({"other_tasks": ["chta"]}, "no cluster 'chta'"),
+    ],
+)
+async def test_a_rebase_does_not_guess_whether_a_retired_cluster_did_its_heirs_task(rebase, said, why):
+    fleet, _ = with_two_more_clusters()
+    fleet.propose(r.Retire("c2", "", "c1"))
+    with pytest.raises(UserError, match=why):
+        await rebase(fleet, **{"earlier_answers": "leave-out"} | said)
+    assert fleet.state.clusters

@@ -1,8 +1,11 @@
 """`fleettune rebase`: moves a deployment to the base model that its file now names."""
 
+from collections.abc import Collection
 from contextlib import aclosing
 from copy import copy
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from fleettune.errors import UserError
 from fleettune.ledger import records
@@ -15,6 +18,7 @@ from fleettune.model.parts import identity_of
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.recovery import back_up, running_servers
 from fleettune.ops.operator.session import enact
+from fleettune.ops.operator.versions import resolve
 from fleettune.store import backup
 from fleettune.store.client import Store
 from fleettune.store.context import is_amid_rebase
@@ -31,6 +35,8 @@ async def change_model(
     backup_folder: Path,
     ends_privacy: bool = False,
     earlier_answers: str | None = None,
+    same_tasks: Collection[str] = (),
+    other_tasks: Collection[str] = (),
 ) -> str:
     """Returns what it did. The backup comes first, since the old adapters are then deleted."""
     check_whole(deployment.model_folder)
@@ -61,16 +67,39 @@ async def change_model(
             "Nothing would measure a night: remove held_back = 0 and batch = 1 from the file, since only "
             "privacy.epsilon needed them. If you do want no votes, write held_back = 0 again after the rebase."
         )
-    if not earlier_answers and (changed := [ledger.state.title(x.cluster) for x in outdated_legs(ledger.state, terms)]):
+    if not earlier_answers and (changed := outdated_legs(ledger.state, terms, other_tasks=ledger.state.clusters)):
+        titles = ", ".join(ledger.state.title(each.cluster) for each in changed)
         raise UserError(
-            f"Nothing was done, since you have overruled the devices' votes on a night of {', '.join(changed)}. If the "
+            f"Nothing was done, since you have overruled the devices' votes on a night of {titles}. If the "
             "right answers had changed, add `--earlier-answers leave-out`, or the old and the new would be trained "
             "together. If they had not, add `--earlier-answers train`."
         )
+    if record.leaves_out_outdated:
+        record = replace(record, other_tasks=_told_apart(ledger.state, terms, same_tasks, other_tasks))
     lacks = []
     if not await _is_backed_up(store, ledger.state, backup_folder):
         lacks = (await back_up(store, backup_folder)).what_is_missing()
     return "\n".join([await _change(store, ledger, record, backup_folder), *lacks])
+
+
+def _told_apart(state: State, terms: records.Terms, same: Collection[str], other: Collection[str]) -> tuple[str, ...]:
+    """The ids of the `other` tasks. `retire --into` joins twins and unlike work alike, so only the operator knows."""
+    same, other = ({resolve(state, each) for each in names} for names in (same, other))
+    for name in sorted(same | other):
+        if not state.clusters[name].into:
+            raise UserError(f"{state.title(name)} was not retired into another cluster: leave it out of the command.")
+        if name in same and name in other:
+            raise UserError(f"Give {state.title(name)} to --same-task or to --other-task, not to both.")
+    by_own_changes = outdated_legs(state, terms, other_tasks=state.clusters)
+    for legs in outdated_legs(state, terms, other):
+        if legs not in by_own_changes and legs.cluster not in same:
+            title, heir = state.title(legs.cluster), state.title(state.clusters[legs.cluster].into)
+            raise UserError(
+                f"Nothing was done, since {title} was retired into {heir}, whose earlier answers are left out. If it "
+                f"did that task, and has those answers too, add `--same-task {title}`. If not, add `--other-task "
+                f"{title}`."
+            )
+    return tuple(sorted(other))
 
 
 async def _change(store: Store, ledger: Ledger, record: records.Rebase, backup_folder: Path) -> str:

@@ -66,7 +66,21 @@ def restore(folder: Path, deployment_file: Path, gives_up: bool, as_json: bool) 
     type=click.Choice(["leave-out", "train"]),
     help="If you have released a held night: whether the task's examples from before it are out of date.",
 )
-def rebase(folder: Path, deployment_file: Path, end_privacy: bool, earlier_answers: str | None) -> None:
+@click.option(
+    "--same-task",
+    metavar="TASK",
+    multiple=True,
+    help="With leave-out: a retired cluster whose answers changed with those of the one that it was retired into.",
+)
+@click.option("--other-task", metavar="TASK", multiple=True, help="With leave-out: one whose answers did not.")
+def rebase(
+    folder: Path,
+    deployment_file: Path,
+    end_privacy: bool,
+    earlier_answers: str | None,
+    same_task: tuple[str, ...],
+    other_task: tuple[str, ...],
+) -> None:
     """Move to the base model, rank or privacy.epsilon that the deployment file now names. Devices stay enrolled.
 
     It first takes a backup into a new FOLDER. If only recipe.version_rank has risen, the adapters are kept. Otherwise
@@ -75,7 +89,12 @@ def rebase(folder: Path, deployment_file: Path, end_privacy: bool, earlier_answe
     from fleettune.ops.operator import rebasing, session
 
     change = partial(
-        rebasing.change_model, backup_folder=folder, ends_privacy=end_privacy, earlier_answers=earlier_answers
+        rebasing.change_model,
+        backup_folder=folder,
+        ends_privacy=end_privacy,
+        earlier_answers=earlier_answers,
+        same_tasks=same_task,
+        other_tasks=other_task,
     )
     click.echo(session.on_ledger(deployment_file, change))
     click.echo(
