@@ -104,6 +104,10 @@ class Record:
                 homes[update].append(version)
         return homes
 
+    def origin_of(self, version: Line) -> tuple:
+        """A release whose number was never a head's stands for the first version that has its weights."""
+        return self._renumbered.get(origin := tuple(version["origin"] or ()), origin)
+
     def is_slow(self, device: str) -> bool:
         return float(self.devices[device]["slowdown"]) > 1
 
@@ -121,6 +125,13 @@ class Record:
     def data(self) -> dict[tuple[str, str], list[Example]]:
         """The usable examples of each device's each file."""
         return {(path.parent.name, path.name): self.examples(path) for path in self.workload.glob("data/*/*.jsonl")}
+
+    @cached_property
+    def _renumbered(self) -> dict[tuple, tuple]:
+        heads = {(line["cluster"], line["version"]): line["blob"] for line in self.lines("version")}
+        firsts = {blob: head for head, blob in reversed(heads.items())}
+        releases = {(line["cluster"], line["version"]): line["blob"] for line in self.lines("released")}
+        return {release: firsts.get(blob, release) for release, blob in releases.items() if release not in heads}
 
     def examples(self, path: Path) -> list[Example]:
         examples = []

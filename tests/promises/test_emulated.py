@@ -10,6 +10,7 @@ import pytest
 from tests.promises.checker import breaches
 from tests.promises.emulated.trials import Trial
 from tests.promises.histories.delays import faults_cost_little
+from tests.promises.histories.merges import versions_follow_their_updates
 from tests.promises.record import Record, file_of
 
 ROOMY = Trial(seed=11, devices=20, examples=100, faults=10, window_s=400, nights=1, split_servers=2)
@@ -443,3 +444,14 @@ def test_a_fault_that_holds_others_up_is_found(sound, ms, words):
     assert list(faults_cost_little(record)) == []
     trained["step_ms"] = [100, ms]
     assert any(words.format(**trained) in breach for breach in faults_cost_little(record))
+
+
+@pytest.mark.parametrize("has_its_weights", [True, False])
+def test_a_renumbered_release_is_an_origin_only_by_its_weights(sound, has_its_weights):
+    record = Record(sound.workload, sound.run)
+    blobs = {(line["cluster"], line["version"]): line["blob"] for line in merges(record)}
+    version = next(line for line in merges(record) if tuple(line["origin"]) in blobs)
+    blob = blobs[tuple(version["origin"])] if has_its_weights else version["blob"]
+    record.ledger.append({"kind": "released", "cluster": version["cluster"], "version": 10**9, "blob": blob})
+    version["origin"][1] = 10**9
+    assert any(versions_follow_their_updates(record)) != has_its_weights

@@ -1,4 +1,4 @@
-"""F4 excuses no more parked lines than a lost disk and a halved file explain."""
+"""F4 excuses no more parked lines than a lost disk and a rewritten file explain."""
 
 from types import SimpleNamespace
 
@@ -7,11 +7,11 @@ import pytest
 from tests.promises.calls.stalls import most_parked
 
 
-@pytest.mark.parametrize(("lost", "halved", "most"), [(15, 12, 150), (25, 12, 250), (15, 22, 0), (19, 22, 150)])
-def test_only_lines_from_before_a_device_has_caught_up_may_be_parked(lost, halved, most):
+@pytest.mark.parametrize(("lost", "rewritten", "most"), [(15, 12, 150), (25, 12, 250), (15, 22, 0), (19, 22, 150)])
+def test_only_lines_from_before_a_device_has_caught_up_may_be_parked(lost, rewritten, most):
     nights = range(0, 50, 10)
     events = [{"data": "a", "t": t + 1, "examples": range(100)} for t in nights]
-    events.append({"halved": "a", "t": halved, "lines": 150})
+    events.append({"rewritten": "a", "t": rewritten, "lines": 150})
     run = SimpleNamespace(
         during=lambda *_: [{"t": lost, "disk": "empty"}],
         lines=lambda _: [{"t": t + 10} for t in nights],

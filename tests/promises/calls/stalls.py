@@ -180,7 +180,7 @@ def rounds_close_when_all_are_done(run: Run) -> Cases:
 def devices_are_merged_in_full(run: Run) -> Cases:
     """F4. A device holds examples back for each cluster and night, and again after each lost disk.
 
-    Only one that has both lost a disk and had its file halved may park any, and no more than that file had.
+    Only one that has both lost a disk and had its file halved or sorted may park any, and no more than that file had.
     """
     yield from _overdue(run, "close")
     written = grouped(run.written.values(), lambda each: each.device)
@@ -203,7 +203,7 @@ def devices_are_merged_in_full(run: Run) -> Cases:
 
 
 def most_parked(run: Run, device: str, t: float) -> int:
-    """The lines of its halved files, with those written since, until it has caught up on its last lost disk.
+    """The lines of its rewritten files, with those written since, until it has caught up on its last lost disk.
 
     It has by the close of the first round in which it says again what it has left.
     """
@@ -211,9 +211,9 @@ def most_parked(run: Run, device: str, t: float) -> int:
         return 0
     closes = (each["t"] for each in run.lines("closed") if each["t"] < t)
     end = min((at for at in closes if any(c["t0"] > max(losses) for c in run.last_check_ins(device, at))), default=t)
-    halved = [each for each in run.noted("halved") if each["halved"] == device and each["t"] < end]
-    since = (e for e in run.noted("data") if e["data"] == device and halved and halved[0]["t"] < e["t"] < end)
-    return sum(each["lines"] for each in halved) + sum(len(each["examples"]) for each in since)
+    rewrites = [each for each in run.noted("rewritten") if each["rewritten"] == device and each["t"] < end]
+    since = (e for e in run.noted("data") if e["data"] == device and rewrites and rewrites[0]["t"] < e["t"] < end)
+    return sum(each["lines"] for each in rewrites) + sum(len(each["examples"]) for each in since)
 
 
 def nobody_is_left_out_twice(run: Run) -> Cases:

@@ -37,7 +37,7 @@ def set_aside_is_counted(record: Record) -> Breaches:
 
     for line in record.lines("version"):
         cluster, version = line["cluster"], (line["cluster"], line["version"])
-        origin = tuple(line["origin"] or ())
+        origin = record.origin_of(line)
         own = [part for update in line["updates"] for part in named.get(update, ())]
         steps.setdefault(version, (own, origin if origin in steps else None))
         if line["cause"] in ("hold", "cut", "rollback", "release", "revoke"):

@@ -56,7 +56,7 @@ def versions_follow_their_updates(record: Record) -> Breaches:
             yield f"{line['update']} names steps, and does not move its replica"
     probes = {}
     for line in record.lines("version"):
-        cluster, parent = line["cluster"], probes.get(tuple(line["origin"] or ()), 0.0)
+        cluster, parent = line["cluster"], probes.get(record.origin_of(line), 0.0)
         probes[cluster, line["version"]] = np.array(line["imported"], float) if line["imported"] else parent
         if not (sums := line["arithmetic"]):
             continue
@@ -94,7 +94,7 @@ def steps_enter_their_versions(record: Record) -> Breaches:
     """U16. The replica's lead over its version grows by at most three quarters of its steps, and is never dropped."""
     updates, leads = {line["update"]: line for line in record.replica_updates()}, {}
     for line in record.lines("version"):
-        lead = leads.get(tuple(line["origin"] or ()), 0.0)
+        lead = leads.get(record.origin_of(line), 0.0)
         for update in filter(None, map(updates.get, line["updates"])):
             if not (told := update.get("lead")):
                 yield f"{update['update']} does not say how much of its steps is in its version"

@@ -93,7 +93,7 @@ class Data:
             if type(feed := self.feeds[name]) is feeds.Files:
                 habit(feed.folder, BROKEN_LINE + lines)
                 if habit is habits.erase_the_oldest_half:
-                    self._operator.note(halved=name, lines=(feed.folder / habits.LIVE).read_bytes().count(b"\n"))
+                    self._operator.note(rewritten=name, lines=(feed.folder / habits.LIVE).read_bytes().count(b"\n"))
             else:
                 feed.give(lines, habits.LIVE, dice)
 

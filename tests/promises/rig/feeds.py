@@ -43,9 +43,12 @@ class UniqueFiles(Files):
         return [*super().options, "--files", "unique"]
 
     def give(self, lines: bytes, file: str, dice: random.Random) -> None:
+        before = path.read_bytes() if (path := self.folder / file).exists() else b""
         super().give(lines, file, dice)
-        every = sorted((path := self.folder / file).read_bytes().splitlines(keepends=True))
+        every = sorted(path.read_bytes().splitlines(keepends=True))
         path.write_bytes(b"".join(every))
+        if not path.read_bytes().startswith(before):
+            self._operator.note(rewritten=self._device, lines=len(every))
         if dice.random() < 0.5:
             path.with_name(f"copy-{self._operator.night}-{file}").write_bytes(b"".join(every[::2]))
 
