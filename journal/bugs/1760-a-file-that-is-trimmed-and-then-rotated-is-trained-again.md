@@ -6,6 +6,20 @@
 
 **Cause.** Under `--files append` equal lines are doubted only under the same path, and a file is otherwise known by its beginning. This one had lost both.
 
-**Fix.** None was tried. Left to try: doubt a new file that begins with the whole end of one that has just gone.
+**Fix.** `moved_rewrites.py` links such a file to its former state, and the doubt follows that link as well as the path.
 
-**Test.** `test_the_saved_lines_of_a_trimmed_file_are_not_trained_again[day.jsonl.1]` is expected to fail.
+| A new file | Its lines that equal saved ones are unsure |
+| --- | --- |
+| has a rotated name of one that has just gone | all, as under the same path |
+| has a rotated name of one that went earlier, and begins with its end | all |
+| has another name, and begins with the end of one that has just gone | those of that end |
+
+An end counts only if the former file has that run of lines nowhere else. Otherwise an application with five different lines would have one in five of its new files doubted.
+
+The first try doubted only the lines that a rotated file had when it was found. A copy in progress then had its later lines trained again, which an existing test showed. It also doubted the mended line of a file that `realigning.py` had judged.
+
+**Left.** Under a name that is not logrotate's, a file that was sorted or filtered, or that kept only an end which the former file repeats, or that turns up a reading after that went, has the same bytes as a new day's repeats. It is trained as a copy is, and the log says so.
+
+**Test.** `test_the_saved_lines_of_a_trimmed_file_are_not_trained_again`, and `tests/device/test_moved_rewrites.py`.
+
+**Cost.** A new file that begins by chance with the last line of one that has just gone has that line unsure. While files both go and come, their digests are in memory, at 8 bytes a line.

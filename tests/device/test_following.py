@@ -325,12 +325,7 @@ def test_a_line_that_is_mended_among_other_broken_ones_has_no_repeating_line_tra
     assert (machine.night(), machine.counts["unsure"]) == ([mended], 4 * may_be_new)
 
 
-RENAMED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bug 1760: neither its path nor its start is known"
-)
-
-
-@pytest.mark.parametrize("name", ["day.jsonl", pytest.param("day.jsonl.1", marks=RENAMED)])
+@pytest.mark.parametrize("name", ["day.jsonl", "day.jsonl.1", "monday.jsonl"])
 def test_the_saved_lines_of_a_trimmed_file_are_not_trained_again(tmp_path, name):
     (machine := Machine(tmp_path)).write("day.jsonl", range(40))
     assert machine.night() == [*range(40)]

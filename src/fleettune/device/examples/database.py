@@ -129,7 +129,7 @@ _TO_FORMAT_4 = (
     "ALTER TABLE queues ADD COLUMN settled_at INTEGER",
     f"""UPDATE queues SET settled_at = (SELECT position FROM device)
     WHERE kind = {Kind.ADDED} AND NOT EXISTS (SELECT 1 FROM rows WHERE queue = queues.id)""",
-    # How many lines a file had when the user last settled its unsure ones.
+    # How many lines a file had when the user last settled its unsure ones. Before that, see `moved_rewrites.py`.
     "ALTER TABLE queues ADD COLUMN settled_length INTEGER",
     # Whether it was unsure, and the user has said that it is to be trained.
     "ALTER TABLE rows ADD COLUMN is_called_new INTEGER NOT NULL DEFAULT 0",

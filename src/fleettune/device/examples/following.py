@@ -3,6 +3,7 @@
 - A file that begins with all that was read of a known file continues it, though its broken lines are mended or
   it is read by other fields. Any other file is new.
 - Where a new file has the path of one that has gone, its lines that equal the saved ones of that path are unsure.
+  So are those of one that was renamed as well, as `moved_rewrites.py` says.
 - A file that has only the first lines of another is parked, as `partial_copies.py` says.
 - With `replace`, a changed file is wholly new, however it begins. With `unique`, equal lines are one example.
 """
@@ -11,7 +12,7 @@ import logging
 import sqlite3
 import zlib
 from array import array
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 
 import numpy as np
 
@@ -35,6 +36,7 @@ from fleettune.device.examples.database import (
 from fleettune.device.examples.digest import WITHOUT_SYSTEM, digest_of
 from fleettune.device.examples.files import spelt, why_unreadable
 from fleettune.device.examples.findings import Findings
+from fleettune.device.examples.moved_rewrites import link_moved_rewrites
 from fleettune.device.examples.realigning import realign
 from fleettune.device.examples.saving import settle_twins
 from fleettune.device.examples.sources import Source
@@ -52,7 +54,14 @@ _NOT_NEW = "which count once. If they are new examples, give them to `fleettune 
 class Followed:
     """One reading of the followed files."""
 
-    def __init__(self, database: Database, sources: Sequence[Source], files: Files, check: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        database: Database,
+        sources: Sequence[Source],
+        files: Files,
+        check: Callable[[], None],
+        were_there: Collection[int],
+    ) -> None:
         self.sources = dict[int, Source]()
         """By their queues."""
         self.broken = self.unread = 0
@@ -73,6 +82,8 @@ class Followed:
                 self._follow(db, source, check)
             with transaction(db):
                 realign(db, self.sources, files, check)
+                if files == "append":
+                    link_moved_rewrites(db, self.sources, were_there, check)
                 self._note_presence(db)
 
     @property
@@ -185,11 +196,13 @@ def follow(
     """Reads the files, and again if they were rotated meanwhile. `check` is called often, and raises to stop it."""
     with database.reading() as db:
         last_known = one(db, "SELECT coalesce(max(id), 0) FROM queues")
+        were_there = {queue for (queue,) in db.execute(f"SELECT id FROM queues WHERE kind = {Kind.FILE} AND is_open")}
     for _ in range(MOST_READINGS):
-        followed = Followed(database, listed := sources(), files, check)
+        followed = Followed(database, listed := sources(), files, check, were_there)
         if not any(source.has_moved() for source in listed):
             break
         log.info("Files were moved as they were read.")
+        were_there |= followed.sources.keys()
     with database.writing() as db:
         _compare(db, files, check)
         if files == "append":
@@ -260,6 +273,7 @@ def _doubt_again(db: sqlite3.Connection) -> None:
     """Once a file is settled, its earlier states lose their path, and cast no doubt on what is appended to it.
 
     They still do on its other lines: a restore may undo a drop, and not all of the training that it was made for.
+    So do the earlier states of a file that has been renamed, which no longer shares their path.
     A line that has gone is doubted too, or it would be reported as vanished though its equal is trained.
     """
     db.execute(
@@ -270,7 +284,8 @@ def _doubt_again(db: sqlite3.Connection) -> None:
         UPDATE rows SET state = {Row.REWRITTEN}, position = earlier.position FROM (
             SELECT present, digest, max(position) AS position FROM states
             CROSS JOIN queues AS own ON own.id = present AND present != gone
-            CROSS JOIN queues AS its ON its.id = gone AND (its.name IS NULL OR NOT own.is_open) AND its.heir IS NULL
+            CROSS JOIN queues AS its ON its.id = gone AND its.heir IS NULL
+                AND (its.name IS NULL OR NOT own.is_open OR its.name != own.name AND own.settled_length)
             CROSS JOIN rows ON queue = gone
             WHERE +state >= iif(own.is_open, {Row.REWRITTEN}, {Row.DROPPED}) GROUP BY 1, 2
         ) AS earlier

@@ -82,11 +82,16 @@ def with_tasks(sources: Iterable[Source], tasks: Mapping[str, str]) -> list[Sour
     rules = sorted(tasks.items(), key=lambda rule: rule[0] == "*")
 
     def task_of(*paths: str) -> str:
-        paths += tuple(match[1] for match in map(_JSON_FILE.fullmatch, paths) if match)
+        paths += tuple(map(unrotated, paths))
         names = [*paths, *(Path(path).name for path in paths)]
         return next((task for pattern, task in rules if any(fnmatch(name, pattern) for name in names)), "")
 
     return [replace(source, task=task_of(source.name, *source.links)) for source in sources]
+
+
+def unrotated(path: str) -> str:
+    """The path that a file had before logrotate renamed or compressed it, or else its own."""
+    return match[1] if (match := _JSON_FILE.fullmatch(path)) else path
 
 
 def files_in(folder: Path) -> list[Path]:

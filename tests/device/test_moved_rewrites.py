@@ -1,0 +1,101 @@
+"""A followed file that is rewritten and then renamed, both between two readings, is a rewritten file."""
+
+import random
+
+import pytest
+
+from fleettune.device.examples.database import Database
+from fleettune.device.examples.following import follow
+from fleettune.device.examples.sources import folder_sources
+from tests.device.test_histories import NIGHTS, UNDOING, History
+from tests.support.examples import Machine
+
+NAMES = ["day.jsonl.1", "monday.jsonl"]
+
+
+def saved(folder, lines=range(40), **options) -> Machine:
+    """Its file has gone since."""
+    (machine := Machine(folder, **options)).write("day.jsonl", lines)
+    machine.night()
+    (machine.data / "day.jsonl").unlink()
+    return machine
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_only_the_saved_lines_are_unsure_and_none_of_the_others_is_called_vanished(tmp_path, name):
+    (machine := Machine(tmp_path, leg_size=30)).write("day.jsonl", range(40))
+    machine.night(most_legs=1)
+    machine.write(name, range(20, 50)), machine.write("day.jsonl", [50, 51])
+    assert machine.night() == [*range(30, 52)]
+    assert (machine.counts["rewritten"], machine.counts["vanished"]) == (10, 0)
+
+
+@pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize("train", [True, False])
+def test_settling_ends_the_doubt(tmp_path, name, train):
+    (machine := saved(tmp_path)).write(name, range(20, 50))
+    machine.night()
+    assert machine.queue.settle(train) == 20
+    machine.append(name, [25])
+    assert (machine.night(), machine.counts["unsure"]) == ([*range(20, 40)] * train + [25], 0)
+
+
+def test_a_file_that_was_sorted_and_rotated_has_only_its_new_lines_trained(tmp_path):
+    (machine := saved(tmp_path)).write("day.jsonl.1", range(49, 9, -1))
+    assert (machine.night(), machine.counts["rewritten"]) == ([*range(49, 39, -1)], 30)
+
+
+def test_a_trimmed_file_is_doubted_as_it_is_copied_to_its_rotated_name(tmp_path):
+    machine = saved(tmp_path)
+    for stop, trained in (30, []), (50, [*range(40, 50)]):
+        machine.write("day.jsonl.1", range(20, stop))
+        assert machine.night() == trained
+
+
+def test_a_trimmed_file_is_known_by_its_rotated_name_though_it_was_away_for_a_night(tmp_path):
+    (machine := saved(tmp_path)).write("day.jsonl", [100])
+    assert machine.night() == [100]
+    machine.write("day.jsonl.1", range(20, 50))
+    assert machine.night() == [*range(40, 50)]
+
+
+def test_a_trimmed_file_is_known_though_it_is_renamed_while_it_is_read(tmp_path):
+    (machine := saved(tmp_path)).write("day.jsonl", range(20, 50))
+    listed = [folder_sources(machine.data)]
+    (machine.data / "day.jsonl").rename(machine.data / "monday.jsonl")
+    follow(Database(machine.state), lambda: listed.pop() if listed else folder_sources(machine.data), "append")
+    assert machine.night() == [*range(40, 50)]
+
+
+def test_a_trimmed_file_of_few_different_lines_has_just_its_former_end_doubted(tmp_path):
+    lines = random.Random(0).choices(range(3), k=150)
+    (machine := saved(tmp_path, lines[:100])).write("monday.jsonl", lines[50:])
+    assert (machine.night(), machine.counts["rewritten"]) == (lines[100:], 50)
+
+
+def test_a_new_file_that_begins_with_an_end_which_the_former_repeats_is_trained_whole(tmp_path):
+    (machine := saved(tmp_path, [1, 2, 3, 1, 2])).write("monday.jsonl", [1, 2, 4, 3])
+    assert machine.night() == [1, 2, 4, 3]
+
+
+def test_with_replace_a_trimmed_and_rotated_file_is_wholly_new(tmp_path):
+    (machine := saved(tmp_path, files="replace")).write("day.jsonl.1", range(20, 50))
+    assert machine.night() == [*range(20, 50)]
+
+
+class Trimming(History):
+    def trim_and_rename(self) -> None:
+        self._night(most_legs=self.random.randint(0, 1))
+        lines, name = self._read(path := self._a_file()), next(self.names)
+        path.unlink()
+        name = self.random.choice([f"{name}.jsonl", f"{path.name}.{name[1:]}"])
+        self.machine.write(name, lines[len(lines) // 2 :] + self._some())
+        self._night(most_legs=self.random.randint(0, 1))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_line_is_trained_twice_or_lost_in_silence_across_restores(tmp_path, seed):
+    steps = {"trim_and_rename": 5, "append": 3, "rotate": 2, "compress": 1, "drop_the_unsure": 2} | NIGHTS | UNDOING
+    (history := Trimming(tmp_path, seed, "append")).run(steps, 40)
+    done = {*history.ledger.trained, *history.ledger.held_back, *history.machine.encoder.too_long}
+    assert done >= {*history._present()}
