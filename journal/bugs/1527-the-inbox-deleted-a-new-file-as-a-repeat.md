@@ -8,8 +8,9 @@
 
 **Fix.** A batch also has a hash of its file's bytes (bug 1724). A file that differs only in that goes to `rejected/`, with the reason. It is not added, since a retry that stamps its lines anew looks the same.
 
-**Left.** A batch of an earlier release or of a lost state folder, or one of which a full queue keeps only hashes, has no such hash, so its new namesake is still deleted untrained. No fix was tried for that.
+A batch of an earlier release, or one of which a full queue keeps only hashes, has no such hash. Its namesake gives back any erased text, as before, and then goes to `rejected/` too.
+A lost state folder's batch was proved by a chain that began from its name and content. An inbox file's now begins from its bytes as well, so another file matches only the span's name, and is parked.
 
-**Test.** `test_a_file_that_differs_from_an_earlier_namesake_only_in_untrained_fields_is_kept`. `test_a_new_file_is_trained_or_kept_though_its_namesakes_bytes_are_not_known` is expected to fail.
+**Test.** `test_a_file_that_differs_from_an_earlier_namesake_only_in_untrained_fields_is_kept`, and the three after it.
 
-**Cost.** Each file is read once more.
+**Cost.** Each file is read once more. A true repeat of a batch whose bytes are not known is kept or parked, where it was deleted or called saved. So is an inbox file that is given to `add` after a lost disk.

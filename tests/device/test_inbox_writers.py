@@ -11,6 +11,8 @@ from fleettune.device.disk import forget_examples
 from fleettune.device.examples import inbox
 from fleettune.device.examples.database import Database
 from fleettune.device.examples.inbox import Inbox
+from fleettune.device.examples.old_batches import shrink_oldest
+from fleettune.device.examples.retention import forget_oldest_batch
 from fleettune.device.queue import Queue
 from fleettune.model.fields import Fields
 from tests.device.test_queue import drop
@@ -142,7 +144,6 @@ def test_a_file_that_differs_from_an_earlier_namesake_only_in_untrained_fields_i
     assert (folder / "rejected/notes.csv").read_text() == text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1527: the earlier file's bytes are not known")
 @pytest.mark.parametrize("history", ["taken by 0.2.0", "a lost state folder"])
 def test_a_new_file_is_trained_or_kept_though_its_namesakes_bytes_are_not_known(tmp_path, history):
     (folder := tmp_path / "inbox").mkdir()
@@ -157,6 +158,29 @@ def test_a_new_file_is_trained_or_kept_though_its_namesakes_bytes_are_not_known(
         as_of_0_2(machine)
     (folder / "notes.csv").write_text("prompt,completion,day\n1,yes,2027-01-02\n")
     assert Inbox(folder, Queue(machine.state)).take() or machine.night() or machine.counts["unsure"]
+
+
+def test_after_a_lost_state_folder_only_the_very_same_file_is_called_saved(tmp_path):
+    (folder := tmp_path / "inbox").mkdir()
+    machine = Machine(tmp_path)
+    for day, trained, state in ("01", [1], "saved"), ("01", [], "saved"), ("02", [], "parked"):
+        machine.wipe()
+        (folder / "notes.csv").write_text(f"prompt,completion,day\n1,yes,2027-01-{day}\n")
+        assert (Inbox(folder, machine.queue).take(), machine.night()) == (0, trained)
+        assert machine.queue.counts() == {"notes.csv": {state: 1}}
+    assert (machine.queue.settle(train=True), machine.night()) == (1, [1])
+
+
+def test_a_namesake_of_a_file_of_which_a_full_queue_keeps_only_hashes_is_kept(tmp_path):
+    (folder := tmp_path / "inbox").mkdir()
+    machine = Machine(tmp_path)
+    for day, left_over, trained in ("01", 0, [1]), ("02", 1, []):
+        (folder / "notes.csv").write_text(text := f"prompt,completion,day\n1,yes,2027-01-{day}\n")
+        assert (Inbox(folder, machine.queue).take(), machine.night()) == (left_over, trained)
+        machine.queue.erase()
+        with Database(machine.state).writing() as db:
+            assert forget_oldest_batch(db) and shrink_oldest(db)
+    assert (folder / "rejected/notes.csv").read_text() == text
 
 
 def test_an_inbox_that_cannot_be_listed_is_reported(tmp_path, caplog):

@@ -17,7 +17,14 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from fleettune.device.examples import old_batches
-from fleettune.device.examples.adding import Spool, beginning_of, give_texts_back, has_texts, was_added_by_0_2
+from fleettune.device.examples.adding import (
+    Spool,
+    beginning_of,
+    first_chain,
+    give_texts_back,
+    has_texts,
+    was_added_by_0_2,
+)
 from fleettune.device.examples.adding import insert as _insert
 from fleettune.device.examples.database import (
     FORGOTTEN,
@@ -77,6 +84,8 @@ class Added(NamedTuple):
     """Whether the batch had been added before."""
     given: int = 0
     """If so, how many examples it has."""
+    may_differ: bool = False
+    """Whether it is a file, and that batch's bytes are not known."""
 
 
 class Queue:
@@ -116,8 +125,17 @@ class Queue:
         return self._add(records_in(path, fields), path.name, task, batch, skip_broken=skip_broken)
 
     def add_dropped(self, records: Numbered, name: str, task: str, checksum: bytes | None = None) -> Added:
-        """Adds a file's records, unless one of that name and content has been added."""
-        return self._add(records, name, task, name, is_name_unique=False, checksum=checksum)
+        """Adds a file's records, unless one of that name and content has been added.
+
+        Raises `NotExamples` also if that one's bytes are not known, so that the file is kept. It may be a new one.
+        """
+        added = self._add(records, name, task, name, is_name_unique=False, checksum=checksum)
+        if added.may_differ:
+            raise NotExamples(
+                f"{name} counts as an earlier batch of that name, but may differ from it in what is not trained: "
+                "if its examples are new, give it another name, and otherwise delete it."
+            )
+        return added
 
     def add_rest(self, records: Numbered, name: str, task: str, checksum: bytes | None = None) -> int:
         """Adds what a file has gained since `add_dropped` took it. Returns how many examples."""
@@ -232,13 +250,15 @@ class Queue:
             with self._database.writing() as db:
                 spool.is_of_0_2 = bool(name and was_added_by_0_2(db, name, spool))
                 queue = _earlier(db, name, task, spool.content, is_name_unique) if name else 0
-                if one(db, "SELECT checksum != ? FROM queues WHERE id = ?", checksum, queue):
+                if differs := one(db, "SELECT checksum != ? FROM queues WHERE id = ?", checksum, queue):
                     raise NotExamples(
                         f"Nothing was added, since {source} differs from an earlier file of that name only in what "
                         "is not trained: if its examples are new, give it another name."
                     )
+                may_differ = bool(checksum) and differs is None
+                again = Added(0, broken, was_there=True, given=spool.count, may_differ=may_differ)
                 if queue and has_texts(db, queue, spool):
-                    return Added(0, broken, was_there=True, given=spool.count)
+                    return again
                 self._make_room(db, spool.size)
                 if name:  # making room may have shrunk this very batch
                     old_batches.revive(db, name, task, spool)
@@ -246,12 +266,12 @@ class Queue:
                 if name is None:
                     queue, length, chain = self._own_queue(db, task)
                 elif queue:
-                    return Added(give_texts_back(db, queue, name, spool), broken, was_there=True, given=spool.count)
+                    return again._replace(examples=give_texts_back(db, queue, name, spool))
                 else:  # a batch's rows are the same on every disk that it is added to
                     new = f"INSERT INTO queues (kind, name, task, salt, salt_in_0_2) VALUES ({Kind.ADDED}, ?, ?, ?, ?)"
                     queue = inserted(db, new, name, task, spool.content, spool.content_in_0_2)
                     db.execute("UPDATE queues SET checksum = ? WHERE id = ?", [checksum, queue])
-                    length, chain = 0, hashed(name, spool.content)
+                    length, chain = 0, first_chain(name, spool.content, checksum)
                 chain = _insert(db, queue, length, chain, spool)
                 self._make_room(db, 0)  # that size was an estimate
             if name is None:

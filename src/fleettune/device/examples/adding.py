@@ -104,6 +104,11 @@ _as_json = json.JSONEncoder(default=_plain, separators=(",", ":")).encode
 _as_trained = json.JSONEncoder(default=_trainable, ensure_ascii=False).encode
 
 
+def first_chain(name: str, content: int, checksum: bytes | None) -> int:
+    """That of a batch before its first row. An inbox file's has its bytes, so a bookmark proves only that very file."""
+    return hashed(name, content, checksum) if checksum else hashed(name, content)
+
+
 def insert(db: sqlite3.Connection, queue: int, length: int, chain: int, examples: Iterable[Spooled]) -> int:
     """Adds rows to a queue of that length and chain. Returns its new chain."""
     for digest, mark, text in examples:
@@ -189,7 +194,8 @@ def give_texts_back(db: sqlite3.Connection, queue: int, name: str, spool: Spool)
 
 def _remake_rows(db: sqlite3.Connection, queue: int, name: str, spool: Spool) -> None:
     """Of a batch whose rows were forgotten, only `settled_at` tells. Without that they may or may not be trained."""
-    position, chain = one(db, "SELECT settled_at FROM queues WHERE id = ?", queue), hashed(name, spool.content)
+    position, checksum = db.execute("SELECT settled_at, checksum FROM queues WHERE id = ?", [queue]).fetchone()
+    chain = first_chain(name, spool.content, checksum)
     db.executemany(
         f"""INSERT OR IGNORE INTO rows (queue, seq, digest, chain, state, leg, position, since)
         VALUES ({queue}, ?, ?, ?, {f"{Row.SAVED}, -1" if position else f"{Row.PARKED}, NULL"}, ?, 0)""",
