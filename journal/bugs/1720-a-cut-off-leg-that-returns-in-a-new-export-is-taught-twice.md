@@ -7,6 +7,8 @@ It holds if the card comes back unchanged, or is exported again without being aw
 
 **Cause.** `move_unfinished_legs` moves a leg's notes to equal rows only while the leg ends beyond the device's position. The other file has moved the position past that, so `unsaved_passes` keeps the rows that have gone.
 
-**Open.** No fix was tried.
+**Fix.** After each reading, the notes in `unsaved_passes` move from rows that no longer wait to equal ones that do, whatever the position.
 
-**Test.** The case `unique` of `test_a_cut_off_leg_is_replayed_when_its_file_is_back_though_another_was_trained_meanwhile`, expected to fail.
+**Test.** The case `unique` of `test_a_cut_off_leg_is_replayed_when_its_file_is_back_though_another_was_trained_meanwhile`.
+
+**Cost.** While a noted row is away, each reading looks for an equal among those that wait.

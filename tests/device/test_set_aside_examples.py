@@ -134,10 +134,7 @@ async def test_examples_that_still_wait_are_replayed_once_their_first_passes_are
     assert (state.devices["a"].position, state.devices["a"].pull) == (32, 8)
 
 
-LEFT_OF_1500 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1720: the notes name former rows")
-
-
-@pytest.mark.parametrize(("mode", "order"), [("append", 1), pytest.param("unique", -1, marks=LEFT_OF_1500)])
+@pytest.mark.parametrize(("mode", "order"), [("append", 1), ("unique", -1)])
 async def test_a_cut_off_leg_is_replayed_when_its_file_is_back_though_another_was_trained_meanwhile(
     tmp_path, monkeypatch, mode, order
 ):

@@ -4,7 +4,7 @@ import json
 import sqlite3
 from collections.abc import Iterable
 
-from fleettune.device.examples.database import OF_FILES, Row
+from fleettune.device.examples.database import OF_FILES, Row, one
 from fleettune.device.examples.saving import IS_UNFINISHED, move_spans
 
 
@@ -61,7 +61,11 @@ def move_unfinished_legs(db: sqlite3.Connection) -> None:
 
     Under `privacy.epsilon` all equal ones are parked instead.
     """
-    for (leg,) in db.execute(f"SELECT number FROM legs, device WHERE {IS_UNFINISHED} AND NOT is_private").fetchall():
+    if one(db, "SELECT is_private FROM device"):
+        return
+    unfinished = [leg for (leg,) in db.execute(f"SELECT number FROM legs WHERE {IS_UNFINISHED}")]
+    _move_unsaved_passes(db, unfinished)
+    for leg in unfinished:
         its = f"SELECT key, value FROM json_each((SELECT rows FROM legs WHERE number = {leg}))"
         _pair_equals(
             db,
@@ -73,6 +77,20 @@ def move_unfinished_legs(db: sqlite3.Connection) -> None:
         )
         _repoint_leg(db, leg)
         db.execute("UPDATE OR IGNORE unsaved_passes SET row = later FROM moves WHERE row = former AND leg = ?", [leg])
+
+
+def _move_unsaved_passes(db: sqlite3.Connection, unfinished: list[int]) -> None:
+    """Once other lines have been saved in a cut-off leg's place, only these notes say what it taught."""
+    noted = "SELECT row FROM unsaved_passes"
+    formers = f"SELECT *, id AS turn FROM rows WHERE id IN ({noted}) AND +state IN ({Row.AWAY}, {Row.TWIN})"
+    if not one(db, formers):
+        return
+    begun = f"SELECT value FROM legs, json_each(legs.rows) WHERE {IS_UNFINISHED}"
+    laters = f"SELECT *, id AS turn FROM rows WHERE state = {Row.WAITING} AND id NOT IN ({noted} UNION {begun})"
+    _pair_equals(db, formers=formers, laters=laters, same="digest")
+    db.execute("UPDATE unsaved_passes SET row = later FROM moves WHERE row = former")
+    for leg in unfinished:
+        _repoint_leg(db, leg)
 
 
 def _pair_equals(db: sqlite3.Connection, *, formers: str, laters: str, same: str) -> None:
