@@ -138,8 +138,12 @@ def test_a_file_that_comes_a_night_later_than_others_is_parked_under_other_field
         assert machine.night() == trained
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1722: neither a hash nor a span's path fits it")
-@pytest.mark.parametrize("history", ["renamed", "older than the spans"])
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1722: no hash or span's path fits it")
+
+
+@pytest.mark.parametrize(
+    "history", ["rotated", pytest.param("renamed", marks=UNKNOWN), pytest.param("older than the spans", marks=UNKNOWN)]
+)
 def test_a_late_file_is_parked_under_other_fields_though_no_span_has_its_path(tmp_path, history):
     write_with_notes(machine := Machine(tmp_path, fields=Fields({"system": "note"})), "card.jsonl", [1, 2])
     for day in range(MOST_SPANS * (history == "older than the spans")):
@@ -149,7 +153,7 @@ def test_a_late_file_is_parked_under_other_fields_though_no_span_has_its_path(tm
     machine.fields = Fields()
     (machine.data / "card.jsonl").unlink()
     write_with_notes(machine, "today.jsonl", [3]), machine.night()
-    write_with_notes(machine, "card.jsonl.1" if history == "renamed" else "card.jsonl", [1, 2])
+    write_with_notes(machine, {"rotated": "card.jsonl.1", "renamed": "old.jsonl"}.get(history, "card.jsonl"), [1, 2])
     assert machine.night() == []
 
 

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from fleettune.device.examples.bookmark import Span
 from fleettune.device.examples.database import CHAIN_MASK, Files, Kind, Row, chained, one
 from fleettune.device.examples.saving import name_of
+from fleettune.device.examples.sources import unrotated
 
 _NO_PATH = 1
 """The name of a span that casts no more doubt on its path, where each later day's file may repeat one of its lines."""
@@ -31,8 +32,9 @@ def park_rewritten(
     for queue, path in db.execute(f"SELECT id, name FROM queues WHERE kind = {Kind.FILE} AND is_open").fetchall():
         judged.add(name := name_of(Kind.FILE, path))
         own = [span for span in of_files if span.name == name and (span.last or not has_trained)]
-        if any(span.last == span.least == _ANY_LINE for span in own):
-            db.execute(_PARK, [max(span.position for span in own), since, queue])
+        names = name, name_of(Kind.FILE, unrotated(path))
+        if by_path := [span for span in of_files if span.name in names and span.last == span.least == _ANY_LINE]:
+            db.execute(_PARK, [max(span.position for span in (*own, *by_path)), since, queue])
         elif files == "unique":
             if own or _has_a_line(db, f"queue = {queue} AND {_IS_UNTRAINED}", of_files):
                 db.execute(_PARK, [max(span.position for span in of_files), since, queue])
