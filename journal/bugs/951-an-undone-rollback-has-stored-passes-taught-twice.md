@@ -16,4 +16,6 @@ The count of examples that are set aside is unchanged. It is of acknowledged tra
 
 **The rest.** A device that had trained only some of those rows anew when the rollback was undone trained the others as new, since the ledger had room for one replay a device. It now keeps four earlier ones. A check-in names the legs whose rows still wait, and the device replays one that has come back. A leg's line in the archive says which it replays, for `audit`. The test is `test_examples_that_still_wait_are_replayed_once_their_first_passes_are_back`.
 
-**Left.** Only the device knows which of those rows it has trained anew, so one that also loses its disk trains the others again. The case `lost` of that test is expected to fail.
+**A lost disk.** One that was then wiped, or put back from an image, trained the others again, since only it had known those legs' rows. The ledger now keeps the encrypted note of each of the four, and sends them with the bookmark. The disk notes the rows that their hashes prove, and the bookmark says which are saved. In the case `lost` of that test 8 examples move the replica, where 16 did. It costs up to four more notes in a device's state, of 208 bytes for one long file and 3,088 at most.
+
+**Left.** The limits of [1107](1107-a-lost-disks-leg-was-taught-twice.md): the new disk needs those lines as they were, and here at its first reading. A device that has never saved an example gets no bookmark, and hears only of its latest leg.

@@ -92,10 +92,7 @@ def test_a_full_queue_erases_no_text_that_is_set_aside_until_that_is_retrained(t
     assert machine.night() == list(range(20, 40))
 
 
-LEFT_OF_951 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 951: only its disk knew those rows")
-
-
-@pytest.mark.parametrize("disk", ["kept", pytest.param("lost", marks=LEFT_OF_951)])
+@pytest.mark.parametrize("disk", ["kept", "lost"])
 async def test_examples_that_still_wait_are_replayed_once_their_first_passes_are_back(tmp_path, monkeypatch, disk):
     async def close() -> None:
         await servers.ledger.propose(records.CloseRound(state.round.number, "it would wait for the device"))

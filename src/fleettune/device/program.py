@@ -311,6 +311,7 @@ class Device:
     def _catch_up(self, reply: pb.CheckInReply, backlog: Backlog) -> None:
         undone = max(0, self._disk.position - reply.position)
         self._notes.began = self._night, reply.position - max(0, self._saved - undone)
+        self._leg_notes.recall_earlier(reply.earlier)  # first, since a disk that has caught up is not told again
         self._missing += self._disk.catch_up(reply.position, reply.bookmark, backlog)
 
     def _select(self, backlog: Backlog, spent: set[str]) -> None:

@@ -87,7 +87,7 @@ def count_stored(device: Device, cluster: str, steps: LegSteps) -> None:
         return
     before = device.taught if device.taught.leg == steps.leg else NOTHING
     if device.taught.leg != steps.leg and device.taught.unsaved:
-        device.earlier_taught = (*device.earlier_taught, replace(device.taught, rows=b""))[-KEPT_EARLIER:]
+        device.earlier_taught = (*device.earlier_taught, device.taught)[-KEPT_EARLIER:]
     device.taught = Taught(
         leg=steps.leg,
         cluster=cluster,

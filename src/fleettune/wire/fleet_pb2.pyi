@@ -1846,6 +1846,7 @@ class CheckInReply(_message.Message):
     WHY_FIELD_NUMBER: _builtins.int
     MAY_REHEARSE_FIELD_NUMBER: _builtins.int
     BOOKMARK_FIELD_NUMBER: _builtins.int
+    EARLIER_FIELD_NUMBER: _builtins.int
     COMMANDED_IN_FIELD_NUMBER: _builtins.int
     REPLACE_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
@@ -1884,6 +1885,10 @@ class CheckInReply(_message.Message):
         """with a ticket: the one to try first leads"""
 
     @_builtins.property
+    def earlier(self) -> _containers.RepeatedCompositeFieldContainer[Global___Taught]:
+        """with a position: cut-off legs before its latest, each with its cluster"""
+
+    @_builtins.property
     def replace(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """likewise"""
 
@@ -1904,12 +1909,13 @@ class CheckInReply(_message.Message):
         why: _builtins.str = ...,
         may_rehearse: _builtins.bool = ...,
         bookmark: _builtins.bytes = ...,
+        earlier: _abc.Iterable[Global___Taught] | None = ...,
         commanded_in: _builtins.int = ...,
         replace: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "commanded_in", b"commanded_in", "fetch_layers", b"fetch_layers", "finished", b"finished", "may_rehearse", b"may_rehearse", "position", b"position", "put_off", b"put_off", "replace", b"replace", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "commanded_in", b"commanded_in", "earlier", b"earlier", "fetch_layers", b"fetch_layers", "finished", b"finished", "may_rehearse", b"may_rehearse", "position", b"position", "put_off", b"put_off", "replace", b"replace", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "put_off", "fetch_layers", "token_limit", "stray_wait_s", "centres", "taught"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015

@@ -134,7 +134,12 @@ class CheckInService:
         if request.rehearses:
             return await self._stand_by(name, device, request)
         if backlog.position != device.position or request.wants_bookmark:
-            return pb.CheckInReply(position=device.position, bookmark=device.bookmark)
+            earlier = [
+                pb.Taught(leg=each.leg, examples=each.stored, cluster=each.cluster, rows=each.rows)
+                for each in device.earlier_taught
+                if each.unsaved and each.cluster
+            ]
+            return pb.CheckInReply(position=device.position, bookmark=device.bookmark, earlier=earlier)
         if device.excuse and device.excuse not in OWN_LIMITS:
             raise Refused(device.excuse, "too many of its updates in a row were refused or lost tonight")
         if self._is_a_clone_training(device, request):
@@ -194,7 +199,7 @@ class CheckInService:
         back = next((leg for leg in request.set_aside_legs if replay.due(state, device, leg).leg == leg), 0)
         due = replay.due(state, device, back)
         told = device.taught if device.taught.unsaved and not back else due
-        taught = pb.Taught(leg=told.leg, examples=told.stored, rows=told.rows)
+        taught = pb.Taught(leg=told.leg, examples=told.stored, rows=told.rows if told.leg == device.taught.leg else b"")
         if told != due:
             taught.is_set_aside, taught.cluster = True, told.cluster
         request.mark[:] = replay.mark_of(device)

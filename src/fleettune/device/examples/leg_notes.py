@@ -4,7 +4,7 @@ import json
 import math
 import sqlite3
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from itertools import groupby, islice
 
@@ -65,9 +65,20 @@ class LegNotes:
             return
         with suppress(InvalidTag, ValueError, struct.error), self._database.writing() as db:
             if not one(db, "SELECT 1 FROM legs WHERE number = ?", taught.leg):
-                runs = _RUN.iter_unpack(AESSIV(self._key).decrypt(taught.rows, _PURPOSE))
-                rows = [row for run in runs for row in _rows_of(db, *run)][: taught.examples]
+                rows = self._rows_in(db, taught)
                 note_rows(db, taught.leg, start=one(db, "SELECT position FROM device"), rows=rows, held_back=[])
+
+    def recall_earlier(self, legs: Iterable[pb.Taught]) -> None:
+        """The same of legs that another disk did not replay. A rollback that is undone may bring their passes back."""
+        for taught in legs:
+            with suppress(InvalidTag, ValueError, struct.error), self._database.writing() as db:
+                if not one(db, "SELECT 1 FROM unsaved_passes WHERE leg = ?", taught.leg):
+                    passes = [(row, taught.leg, taught.cluster) for row in self._rows_in(db, taught) if row]
+                    db.executemany("INSERT OR IGNORE INTO unsaved_passes VALUES (?, ?, ?)", passes)
+
+    def _rows_in(self, db: sqlite3.Connection, taught: pb.Taught) -> list[int]:
+        runs = _RUN.iter_unpack(AESSIV(self._key).decrypt(taught.rows, _PURPOSE))
+        return [row for run in runs for row in _rows_of(db, *run)][: taught.examples]
 
 
 def _rows_of(db: sqlite3.Connection, last: int, count: int, chain: bytes) -> list[int]:
