@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import re
 import shutil
 import weakref
 from functools import lru_cache, partial
@@ -211,6 +212,10 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1433:
         "server = Proxy()\ndef find(text): return [word for word in server(text) if word in NAMES]",
         "class Finder:\n def known(self, word): return word in NAMES\n"
         "finder = Finder()\ndef find(text): return filter(finder.known, text.split())",
+        "class Known:\n def __call__(self, word): return word in NAMES\n"
+        "known = Known()\ndef find(text): return filter(known, text.split())",
+        "def logged(inner): return lambda word: inner(word)\n@logged\n@logged\ndef known(word): return word in NAMES\n"
+        "def find(text): return filter(known, text.split())",
         pytest.param("names = NAMES\ndef find(text): return names & {*text.split()}", marks=UNSEEN),
     ],
     ids=[
@@ -221,6 +226,8 @@ UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1433:
         "a default",
         "beside a proxy",
         "a global's method",
+        "a global that is called",
+        "a decorated helper",
         "a list",
     ],
 )
@@ -233,6 +240,15 @@ def test_an_edit_is_seen_in_what_the_function_uses(tmp_path, module):
     hold_back(start('{"Ann"}'), 1, "c1", [([1, 2], 1)])
     for names, kept in ('{"Ann"}', 1), ('{"Ann", "Bob"}', 0):
         start(names)
+        assert len(held_back_in(tmp_path)) == kept
+
+
+@pytest.mark.parametrize("first", [r"KF-\d+", re.compile(r"KF-\d+")], ids=["text", "compiled"])
+def test_a_patterns_new_flag_is_a_new_rule(tmp_path, first):
+    (disk := Disk(tmp_path)).start_replacing([first])
+    hold_back(disk, 1, "c1", [([1, 2], 1)])
+    for flags, kept in (0, 1), (re.IGNORECASE, 0):
+        Disk(tmp_path).start_replacing([re.compile(r"KF-\d+", flags)])
         assert len(held_back_in(tmp_path)) == kept
 
 

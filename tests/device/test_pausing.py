@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from fleettune.device import limits
+from fleettune.device.program import Device
 from fleettune.device.servers import Servers
 from fleettune.ledger import records as r
 from fleettune.ops.status.digest import Digest
@@ -13,8 +14,9 @@ from fleettune.ops.status.explain import explain_device
 from fleettune.ops.status.stages import stage_of
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.refusals import Refused, TryAgain
+from fleettune.wire.refusals import REVOKED, Reason, Refused, TryAgain
 from tests.coordinator.test_check_in import Coordinator
+from tests.support.examples import Machine, numbered
 from tests.support.limited import limited
 from tests.support.nights import night
 from tests.support.servers import running_servers
@@ -79,6 +81,26 @@ def test_a_device_says_its_pause_until_it_is_heard_and_then_nothing_until_it_goe
     own.sleep = waits.append
     Servers(Mock(call=answer), ["a:1"], "van", own).catalogue()
     assert said == [*["metered link"] * 3, "", "Catalogue"]
+
+
+@pytest.mark.parametrize(("why", "is_revoked"), [(REVOKED, True), ("this device is not enrolled", False)])
+@pytest.mark.parametrize(
+    "say",
+    [
+        lambda servers: servers._say_pause("metered link"),
+        lambda servers: servers.say_stopped(pb.CheckInRequest()),
+        lambda servers: servers.say_holdings(pb.HoldingsRequest()),
+    ],
+    ids=["a pause", "a stop", "holdings"],
+)
+def test_a_device_forgets_if_it_is_refused_as_revoked_where_it_needs_no_answer(tmp_path, say, why, is_revoked):
+    (machine := Machine(tmp_path)).queue.add(numbered(range(50)))
+    machine.night()
+    link = Mock(call=Mock(side_effect=Refused(Reason.NOT_ENROLLED, why)))
+    credentials = Mock(key_pem=b"key", bookmark_key=bytes(32))
+    credentials.name = "van"
+    say(Device(credentials, ["a:1"], machine.state, None, lambda _: [], 2**30, "", link)._servers)
+    assert machine.queue.erase() == (0 if is_revoked else 50)
 
 
 async def test_a_pause_outlasts_a_rebase():

@@ -379,6 +379,19 @@ def test_followed_lines_that_wait_are_never_trained_once_all_is_forgotten(tmp_pa
     assert machine.night() == [31]
 
 
+@pytest.mark.parametrize("files", ["append", "unique", "replace"])
+def test_lines_whose_file_is_away_are_never_trained_once_all_is_forgotten(tmp_path, files):
+    (machine := Machine(tmp_path, files=files, leg_size=10)).write("card.jsonl", range(30))
+    assert machine.night(most_legs=1) == list(range(10))
+    card = next(tmp_path.rglob("card.jsonl"))
+    card.rename(away := tmp_path / "away")
+    assert (machine.night(), machine.counts["vanished"]) == ([], 20)
+    assert forget_examples(machine.state, waiting_too=True) == 20
+    away.rename(card)
+    machine.write("next.jsonl", [30])
+    assert machine.night() == [30]
+
+
 @pytest.mark.parametrize("lengths", [[100], [1400], [2100], [2100, 2100, 1000], [1000, 3100], [4200], [6200]], ids=str)
 def test_a_queue_stays_within_its_limit_however_its_examples_fill_pages(tmp_path, lengths):
     queue, added = Queue(tmp_path, most_mb=1), 0

@@ -89,6 +89,7 @@ def calling(state: Path) -> Iterator[tuple[Servers, GrpcLink, Disk, Limits]]:
         servers = Servers(link, (state / "coordinators").read_text().split(), credentials.name)
         servers.on_rules, rounds = disk.hear_of_rules, [disk.notes.spending[0]]
         servers.on_round = lambda round, _: rounds.append(round)
+        servers.erasing_if_revoked = disk.erasing_if_revoked
         try:
             with disk.erasing_if_revoked():
                 yield servers, link, disk, limits

@@ -74,7 +74,7 @@ class Notes:
     replacing: list[str] = field(default_factory=list)
     """The kinds of secret that are replaced in all of the held-back examples."""
     finders: list[int] = field(default_factory=list)
-    """A hash of the code of each function among those. Release 0.2.0 noted none."""
+    """Hashes of their code, or of their text and flags. Release 0.2.0 noted none."""
     holds_again: bool = False
     """Whether a new rule has erased held-back examples, which the next reading makes again under it."""
 

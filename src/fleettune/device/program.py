@@ -91,6 +91,7 @@ class Device:
         self._limits.resume(*self._notes.spending)
         self._limits.save_count, self._limits.spent_by_fetch = self._save_notes, AdapterFolder(folder).spent_by_fetch
         self._servers.on_round, self._servers.listen = self._hear_of_round, listen
+        self._servers.erasing_if_revoked = self._disk.erasing_if_revoked
         self._kind, self._waits_at_cap = kind, waits_at_cap
         self._link, self._is_of_a_depot = link, depot_of(credentials.name) != credentials.name
         self._on_progress = on_progress

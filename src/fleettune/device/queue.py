@@ -209,7 +209,7 @@ class Queue:
                     forgotten = f"state = {Row.DROPPED}, position = iif(state IN {UNSURE}, 0, {FORGOTTEN})"
                     db.execute(f"UPDATE rows SET {forgotten} WHERE state < {Row.DROPPED} AND {chosen}")
                     if waiting_too:
-                        lines = f"state < {Row.DROPPED} AND ({OF_PRESENT_FILES} OR origin)"
+                        lines = f"state < {Row.DROPPED} AND ({OF_PRESENT_FILES} OR {HAS_VANISHED} OR origin)"
                         count += db.execute(f"UPDATE rows SET {forgotten} WHERE {lines}").rowcount
                     both = f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK} AND cluster != '' AND {has_text}"
                     count += max(0, one(db, f"SELECT count(*) FROM held_back WHERE {IS_CONFIRMED}") - one(db, both))

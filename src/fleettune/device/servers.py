@@ -5,7 +5,7 @@ import random
 import time
 import zlib
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from itertools import count
 
@@ -57,6 +57,8 @@ class Servers:
         """Is given `privacy.replace` whenever a coordinator says it. Returns whether examples were read under fewer."""
         self.on_round: Callable[[int, int], None] = lambda *_: None
         """Is given the latest round whenever a reply names it, and the bytes of that call."""
+        self.erasing_if_revoked: Callable[[], AbstractContextManager[None]] = nullcontext
+        """Is put around each call whose refusal goes no further."""
         self.listen: Listen | None = None
 
     def hello(self) -> pb.HelloReply:
@@ -82,7 +84,7 @@ class Servers:
         until the ledger has it."""
         request.nonce = self.nonce
         try:
-            with suppress(Refused):
+            with suppress(Refused), self.erasing_if_revoked():
                 if not request.at_byte_cap:
                     self._link.call(self._coordinator, calls.CHECK_IN, request, TIMEOUT_S)
                     return
@@ -121,7 +123,7 @@ class Servers:
 
     def say_holdings(self, request: pb.HoldingsRequest) -> bool:
         """Tells a coordinator which adapters the device has. It is tried once, and returns whether it was heard."""
-        with suppress(Refused, TryAgain):
+        with suppress(Refused, TryAgain), self.erasing_if_revoked():
             self._link.call(self._coordinator, calls.HOLDINGS, request, TIMEOUT_S)
             return True
         return False
@@ -145,7 +147,7 @@ class Servers:
             if crowds == earlier_crowds:
                 self.back_off(failures)
             if failures % 2:
-                with suppress(Refused):  # only an aggregator's refusal answers an update
+                with suppress(Refused), self.erasing_if_revoked():  # only an aggregator's refusal answers an update
                     aggregators = self.hello().aggregators or aggregators
             failures += 1
 
@@ -202,7 +204,7 @@ class Servers:
     def _say_pause(self, why: str) -> bool:
         """Whether a coordinator answered."""
         try:
-            with suppress(Refused):
+            with suppress(Refused), self.erasing_if_revoked():
                 hello = self._link.call(self._coordinator, calls.HELLO, pb.HelloRequest(pause=why), TIMEOUT_S)
                 self.on_rules(hello.replace)
         except TryAgain:

@@ -1,5 +1,6 @@
-"""Tells whether a function that finds secrets has been edited, by its code and not by what it has loaded since."""
+"""Tells whether a rule that finds secrets has been edited, by its code and not by what it has loaded since."""
 
+import re
 import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -16,8 +17,12 @@ def code_hashes(rules: Iterable[object]) -> list[int]:
     """Of each function's own code, which may change while its name does not, and of those that it wraps or names.
 
     Data is left out, since a list of today's customers would erase the held-back examples every day.
+    A rule that is no function has the hash of its text and flags.
     """
-    seen, waiting, hashes = dict[int, object](), list(rules), set[int]()
+    seen, waiting = dict[int, object](), list(rules)
+    texts = [(each, int(re.UNICODE)) for each in waiting if isinstance(each, str)]
+    texts += [(each.pattern, each.flags) for each in waiting if isinstance(each, re.Pattern)]
+    hashes = {zlib.crc32(ascii(each).encode()) for each in texts}
     while waiting:
         if not callable(each := waiting.pop()) or id(each) in seen:
             continue
@@ -36,18 +41,23 @@ def code_hashes(rules: Iterable[object]) -> list[int]:
     return sorted(hashes)
 
 
-def _closed_over(function: FunctionType) -> list[object]:
+def _cells(function: FunctionType) -> dict[int, object]:
     held = {}
     for at, cell in enumerate(function.__closure__ or ()):
         with suppress(ValueError):  # an empty cell
             held[at] = cell.cell_contents
+    return held
+
+
+def _closed_over(function: FunctionType) -> list[object]:
+    held = _cells(function)
     first = _FIRST_FILLED.setdefault(function, {at for at in held if callable(held[at])})
     return [held.get(at) for at in first]
 
 
 def _named_by(function: FunctionType) -> Iterator[object]:
     """The functions and methods that its module defines under a name in its code. A variable is none of them."""
-    module, names, codes = dict(function.__globals__), set[str](), [function.__code__]
+    module, names, codes = dict(function.__globals__), {"__call__"}, [function.__code__]
     while codes:
         code = codes.pop()
         codes += [each for each in code.co_consts if isinstance(each, CodeType)]
@@ -60,8 +70,16 @@ def _named_by(function: FunctionType) -> Iterator[object]:
     for scope in module, *map(vars, classes):
         for name in names & scope.keys():
             each = scope[name].__func__ if type(scope[name]) in (classmethod, staticmethod) else scope[name]
-            if callable(each) and is_defined(name, each):
-                yield each
+            yield from (inner for inner in _undecorated(each) if callable(inner) and is_defined(name, inner))
+
+
+def _undecorated(outer: object) -> list[object]:
+    """It, and all that it closes over, since a decorator need not pass on the name of its function."""
+    found = [outer]
+    for each in found:
+        if isinstance(each, FunctionType):
+            found += [held for held in _cells(each).values() if all(held is not known for known in found)]
+    return found
 
 
 def _spelt_out(value: object) -> str:
