@@ -6,8 +6,8 @@
 
 **Cause.** Their text was sought only in the file that had gone.
 
-**Fix.** It is read from an equal line of any file that is there, as for `retrain`. A line that is in no readable file in that round is not sought again.
+**Fix.** It is read from an equal line of any file that is there, as for `retrain`. A night none of whose lines is in a readable file in that round is noted, and sought again in each later round while it could still count. No release waits for it. A night of which some lines were found goes on with those.
 
-**Test.** `test_after_a_new_rule_lines_are_held_back_again_from_a_later_export`. The last test of that file is expected to fail, for a file that is away in that round.
+**Test.** `test_after_a_new_rule_lines_are_held_back_again_from_a_later_export`, and `test_after_a_new_rule_lines_are_held_back_again_though_their_file_is_away_for_a_night`.
 
-**Cost.** One pass over the rows, if any such file has gone.
+**Cost.** One pass over the rows, if any such file has gone, in each of those rounds.

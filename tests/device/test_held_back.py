@@ -292,7 +292,6 @@ def test_a_finder_that_the_application_has_dropped_is_freed(tmp_path):
     assert kept() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1520: their lines are sought in one round only")
 async def test_after_a_new_rule_lines_are_held_back_again_though_their_file_is_away_for_a_night(tmp_path):
     async with running_servers(tmp_path) as servers:
         await servers.start_all(held_back=4)

@@ -77,6 +77,8 @@ class Notes:
     """Hashes of their code, or of their text and flags. Release 0.2.0 noted none."""
     holds_again: bool = False
     """Whether a new rule has erased held-back examples, which the next reading makes again under it."""
+    unheld: list[int] = field(default_factory=list)
+    """The nights whose held-back examples could not be made again, since their files were away."""
 
 
 @dataclass(frozen=True)

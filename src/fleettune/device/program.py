@@ -352,7 +352,8 @@ class Device:
                 log.warning("This device was %s: what it saved then is not trained again.", name)
         self._adopting.note_new_examples(self._night)
         if self._adopting.most_held_back:
-            hold_again(self._disk.database, hello.era, self._night, backlog.tokens_of, self._notes.holds_again)
+            due = self._notes.holds_again, self._notes.unheld
+            self._notes.unheld = hold_again(self._disk.database, hello.era, self._night, backlog.tokens_of, *due)
         self._notes.holds_again = False
         self._legs.recall(backlog)
         backlog.place(None)

@@ -2,7 +2,7 @@
 
 import json
 import sqlite3
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from itertools import groupby
 
 from fleettune.device.examples.database import AMONG, OF_GONE_FILES, OF_PRESENT_FILES, Database, Row, one
@@ -22,14 +22,23 @@ def lacking_nights(database: Database) -> set[tuple[int, str]]:
 
 
 def hold_again(
-    database: Database, era: int, night: int, tokens_of: Callable[[Sequence[int]], list[Tokens]], is_due: bool = False
-) -> None:
-    """It is due anyway until a leg is saved in a new era. The next vote erases the nights that do not count."""
+    database: Database,
+    era: int,
+    night: int,
+    tokens_of: Callable[[Sequence[int]], list[Tokens]],
+    is_due: bool = False,
+    sought: Collection[int] = (),
+) -> list[int]:
+    """It is due anyway until a leg is saved in a new era. The next vote erases the nights that do not count.
+
+    Returns the nights whose text it did not find. Give them as `sought` in the next round, when a file may be back.
+    """
     with database.reading() as db:
-        if not is_due and (not era or one(db, "SELECT 1 FROM rows WHERE leg > ? ORDER BY id DESC", era)):
-            return
+        is_due = is_due or bool(era and not one(db, "SELECT 1 FROM rows WHERE leg > ? ORDER BY id DESC", era))
+        if not (is_due or sought):
+            return []
         recent = f"SELECT round, cluster, since, id FROM rows WHERE {_LACKS_TOKENS} AND round > ? ORDER BY 1, 2, 3, 4"
-        lacking = db.execute(recent, [night - KEPT_ROUNDS]).fetchall()
+        lacking = [row for row in db.execute(recent, [night - KEPT_ROUNDS]) if is_due or row[0] in sought]
         equals = _in_present_files(db, [row[3] for row in lacking])
     by_leg = groupby(lacking, key=lambda row: row[:3])
     legs = {place: [equals.get(row[3], row[3]) for row in rows] for place, rows in by_leg}
@@ -39,6 +48,7 @@ def hold_again(
         for place in tokens.keys() & unforgotten:
             number, cluster, position = place
             hold(db, number, cluster, position, tokens[place])
+    return sorted({number for (number, _, _), found in tokens.items() if not found})
 
 
 def _in_present_files(db: sqlite3.Connection, rows: list[int]) -> dict[int, int]:
