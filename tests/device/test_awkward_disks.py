@@ -5,8 +5,11 @@ import os
 import sqlite3
 from unittest.mock import patch
 
+import pytest
+
 from fleettune.device.disk import Disk
 from fleettune.device.examples.database import Database, one
+from fleettune.errors import UserError
 from tests.support.examples import Machine, held_back_in, hold_back, numbered
 
 
@@ -42,3 +45,11 @@ def test_sqlite_spills_into_the_state_folder_only_if_no_temporary_folder_is_writ
             assert chosen() == str(tmp_path)
     finally:
         sqlite3.connect(":memory:").execute("PRAGMA temp_store_directory = ''").connection.close()
+
+
+def test_an_sqlite_that_is_too_old_is_refused_before_anything_is_written(tmp_path, monkeypatch):
+    machine = Machine(tmp_path)
+    monkeypatch.setattr(sqlite3, "sqlite_version_info", (3, 32, 3))
+    with pytest.raises(UserError, match=r"needs SQLite 3\.33"):
+        machine.queue.add([("a", "b")])
+    assert not [*machine.state.glob("examples.db*")]

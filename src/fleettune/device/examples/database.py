@@ -201,6 +201,10 @@ class Database:
     @contextmanager
     def reading(self) -> Iterator[sqlite3.Connection]:
         """A connection on which each statement is a transaction. No writer can commit while a cursor is open."""
+        if sqlite3.sqlite_version_info < (3, 33):  # for `UPDATE ... FROM`
+            raise UserError(
+                f"A device needs SQLite 3.33 or later, and this Python has {sqlite3.sqlite_version}: use another."
+            )
         try:
             with delaying_forks():
                 if not self.path.exists():
