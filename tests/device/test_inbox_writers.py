@@ -1,9 +1,11 @@
 """The inbox deletes nothing that may still be written to, even if it is another user's file."""
 
+import errno
 import fcntl
 import json
+from contextlib import ExitStack
 from pathlib import Path
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -13,6 +15,7 @@ from fleettune.device.examples.database import Database
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.old_batches import shrink_oldest
 from fleettune.device.examples.retention import forget_oldest_batch
+from fleettune.device.limits import Stopped
 from fleettune.device.queue import Queue
 from fleettune.model.fields import Fields
 from tests.device.test_queue import drop
@@ -189,3 +192,28 @@ def test_an_inbox_that_cannot_be_listed_is_reported(tmp_path, caplog):
     with patch("os.scandir", side_effect=PermissionError(13, "Permission denied")):
         assert inbox.take() == 1
     assert "Permission denied" in caplog.text
+
+
+@pytest.mark.parametrize("trouble", ["missing", "a file", "failing"])
+def test_an_inbox_that_is_away_is_reported_once_and_taken_when_it_is_back(tmp_path, caplog, trouble):
+    inbox = Inbox(folder := tmp_path / "inbox", (machine := Machine(tmp_path)).queue)
+    with ExitStack() as away:
+        if trouble == "a file":
+            folder.touch(), away.callback(folder.unlink)
+        elif trouble == "failing":
+            away.enter_context(patch.object(Path, "glob", side_effect=OSError(errno.EIO, "Input/output error")))
+        assert (inbox.take(), inbox.take(), len(caplog.messages)) == (1, 1, 1)
+    folder.mkdir()
+    drop(folder, "day.jsonl", [1])
+    assert (inbox.take(), machine.night()) == (0, [1])
+
+
+def test_a_stop_in_the_middle_of_a_file_adds_none_of_it_and_the_next_start_adds_it_all(tmp_path, folder):
+    inbox = Inbox(folder, (machine := Machine(tmp_path)).queue)
+    drop(folder, "day.jsonl", [1])
+    assert (inbox.take(), machine.night()) == (0, [1])
+    drop(folder, "day.jsonl", [1, 2, 3, 4, 5])
+    with pytest.raises(Stopped):
+        inbox.take(Mock(side_effect=[None, None, None, Stopped]))
+    assert machine.night() == []
+    assert (inbox.take(), machine.night()) == (0, [1, 2, 3, 4, 5])

@@ -13,6 +13,7 @@ from fleettune.device.examples.files import NO_FIELDS, Numbered
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.sources import Source, is_data_file, jsonl_source, with_tasks, written_at
 from fleettune.device.examples.writers import boot_id, has_writer
+from fleettune.device.limits import Stopped
 from fleettune.device.queue import Added, NotExamples, Queue, QueueFull, records_in
 from fleettune.model.fields import Fields
 from fleettune.wire.files import sync_folder_of
@@ -25,6 +26,8 @@ _NO_BATCH = "_empty"
 _ADDING, _UNFINISHED = ".adding-", ".unfinished-"
 """Begin the notes in `TAKEN` about files that may be open: by its inode, one that is being added, and by its stamp,
 one that was rejected."""
+
+Check = Callable[[], None]
 
 
 @dataclass
@@ -41,12 +44,24 @@ class Inbox:
     fields: Fields = NO_FIELDS
     _said: set[str] = field(default_factory=set)
 
-    def take(self, check: Callable[[], None] = lambda: None) -> int:
+    def take(self, check: Check = lambda: None) -> int:
         """Returns how many files are left over: rejected, unfinished, of another kind, or waiting for room.
 
-        `check` is called before each new file, and raises to stop it.
+        A folder that is missing or cannot be listed counts as one. `check` is called often, and raises to stop it.
         """
-        taken, troubles, too_large = self.folder / TAKEN, set[str](), math.inf
+        troubles = set[str]()
+        try:
+            left_over = self._take(troubles, check)
+        except OSError as error:
+            troubles.add(f"it cannot be listed ({error.strerror}).")
+            left_over = 1
+        for trouble in sorted(troubles - self._said):
+            log.warning("Files wait in %s: %s", self.folder, trouble)
+        self._said = troubles
+        return left_over
+
+    def _take(self, troubles: set[str], check: Check) -> int:
+        taken, too_large = self.folder / TAKEN, math.inf
         self._retake_grown()
         kept, unfinished = sorted(self.folder.glob(f"{KEPT}/*/*")), 0
         try:
@@ -56,7 +71,7 @@ class Inbox:
             unfinished += 1
         for path in kept:
             try:
-                self._look_again(path)
+                self._look_again(path, check)
             except (NotExamples, QueueFull, OSError) as error:
                 troubles.add(f"{path} has changed since it was taken. {error}")
                 unfinished += 1
@@ -68,24 +83,21 @@ class Inbox:
                 is_in_the_way = path.parent != taken and (taken / path.name).exists()
                 if 0 < (size := path.stat().st_size) < too_large and not (is_in_the_way or has_writer(path)):
                     taken.mkdir(exist_ok=True)
-                    self._add(path.replace(taken / path.name))
+                    self._add(path.replace(taken / path.name), check)
             except (QueueFull, OSError) as error:
                 troubles.add(str(error))
                 too_large = size if isinstance(error, QueueFull) else too_large
         for folder in self.folder.glob(f"{KEPT}/*"):
             with suppress(OSError):  # unless it is empty
                 folder.rmdir()
-        for trouble in sorted(troubles - self._said):
-            log.warning("Files wait in %s: %s", self.folder, trouble)
-        self._said = troubles
         return unfinished + sum(len(_files_in(each)) for each in (self.folder / REJECTED, taken, self.folder))
 
-    def _add(self, path: Path) -> None:
+    def _add(self, path: Path, check: Check) -> None:
         stamp = _stamp(path)
         may_grow = not _is_closed(path, stamp)
         note = path.with_name(f"{_ADDING}{path.stat().st_ino}")
         try:
-            added = self._add_noting(note, path, stamp, may_grow)
+            added = self._add_noting(note, path, stamp, may_grow, check)
             if may_grow and not (added.examples or added.was_there):
                 stamp += _NO_BATCH
         except NotExamples as why:
@@ -107,9 +119,9 @@ class Inbox:
             kept = f" It stays in {KEPT}, since this device cannot tell whether it is still being written." * is_kept
             log.info("Took %s examples from %s%s.%s", f"{added.examples:,}", path.name, again, kept)
 
-    def _add_noting(self, note: Path, path: Path, stamp: str, may_grow: bool) -> Added:
+    def _add_noting(self, note: Path, path: Path, stamp: str, may_grow: bool, check: Check) -> Added:
         """If the device is killed before the file is kept, the note says that the queue may have its beginning."""
-        records = partial(self._records, path, stamp, may_grow)
+        records = partial(self._records, path, stamp, may_grow, check)
         facts = path.name, self._task_of(path), jsonl_source(path).checksum()
         if note.exists():
             with suppress(NotExamples):
@@ -119,7 +131,7 @@ class Inbox:
             note.touch()
         try:
             return self.queue.add_dropped(records(), *facts)
-        except (NotExamples, QueueFull, OSError):
+        except (NotExamples, QueueFull, OSError, Stopped):
             note.unlink(missing_ok=True)
             raise
 
@@ -133,14 +145,14 @@ class Inbox:
                     path.rename(note.with_name(path.name))
                 note.unlink()
 
-    def _look_again(self, path: Path) -> None:
+    def _look_again(self, path: Path, check: Check) -> None:
         stamp = path.parent.name
         if (now := _stamp(path, boot=stamp.partition("_")[0])) != stamp.removesuffix(_NO_BATCH):
             if stamp.endswith(_NO_BATCH):
                 if not (place := self.folder / TAKEN / path.name).exists():
                     path.rename(place)
                 return
-            records = self._records(path, _stamp(path), not _is_closed(path, stamp))
+            records = self._records(path, _stamp(path), not _is_closed(path, stamp), check)
             count = self.queue.add_rest(records, path.name, self._task_of(path), jsonl_source(path).checksum())
             log.info("Took %s more examples from %s.", f"{count:,}", path.name)
             stamp = now
@@ -149,8 +161,10 @@ class Inbox:
     def _task_of(self, path: Path) -> str:
         return with_tasks([Source(path.name, list)], self.tasks)[0].task
 
-    def _records(self, path: Path, stamp: str, may_grow: bool) -> Numbered:
-        yield from records_in(path, self.fields, may_grow)
+    def _records(self, path: Path, stamp: str, may_grow: bool, check: Check) -> Numbered:
+        for record in records_in(path, self.fields, may_grow):
+            check()
+            yield record
         if stamp != _stamp(path):
             raise OSError(f"{path.name} is still growing: write each file hidden, and then rename it.")
 
