@@ -9,7 +9,7 @@ import secrets
 import shutil
 from contextlib import ExitStack, asynccontextmanager
 from dataclasses import replace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -346,6 +346,20 @@ async def test_two_empty_disks_get_the_bucket_only_beside_one_that_has_its_claim
                 (node.data_folder / "claim").write_bytes(b"old")
         await nodes.start(*NODES)
         assert sum([await deletes(node) for node in nodes.nodes]) == writers
+
+
+@pytest.mark.parametrize("place", ["s3"])
+async def test_only_the_first_group_writes_to_a_bucket_since_an_empty_node_of_another_may_be_a_clones(
+    tmp_path, settings
+):
+    async with running_blob_nodes(tmp_path, **settings) as nodes:
+        blobs, willing = nodes.client(), Mock(call=AsyncMock(return_value=calls.Reply()), troubled_at=0.0)
+        blobs._groups.append([willing])
+        keys = [await blobs.put("half.1", bytes([each])) for each in range(4)]
+        assert {int(key[-8:], 16) % 2 for key in keys} == {0, 1}
+        assert await nodes.client().keys() == sorted(keys)
+        await blobs.delete(*keys)
+        assert await nodes.client().keys() == [] and not willing.call.called
 
 
 async def test_a_node_outside_the_first_group_reports_the_bytes_that_it_holds(tmp_path):

@@ -69,7 +69,7 @@ class Blobs:
         Putting a blob again takes no more room, whether the earlier put failed or not.
         """
         key, place = await key_of(label, data), await self.place()
-        group = self._group_of(key)
+        group = self._writers_of(key)
         async with self._writing:
             name = await self._copy_for(key) if place == NODES else self._name(key)
             await self._write(group, Request("put", place, name, size=len(data)), data)
@@ -124,12 +124,12 @@ class Blobs:
 
     async def delete(self, *keys: str) -> None:
         """Nothing else removes a blob. In a folder or a bucket, a paused node may repeat this when it wakes."""
-        if not (names := {self._name(key): self._group_of(key) for key in keys if KEY.fullmatch(key)}):
+        if not (names := {self._name(key): key for key in keys if KEY.fullmatch(key)}):
             return
         await self._confirm()
         place = await self.place()
         for group in self._groups:
-            doomed = [name for name in names if names[name] is group]
+            doomed = [name for name in names if self._writers_of(names[name]) is group]
             if doomed and place == NODES:
                 copies, _ = await self._list(group, self._name(""))
                 doomed = [copy for copy in copies if copy.partition("@")[0] in names]
@@ -224,6 +224,11 @@ class Blobs:
 
     def _group_of(self, key: str) -> list[Peer]:
         return self._groups[int(key[-8:], 16) % len(self._groups)]
+
+    def _writers_of(self, key: str) -> list[Peer]:
+        """Call once the place is known. Only the first group's claims on a bucket are under the store's name, so only
+        there can a node with an empty disk tell that it is a clone's."""
+        return self._group_of(key) if self._place in (NODES, FOLDER) else self._groups[0]
 
     def _holders_of(self, key: str) -> Sequence[Peer | None]:
         """None stands for a folder or a bucket, which any node reads."""
