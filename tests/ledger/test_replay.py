@@ -2,7 +2,7 @@
 
 import pytest
 
-from fleettune.ledger import lineage, replay, rules
+from fleettune.ledger import company, lineage, replay, rules
 from fleettune.ledger import records as r
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import Leg
@@ -121,3 +121,17 @@ def test_a_replay_is_due_in_a_retired_cluster_that_comes_back_though_its_device_
     assert replay.due(night.state, night.state.devices["a"], leg.number) == replay.NOTHING
     night.write(r.Declare(night.state.grouping, "routes", night.state.clusters["c1"].centres[0], "c1"))
     assert replay.due(night.state, night.state.devices["a"], leg.number).unsaved == 16
+
+
+@pytest.mark.parametrize("is_replayed", [False, True])
+def test_nobody_rehearses_tonights_replay_of_a_night_that_is_then_rolled_back(is_replayed):
+    night, leg = cut_off()
+    pass_rounds(night, 1)
+    if is_replayed:
+        replayed(night, 16)
+    assert company.may_rehearse(night.state, cluster := night.state.clusters["c1"])
+    night.write(r.Rollback("c1", 0))
+    assert cluster.stint_of(leg.number).why_set_aside
+    assert company.may_rehearse(night.state, cluster) != is_replayed
+    pass_rounds(night, 1)
+    assert company.may_rehearse(night.state, cluster)

@@ -56,7 +56,8 @@ def note_assignment(state: State, device: Device, record: Assignment) -> None:
 
 def may_rehearse(state: State, cluster: Cluster) -> bool:
     """False once a rollback has set any of this round's work aside, since rehearsal would bring it back."""
-    undone = (each for each in cluster.stints if each.why_set_aside and each.round == state.round.number)
+    night = state.round.number
+    undone = (each for each in cluster.stints if each.why_set_aside and night in (each.round, each.replayed_in))
     return not (any(each.examples for each in undone) or state.is_private)
 
 

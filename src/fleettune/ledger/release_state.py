@@ -53,6 +53,8 @@ class Stint(Struct):
     """The later stints, by `began_in`, for which the operator has run `retrain` since."""
     cut_off_in: int = 0
     """If a backup ends in it: the first number that the restore has undone. Those legs may be of any later night."""
+    replayed_in: int = 0
+    """The latest round in which a replay of its passes was saved. The device may rehearse those examples then."""
 
     def legs(self, following: "Stint") -> range:
         """The numbers that its legs may have."""

@@ -294,6 +294,8 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     cluster.pending[leg.number] = Saved(leg, record, now.merging_in, state.time)
     cluster.trained += record.work.examples
     stints.count(cluster, leg.taught_by, record.work.examples)
+    if leg.assignment.is_replay:
+        stints.note_replay(cluster, leg.taught_by, leg.assignment.round)
     releases.count_work(cluster, leg.assignment.device, record.work.examples)
     device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
     device.strikes, device.saved_leg, device.heard_at = 0, leg.number, state.time

@@ -20,6 +20,11 @@ def count(cluster: Cluster, leg: int, examples: int) -> None:
         stint.examples += examples
 
 
+def note_replay(cluster: Cluster, leg: int, night: int) -> None:
+    if stint := cluster.stint_of(leg):
+        stint.replayed_in = max(stint.replayed_in, night)
+
+
 def begin(state: State, cluster: Cluster, weights: str, why: str = "") -> int:
     """Called before the head takes these weights. Returns the examples that this sets aside, for that reason."""
     cluster.stints[-1].last_weights = cluster.head.weights
