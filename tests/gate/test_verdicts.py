@@ -184,6 +184,22 @@ def test_an_old_disk_that_lacks_the_ruined_examples_does_not_end_an_objection(ne
     assert fleet.night() == fleet.night() == "unmeasured" and fleet.c1.reviews[-1].objectors == ("d0", "d1")
 
 
+@pytest.mark.parametrize("kept", [2, 4, "all"])
+def test_an_objection_that_took_several_nights_examples_is_not_ended_by_those_of_one(new_fleet, kept):
+    fleet, two = new_fleet(devices=10), ("d0", "d1")
+    for _ in range(4):
+        assert fleet.night(RIGHT, dict.fromkeys(two, "depot:right")) == "released"
+    for each in (each for name in two for each in fleet[name].disk.held_back.nights):
+        each.examples = each.examples[:1]
+    assert fleet.night(RIGHT, dict.fromkeys(two, "depot:wrong")) == "unmeasured"
+    if kept == "all":
+        assert fleet.night(RIGHT, dict.fromkeys(two, "depot:right")) == "released"
+    else:
+        for held_back in (fleet[name].disk.held_back for name in two):
+            held_back.nights = [each for each in held_back.nights if each.number == kept]
+        assert fleet.night(RIGHT, dict.fromkeys(two, "")) == "unmeasured"
+
+
 def test_a_revoked_devices_vote_is_struck_off(fleet):
     fleet.work(RIGHT), fleet["d0"].vote(), fleet.propose(r.Revoke("d0")), fleet.propose(r.Revoke("d1"))
     assert not fleet.c1.measuring.reports and fleet.c1.measuring.awaited == EVERYONE[2:]

@@ -49,8 +49,8 @@ class Review(msgspec.Struct, frozen=True):
     """What the votes that passed it could not rule out."""
     objectors: tuple[str, ...] = ()
     """The devices on whose word alone it was left for the operator: they say that it ruins their work."""
-    ruined_nights: tuple[int, ...] = ()
-    """For each of those, the night whose examples show it."""
+    ruined_nights: tuple[tuple[int, ...], ...] = ()
+    """For each of those, the nights whose examples show it together."""
     is_back: bool = False
     """Of a change that was withdrawn: whether a rollback to a later night has put it behind the head again."""
 

@@ -57,14 +57,14 @@ class Poll(NamedTuple):
     def rises(self) -> list[np.ndarray]:
         return self.of_each(lambda each: badness(each.losses) - badness(each.released_losses))
 
-    def ruined(self) -> dict[str, int]:
-        """The devices at whose work the version is far worse, with the night whose examples show it.
+    def ruined(self) -> dict[str, tuple[int, ...]]:
+        """The devices at whose work the version is far worse, with the nights whose examples show it together.
 
         A mean would take their disagreement for noise.
         """
         own = zip(self.reports, self.rises(), self.of_each(lambda each: np.array(each.nights)), strict=True)
-        nights = sorted((report.device, ruined_night(rises_E, nights_E)) for report, rises_E, nights_E in own)
-        return {device: night for device, night in nights if night}
+        found = sorted((report.device, _showing_ruin(rises_E, nights_E)) for report, rises_E, nights_E in own)
+        return {device: nights for device, nights in found if nights}
 
     def losses(self) -> list[np.ndarray]:
         return self.of_each(lambda each: np.divide(each.losses, each.tokens))
@@ -73,6 +73,13 @@ class Poll(NamedTuple):
         new_E = np.concatenate(self.losses())
         before_E = np.concatenate(self.of_each(lambda each: np.divide(each.released_losses, each.tokens)))
         return Loss(len(new_E), float(new_E.mean()), float(before_E.mean()))
+
+
+def _showing_ruin(rises_E: np.ndarray, nights_E: np.ndarray) -> tuple[int, ...]:
+    if not (night := ruined_night(rises_E, nights_E)):
+        return ()
+    is_enough = ruined_night(rises_E[nights_E == night], nights_E[nights_E == night])
+    return (night,) if is_enough else tuple(np.unique(nights_E[nights_E <= night]).tolist())
 
 
 def has_heard_enough(
@@ -158,14 +165,15 @@ def _polls(cluster: Cluster, night: int) -> dict[str, Poll]:
     return polls | {"tonight": tonight, "earlier": earlier}
 
 
-def _objections(state: State, cluster: Cluster, both: Poll) -> dict[str, int]:
-    """Each stands until its device votes again on the night that showed the harm. The lately overruled make none."""
+def _objections(state: State, cluster: Cluster, both: Poll) -> dict[str, tuple[int, ...]]:
+    """Each stands until its device votes again on every night that showed the harm. The lately overruled make none."""
     overruled = {name for each in cluster.reviews if each.outcome == "overruled" for name in each.objectors}
     heard = {(each.device, night) for each in both.reports for night in each.nights}
     waiting = (each for each in cluster.reviews[-1:] if each.outcome == "unmeasured")
     made = {pair for each in waiting for pair in zip(each.objectors, each.ruined_nights, strict=True)}
-    standing = {name: night for name, night in made - heard if not state.devices[name].revoked}
-    return {name: night for name, night in sorted((both.ruined() | standing).items()) if name not in overruled}
+    unheard = ((name, nights) for name, nights in made if any((name, night) not in heard for night in nights))
+    standing = {name: nights for name, nights in unheard if not state.devices[name].revoked}
+    return {name: nights for name, nights in sorted((both.ruined() | standing).items()) if name not in overruled}
 
 
 def _by_devices(state: State, cluster: Cluster, tonight: Poll, earlier: Poll, both: Poll) -> Verdict:

@@ -15,7 +15,7 @@ class Verdict(NamedTuple):
     drift: float = 0.0
     caveat: str = ""
     objectors: tuple[str, ...] = ()
-    ruined_nights: tuple[int, ...] = ()
+    ruined_nights: tuple[tuple[int, ...], ...] = ()
 
 
 UNUSABLE_SET = Verdict(
