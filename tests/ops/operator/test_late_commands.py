@@ -85,6 +85,33 @@ async def test_a_revocation_is_synced_with_its_folder_before_the_ledger_hears_of
     assert fleet.ever_revoked(deployment) == ["eve", "mallory"]
 
 
+@pytest.mark.parametrize("full", ["revoked.txt", "revoked-keys.jsonl"])
+async def test_a_device_is_revoked_though_that_cannot_be_noted(tmp_path, full):
+    async def propose(record):
+        return rules.apply(live.state, live.state.sequence + 1, 0.0, r.Envelope(record, 0, 0.0))
+
+    (tmp_path / full).mkdir()
+    ledger = Mock(state=(live := Script("eve")).state, propose=propose)
+    with pytest.raises(UserError, match=f"It is done, but .*{full} cannot be written"):
+        await fleet.revoke(SimpleNamespace(authority=tmp_path), ledger, "eve")
+    assert live.state.devices["eve"].revoked
+
+
+def test_a_rollback_goes_on_from_its_descendants_though_it_cannot_be_noted(tmp_path, monkeypatch):
+    async def propose(record, _nonce):
+        live.propose(record)
+
+    live, deployment = Fleet(), SimpleNamespace(authority=tmp_path / "missing")
+    live.night(8), live.judge("released")
+    child = live.state.clusters[live.found("c1")]
+    ledger = SimpleNamespace(state=live.state, propose=propose, now=lambda: 0.0)
+    monkeypatch.setattr(session, "on_ledger", lambda _, work: asyncio.run(work(deployment, None, ledger)))
+    monkeypatch.setattr(versions, "check_is_stored", AsyncMock())
+    result = CliRunner().invoke(rollback, ["c1", str(live.good.number), "--descendants", "withdraw"])
+    assert "It is done, but" in f"{result.output}{result.exception}"
+    assert (live.cluster.released.weights, child.head.weights) == (live.good.weights, "")
+
+
 FOUNDS_C3 = r.Regroup(1, {}, [r.NewCluster(b"3", None)], "")
 
 

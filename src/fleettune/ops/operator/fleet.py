@@ -15,6 +15,7 @@ from fleettune.ledger.privacy import why_not_open
 from fleettune.ledger.state import State
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.lost_keys import note_new_token, note_revoked_keys
+from fleettune.ops.operator.notes import Unnoted, unnoted
 from fleettune.ops.operator.session import enact
 from fleettune.ops.status.evaluating import awaited_sets
 from fleettune.ops.status.stages import awaited
@@ -43,7 +44,11 @@ async def invite(
     invitation = records.Invite(digest(secret), name, depot_size is not None, depot_size or 1, lifetime_s, ends_on)
     await enact(ledger, invitation, "choose another name")
     if not invitation.is_depot:
-        note_new_token(deployment, ledger.state, name)
+        try:
+            note_new_token(deployment, ledger.state, name)
+        except Unnoted:
+            why = f"{deployment.authority} cannot be written"
+            raise UserError(f"No token is given, since {why}: make room there, and run this again.") from None
     join_addresses = list(map(deployment.join_address, coordinators))
     own, addresses = Credentials.load(deployment.operator_keys), list(map(deployment.public_address, coordinators))
     return write_token(secret, join_addresses, addresses, own.servers_ca_pem, derive_key(own.bookmark_key, name), name)
@@ -67,10 +72,18 @@ async def revoke(deployment: Deployment, ledger: Ledger, name: str) -> str:
     if name not in ledger.state.devices:
         await enact(ledger, records.Withdraw(name), "give a device's whole name, or a depot's")
         return f"The tokens for {name} are withdrawn. Devices that have joined with them are still enrolled."
-    append_line(_revoked_file(deployment), name)
-    note_revoked_keys(deployment, ledger.state, name)
+    failure = None
+    try:
+        append_line(_revoked_file(deployment), name)
+        note_revoked_keys(deployment, ledger.state, name)
+    except OSError as error:  # a full disk must not keep a thief in
+        failure = unnoted(_revoked_file(deployment), error)
+    except Unnoted as error:
+        failure = error
     await ledger.propose(records.Withdraw(name))
     await enact(ledger, records.Revoke(name), "check the name")
+    if failure:
+        raise failure
     return (
         f"{name} is revoked for good, and the token with which it joined is withdrawn.\n"
         "What it has already taught stays in its adapters, unless you `fleettune rollback` to before it trained."

@@ -20,6 +20,10 @@ from fleettune.wire.files import append_line, erase_file, replace_file
 _ADVANCE = ".advance"
 
 
+class Unnoted(UserError):
+    """A note cannot be written. Catch it unless the whole command is done, as its message says."""
+
+
 class Note(NamedTuple):
     path: Path
     facts: Callable[[State], tuple[object, ...]]
@@ -53,10 +57,14 @@ def add_note(path: Path, state: State, *facts: object) -> None:
     try:
         append_line(path, json.dumps([state.number, *facts]))
     except OSError as error:
-        raise UserError(
-            f"It is done, but {path} cannot be written ({error.strerror}): "
-            "if you restore an earlier backup, give this command again."
-        ) from None
+        raise unnoted(path, error) from None
+
+
+def unnoted(path: Path, error: OSError) -> Unnoted:
+    return Unnoted(
+        f"It is done, but {path} cannot be written ({error.strerror}): "
+        "if you restore an earlier backup, give this command again."
+    )
 
 
 def notes_since(path: Path, state: State) -> Iterator[list[Any]]:

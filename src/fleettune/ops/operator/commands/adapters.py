@@ -229,8 +229,9 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
     from fleettune.ledger.rules import KEPT_ROUNDS
     from fleettune.ledger.version import Version
     from fleettune.ops.operator import rollbacks, session, versions
+    from fleettune.ops.operator.notes import Unnoted
 
-    next_steps = dict[str, str]()
+    next_steps, unnoted = dict[str, str](), list[Unnoted]()
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> dict[str, Any]:
         def next_step(name: str, title: str) -> str:
@@ -242,7 +243,10 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
         async def roll_back(name: str, target: Version) -> int:
             before, note = rollbacks.set_aside(state, name), rollbacks.note(deployment, name, target.weights)
             advice = "choose an older one from `fleettune versions`"
-            await session.enact(ledger, Rollback(name, target.number), advice, note)
+            try:
+                await session.enact(ledger, Rollback(name, target.number), advice, note)
+            except Unnoted as error:
+                unnoted.append(error)
             return sum(count for stint, count in rollbacks.set_aside(state, name).items() if stint not in before)
 
         name, base = versions.resolve(state := ledger.state, task), Version(0, 0)
@@ -261,6 +265,8 @@ def rollback(task: str, version: int, descendants: str | None, deployment_file: 
         # They go first, so that a command which is killed still finds the rest when it is run again.
         withdrawn = {state.title(each): await roll_back(each, base) for each in reversed(going)}
         found = {"set_aside": await roll_back(name, target), "version": state.clusters[name].head.lineage}
+        if unnoted:
+            raise unnoted[0]
         found["is_unguarded"], found["is_private"] = rollbacks.is_unguarded(state, name), state.is_private
         next_steps.update({state.title(each): next_step(each, state.title(each)) for each in going})
         next_steps[task] = next_step(name, task)
