@@ -2,6 +2,9 @@
 
 from fleettune.device.examples.database import Database, Kind, Row, one
 
+_WAS_NEVER_UNDONE = "id NOT IN (SELECT row FROM undone)"
+"""A disk of an earlier release has no note of the rows that it has seen, but these have been trained before."""
+
 
 def new_tasks(database: Database, seen_row: int) -> tuple[set[str], int]:
     """Those of the waiting rows after that one, with "" for rows of none, and the last row there has ever been.
@@ -14,7 +17,7 @@ def new_tasks(database: Database, seen_row: int) -> tuple[set[str], int]:
         since = seen_row if seen_row <= last else 0  # or the database has been replaced
         gone = f"FROM rows AS old JOIN queues AS its ON its.id = queue WHERE state = {Row.AWAY} AND old.id <= {since}"
         new = f"""SELECT queue FROM rows WHERE state = {Row.WAITING} AND origin IS NULL AND id > {since}
-            AND digest NOT IN (SELECT digest {gone})
+            AND {_WAS_NEVER_UNDONE} AND digest NOT IN (SELECT digest {gone})
             AND (queue << 32 | seq) NOT IN (SELECT its.heir << 32 | old.heir {gone} AND its.heir AND old.heir >= 0)"""
         return {task for (task,) in db.execute(f"SELECT DISTINCT task FROM queues WHERE id IN ({new})")}, last
 
@@ -26,12 +29,14 @@ def renamed_tasks(database: Database, seen: dict[str, list[int]]) -> tuple[set[s
     """
     with database.reading() as db:
         waits = f"id IN (SELECT queue FROM rows WHERE state = {Row.WAITING} AND origin IS NULL)"
+        fresh = f"SELECT DISTINCT queue FROM rows WHERE state = {Row.WAITING} AND {_WAS_NEVER_UNDONE}"
+        new = {queue for (queue,) in db.execute(fresh)} if not seen else set()
         found = db.execute(f"SELECT DISTINCT task, CASE WHEN {waits} THEN id END FROM queues ORDER BY 1, 2").fetchall()
     former = {queue: task for task, queues in seen.items() for queue in queues}
     names, now = set[str](), dict[str, list[int]]()
     for task, queue in found:
         now.setdefault(task, []).extend([queue] if queue else [])
-        if task and queue and (task not in seen or former.get(queue, task) != task):
+        if task and queue and (seen or queue in new) and (task not in seen or former.get(queue, task) != task):
             names.add(task)
     return names, now
 
