@@ -22,9 +22,12 @@ def outdated_legs(state: State, terms: Terms, other_tasks: Collection[str] = ())
 
 def _outdated_before(state: State, name: str, other_tasks: Collection[str]) -> int:
     """A cluster that was retired into another did the same task, unless the operator says otherwise."""
-    cluster = state.clusters[name]
-    heirs = _outdated_before(state, cluster.into, other_tasks) if cluster.into and name not in other_tasks else 0
-    return max(cluster.last_change(cluster.reviews)[0], heirs)
+
+    def task_of(name: str) -> str:
+        return task_of(into) if (into := state.clusters[name].into) and name not in other_tasks else name
+
+    twins = (each for other, each in state.clusters.items() if task_of(other) == task_of(name))
+    return max(each.last_change(each.reviews)[0] for each in twins)
 
 
 def rebase(state: State, record: Rebase) -> str | None:

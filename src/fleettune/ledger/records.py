@@ -43,7 +43,7 @@ class Rebase(Record, frozen=True):
     leaves_out_outdated: bool = False
     """Whether devices park the examples from before each task's last change of answers."""
     other_tasks: tuple[str, ...] = ()
-    """The clusters that were retired into another, and whose answers did not change with that one's."""
+    """The clusters that were retired into another, and did not do that one's task."""
 
 
 class NightSettings(Record, frozen=True):

@@ -141,6 +141,9 @@ def with_two_more_clusters() -> tuple[Fleet, dict[str, Leg]]:
         ({"c2": "c1", "c3": "c1"}, {"other_tasks": ["chat"], "same_tasks": ["c3"]}, {"c1", "c3"}),
         ({"c3": "c2", "c2": "c1"}, {"other_tasks": ["c2"]}, {"c1"}),
         ({"c3": "c2", "c2": "c1"}, {"same_tasks": ["c2", "c3"]}, {"c1", "c2", "c3"}),
+        ({"c1": "c2"}, {"same_tasks": ["c1"]}, {"c1", "c2"}),
+        ({"c1": "c2"}, {"other_tasks": ["c1"]}, {"c1"}),
+        ({"c1": "c2", "c3": "c2"}, {"same_tasks": ["c1", "c3"]}, {"c1", "c2", "c3"}),
     ],
 )
 async def test_another_task_that_is_retired_into_one_after_its_change_has_no_old_answers(rebase, heirs, said, parked):
@@ -169,3 +172,10 @@ async def test_a_rebase_does_not_guess_whether_a_retired_cluster_did_its_heirs_t
     with pytest.raises(UserError, match=why):
         await rebase(fleet, **{"earlier_answers": "leave-out"} | said)
     assert fleet.state.clusters
+
+
+async def test_a_rebase_also_asks_about_a_changed_cluster_that_was_retired_into_an_unchanged_one(rebase):
+    fleet, _ = with_two_more_clusters()
+    fleet.propose(r.Retire("c1", "", "c2"))
+    with pytest.raises(UserError, match="c1 was retired into c2"):
+        await rebase(fleet, earlier_answers="leave-out")

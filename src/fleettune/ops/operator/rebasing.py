@@ -90,13 +90,12 @@ def _told_apart(state: State, terms: records.Terms, same: Collection[str], other
             raise UserError(f"{state.title(name)} was not retired into another cluster: leave it out of the command.")
         if name in same and name in other:
             raise UserError(f"Give {state.title(name)} to --same-task or to --other-task, not to both.")
-    by_own_changes = outdated_legs(state, terms, other_tasks=state.clusters)
     for legs in outdated_legs(state, terms, other):
-        if legs not in by_own_changes and legs.cluster not in same:
-            title, heir = state.title(legs.cluster), state.title(state.clusters[legs.cluster].into)
+        if (into := state.clusters[legs.cluster].into) and legs.cluster not in same | other:
+            title = state.title(legs.cluster)
             raise UserError(
-                f"Nothing was done, since {title} was retired into {heir}, whose earlier answers are left out. If it "
-                f"did that task, and has those answers too, add `--same-task {title}`. If not, add `--other-task "
+                f"Nothing was done, since {title} was retired into {state.title(into)}. If they did one task, so that "
+                f"the earlier answers of both are out of date, add `--same-task {title}`. If not, add `--other-task "
                 f"{title}`."
             )
     return tuple(sorted(other))

@@ -70,9 +70,9 @@ def restore(folder: Path, deployment_file: Path, gives_up: bool, as_json: bool) 
     "--same-task",
     metavar="TASK",
     multiple=True,
-    help="With leave-out: a retired cluster whose answers changed with those of the one that it was retired into.",
+    help="With leave-out: a retired cluster that did the same task as the one that it was retired into.",
 )
-@click.option("--other-task", metavar="TASK", multiple=True, help="With leave-out: one whose answers did not.")
+@click.option("--other-task", metavar="TASK", multiple=True, help="With leave-out: one that did another.")
 def rebase(
     folder: Path,
     deployment_file: Path,
