@@ -1,10 +1,13 @@
 """In a small fleet, a task that one device does gets a cluster. In a larger one, one device's word founds none."""
 
+import itertools
+
 import numpy as np
 import pytest
 
 from fleettune.coordinator.clusters.proposing import SMALL_FLEET
 from fleettune.coordinator.clusters.regrouping import MOST_FOUNDINGS
+from fleettune.coordinator.clusters.stored_centres import noisier
 from fleettune.ledger import records
 from fleettune.wire import fingerprint as wire
 from tests.support import fleets
@@ -64,10 +67,35 @@ def test_a_liar_founds_only_a_few_in_a_night():
     assert len(state.centres) == 1 + MOST_FOUNDINGS
 
 
-UNLUCKY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1790: its own noise passes for other work")
+@pytest.mark.parametrize(
+    ("devices", "examples", "draw"),
+    [(1, 40, 0), (1, 40, 8552), (2, 20, 26816), (2, 40, 48540), (3, 20, 100362), (3, 40, 56868), (4, 20, 28048)],
+)
+def test_devices_train_in_the_cluster_that_their_own_fingerprints_found_whatever_their_noise(
+    monkeypatch, devices, examples, draw
+):
+    """Every draw but the first has noise with which their labels pass for free text."""
+    draws, fleet = itertools.count(draw), Fleet()
+    monkeypatch.setattr(fleets, "noised", lambda some, *_: noised(some, next(draws)))
+    for first in (0, devices):
+        days = {f"van{row}": [("sum", x) for x in sums(examples, examples * (first + row))] for row in range(devices)}
+        assert fleet.night(days).trained == {("sum", "c1"): devices * examples}
 
 
-@pytest.mark.parametrize("draw", [0, pytest.param(8552, marks=UNLUCKY)])
-def test_a_lone_device_trains_in_the_cluster_that_its_own_fingerprint_founds(monkeypatch, draw):
-    monkeypatch.setattr(fleets, "noised", lambda examples, *_: noised(examples, draw))
-    assert Fleet().night({"van": [("sum", each) for each in sums(40)]}).trained == {("sum", "c1"): 40}
+def test_a_cluster_whose_founders_noise_misled_it_keeps_other_work_out_once_it_has_a_later_fingerprint(monkeypatch):
+    draws, fleet = itertools.count(8552), Fleet()
+    monkeypatch.setattr(fleets, "noised", lambda some, *_: noised(some, next(draws)))
+    fleet.night({"van0": [("sum", each) for each in sums(40)]})
+    assert fleet.night(vans(1)).trained == {("sum", "c1"): 200}
+    assert fleet.night({"van0": chatting(120)}).trained == {("chat", "c2"): 120}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1870: no device weighs the copy before it is stored")
+def test_a_lone_device_trains_on_when_only_the_stored_copy_of_its_centre_is_left(monkeypatch):
+    monkeypatch.setattr(fleets, "noised", lambda examples, *_: noised(examples, 24473))
+    (fleet := Fleet()).night({"van": [("sum", each) for each in sums(40)]})
+    with monkeypatch.context() as patch:  # or the centre's last bits would choose the noise
+        patch.setattr(np.random, "default_rng", lambda _: np.random.Generator(np.random.PCG64(8552)))
+        copies = [*map(noisier, fleet.state.centres["c1"])]
+    fleet.write(records.Regroup(fleet.state.grouping, {"c1": copies}, [], ""))
+    assert fleet.night({"van": [("sum", each) for each in sums(40, 40)]}).trained == {("sum", "c1"): 40}

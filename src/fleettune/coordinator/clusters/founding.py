@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.coordinator.clusters.bisection import mean_of, twins
-from fleettune.coordinator.clusters.proposing import MOST_CENTRES, centre_of, distinct
+from fleettune.coordinator.clusters.proposing import MOST_CENTRES, centre_of, distinct, kinds_of
 from fleettune.ledger.clusters import side_clusters
 from fleettune.ledger.records import NewCluster, Regroup
 from fleettune.ledger.state import State
@@ -21,6 +21,8 @@ ENOUGH_EXAMPLES = 100
 """The fewest with which a group founds a cluster. With fewer, an adapter of its own is worse than a shared one."""
 UNHEARD = 0.5
 """A cluster with no witness is taken to say this share of what is said of it."""
+PLACEHOLDER = wire.encode_centre(np.zeros(wire.WIDTH), blur=1024)
+"""A centre that says nothing, for founders who reject their own fingerprints. The next group to join replaces it."""
 
 
 class Sighting(NamedTuple):
@@ -55,6 +57,7 @@ def judge(state: State, witnesses: Mapping[str, Witness], fingerprints: Sequence
     """Ends a census. Each group with a quorum joins a cluster or founds one, and no centre stays proposed.
 
     A fleet that has no cluster gets one for its largest group, whatever its size, or else for all the `fingerprints`.
+    Any witness has then rejected its own fingerprint, which is left out: that centre would refuse its own founder.
     """
     tasks = [_Task(list(centres), name) for name, centres in state.centres.items()]
     for cluster, group in sorted(_groups(state, witnesses, quorum), key=lambda each: -_examples(each[1])):
@@ -64,7 +67,8 @@ def judge(state: State, witnesses: Mapping[str, Witness], fingerprints: Sequence
         elif centres and (not tasks or _examples(group) >= ENOUGH_EXAMPLES):
             tasks.append(_Task(centres, founders=[*group]))
     if fingerprints and not tasks:
-        tasks.append(_Task([centre_of(distinct(fingerprints))]))
+        unweighed = {*fingerprints} - {each.fingerprint for each in witnesses.values()}
+        tasks.append(_Task([centre_of(distinct(unweighed)) if unweighed else PLACEHOLDER]))
     tasks = [*tasks, *_twins_of(state, tasks, {name: each.fingerprint for name, each in witnesses.items()}, quorum)]
     tasks = _within_the_limit(state, tasks)
     kept = {task.name: task.centres for task in tasks if task.name and task.centres != state.centres[task.name]}
@@ -107,7 +111,8 @@ def _groups(state: State, witnesses: Mapping[str, Witness], quorum: int) -> list
             break
         likeliest = np.where(links_GG > -wire.SURE, links_GG / 2 + np.log(counts_G1[clusters:]), -np.inf).argmax()
         later, earlier = np.unravel_index(likeliest, links_GG.shape)
-        if earlier < clusters and links_GG[later, earlier] < 0:
+        is_known = [state.all_centres[index][1] for index in groups[earlier]] != [PLACEHOLDER]
+        if earlier < clusters and links_GG[later, earlier] < 0 and is_known:
             doubtful += groups[clusters + later]
         groups[earlier] += groups.pop(clusters + later)
     return [
@@ -126,15 +131,29 @@ def _examples(group: Mapping[str, Witness]) -> int:
 def _centres_of(state: State, group: Mapping[str, Witness], quorum: int) -> list[bytes]:
     """For each proposed centre, the mean of its own witnesses, the sharpest first.
 
+    If they would not know that mean for their task's, the centre that they chose stands in for it.
     One is left out unless a quorum think that it may be their task's, or a liar could claim another task's place.
     """
     first, centres = len(state.all_centres) - len(state.proposed), []
     said = [wire.decode_evidence(each.sighting.evidence) for each in group.values()]
     for index in sorted({each.sighting.nearest for each in group.values()}):
         if index >= first and sum(evidence_C[index] > -wire.SURE for evidence_C in said) >= quorum:
-            own = (each.fingerprint for each in group.values() if each.sighting.nearest == index)
-            centres.append(centre_of(distinct(own)))
+            own = [each for each in group.values() if each.sighting.nearest == index]
+            points = distinct(each.fingerprint for each in own)
+            centres.append(state.proposed[index - first] if _misleads(state, points, own) else centre_of(points))
     return sorted(centres, key=_blur)
+
+
+def _misleads(state: State, points: wire.Points, own: Sequence[Witness]) -> bool:
+    """Whether half of these witnesses have taken the mean of most of their own fingerprints for another task's.
+
+    Only its noise can have misled them, and that would stay in their centre. The bound is that at which a census
+    parts witnesses from a cluster that is not heard.
+    """
+    theirs = {centre_of(kind) for kind in kinds_of(points) if 2 * kind.examples_N.sum() >= points.examples_N.sum()}
+    is_theirs_C = [centre in theirs for _, centre in state.all_centres]
+    said_NT = np.stack([wire.decode_evidence(each.sighting.evidence)[is_theirs_C] for each in own])
+    return bool((2 * np.sum((1 + UNHEARD) * said_NT <= -wire.SURE, axis=0) >= len(own)).any())
 
 
 def _twins_of(state: State, tasks: Sequence[_Task], fingerprints: Mapping[str, bytes], quorum: int) -> list[_Task]:

@@ -29,10 +29,14 @@ def propose(fingerprints: Iterable[bytes]) -> list[bytes]:
     """
     strays = distinct(fingerprints)
     singles = (strays[np.array([row])] for row in np.argsort(-strays.examples_N, kind="stable")[:MOST_PROPOSED])
-    is_labelled_N = strays.means_ND[:, wire.REPEATS.start] > wire.LABELLED
-    kinds = (kind for kind in (strays[is_labelled_N], strays[~is_labelled_N]) if len(kind))
-    groups = (group for kind in kinds for group in divide(kind, 1, MOST_PROPOSED // 3))
+    groups = (group for kind in kinds_of(strays) for group in divide(kind, 1, MOST_PROPOSED // 3))
     return [*dict.fromkeys(map(centre_of, [*groups, *singles]))][:MOST_PROPOSED]
+
+
+def kinds_of(points: Points) -> list[Points]:
+    """Those whose answers seem to be labels, and those whose answers seem to be free text, if there are any."""
+    is_labelled_N = points.means_ND[:, wire.REPEATS.start] > wire.LABELLED
+    return [kind for kind in (points[is_labelled_N], points[~is_labelled_N]) if len(kind)]
 
 
 def distinct(fingerprints: Iterable[bytes]) -> Points:

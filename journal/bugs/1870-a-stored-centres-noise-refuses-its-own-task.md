@@ -1,0 +1,11 @@
+# 1870. A stored centre's noise has its own task refused
+
+**Found by.** A model mending [1790](1790-a-lone-device-is-refused-by-the-cluster-that-it-founded.md), in simulation.
+
+**Showed.** Once all coordinators have restarted, a cluster has only the stored copy of its centre. Of 50,000 centres made of 40, 60 and 80 examples, 12, 18 and 16 copies were surely another task's to those very examples, which are then refused and kept.
+
+**Cause.** The copy gets as much noise again, and no device weighs it before it is stored. To a device, such a copy looks just like the centre of a task with free answers.
+
+**Open.** Clipping the copy's repeats to the range that real ones have was tried. It left 0, 0 and 16, and the copies of 40 examples then kept another task out 82% of the time, not 86%. So it trades one error for the other.
+
+**Test.** `test_a_lone_device_trains_on_when_only_the_stored_copy_of_its_centre_is_left`, expected to fail.
