@@ -1,4 +1,4 @@
-"""A followed file that is rewritten and then renamed, both between two readings, is a rewritten file."""
+"""A followed file that is rewritten, and also renamed or given other fields before its next reading, is rewritten."""
 
 import random
 
@@ -7,6 +7,7 @@ import pytest
 from fleettune.device.examples.database import Database
 from fleettune.device.examples.following import follow
 from fleettune.device.examples.sources import folder_sources
+from fleettune.model.fields import Fields
 from tests.device.test_histories import NIGHTS, UNDOING, History
 from tests.support.examples import Machine
 
@@ -81,6 +82,32 @@ def test_a_new_file_that_begins_with_an_end_which_the_former_repeats_is_trained_
 def test_with_replace_a_trimmed_and_rotated_file_is_wholly_new(tmp_path):
     (machine := saved(tmp_path, files="replace")).write("day.jsonl.1", range(20, 50))
     assert machine.night() == [*range(20, 50)]
+
+
+OTHER_FIELDS = Fields({"completion": "{completion}!"})
+
+
+@pytest.mark.parametrize("name", ["day.jsonl", "day.jsonl.1"])
+@pytest.mark.parametrize("train", [True, False])
+def test_a_trimmed_file_has_its_saved_lines_doubted_under_other_fields(tmp_path, name, train):
+    (machine := saved(tmp_path)).write(name, range(20, 50))
+    machine.fields = OTHER_FIELDS
+    assert (machine.night(), machine.counts["rewritten"]) == ([*range(40, 50)], 20)
+    assert machine.queue.settle(train) == 20
+    machine.append(name, [25])
+    assert (machine.night(), machine.counts["unsure"]) == ([*range(20, 40)] * train + [25], 0)
+
+
+def test_a_restore_has_the_lines_that_were_doubted_under_other_fields_trained_as_far_as_it_undoes_them(tmp_path):
+    (machine := Machine(tmp_path, leg_size=30)).write("day.jsonl", range(40))
+    machine.night(most_legs=1)
+    backup = machine.ledger.backup()
+    machine.night()
+    machine.fields = OTHER_FIELDS
+    machine.write("day.jsonl", range(20, 50))
+    machine.night()
+    machine.ledger.restore(backup)
+    assert (machine.night(), machine.counts["rewritten"]) == ([*range(30, 50)], 10)
 
 
 class Trimming(History):

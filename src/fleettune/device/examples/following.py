@@ -37,7 +37,7 @@ from fleettune.device.examples.digest import WITHOUT_SYSTEM, digest_of
 from fleettune.device.examples.files import spelt, why_unreadable
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.moved_rewrites import link_moved_rewrites
-from fleettune.device.examples.realigning import realign
+from fleettune.device.examples.realigning import doubt_across_fields, realign
 from fleettune.device.examples.saving import settle_twins
 from fleettune.device.examples.sources import Source
 from fleettune.device.examples.stand_ins import move_unfinished_legs
@@ -84,6 +84,7 @@ class Followed:
                 realign(db, self.sources, files, check)
                 if files == "append":
                     link_moved_rewrites(db, self.sources, were_there, check)
+                    doubt_across_fields(db, self.sources, check)
                 self._note_presence(db)
 
     @property

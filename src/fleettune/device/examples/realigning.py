@@ -70,6 +70,34 @@ def _match_across_fields(db: sqlite3.Connection, present: Mapping[int, Source], 
             move_across_fields(db, queue, formers, sound)
 
 
+def doubt_across_fields(db: sqlite3.Connection, present: Mapping[int, Source], check: Callable[[], None]) -> None:
+    """For `append`. A rewritten file's lines are compared with its earlier states by the fields that read those."""
+    numbers = ",".join(map(str, present))
+    gone = f"gone.kind = {Kind.FILE} AND gone.id NOT IN ({numbers}) AND gone.heir IS NULL AND gone.fields != own.fields"
+    states = f"""SELECT gone.id AS former, gone.fields, own.id, own.length AS stop
+        FROM queues AS own CROSS JOIN queues AS gone ON gone.name = own.name WHERE own.id IN ({numbers}) AND {gone}
+        UNION SELECT gone.id, gone.fields, own.id, own.settled_length
+        FROM queues AS gone CROSS JOIN queues AS own ON own.id = gone.rewrite WHERE own.id IN ({numbers}) AND {gone}"""
+    is_open = f"+state <= {Row.SKIPPED} AND NOT is_called_new"
+    db.execute("CREATE TEMP TABLE IF NOT EXISTS as_read_before (digest INTEGER, seq INTEGER PRIMARY KEY)")
+    for queue, fields, stop, formers in db.execute(
+        f"""SELECT id, fields, stop, group_concat(former) FROM ({states}) AS states GROUP BY 1, 2, 3
+        HAVING EXISTS (SELECT 1 FROM rows WHERE queue = states.id AND seq < stop AND {is_open})"""
+    ).fetchall():
+        check()
+        lines = (each.item() for each in _lines_by(db, queue, present[queue], fields) if 0 <= each["seq"] < stop)
+        db.execute("DELETE FROM as_read_before")
+        db.executemany("INSERT INTO as_read_before VALUES (?, ?)", lines)
+        db.execute(
+            f"""UPDATE rows SET state = {Row.REWRITTEN}, position = earlier.position FROM (
+                SELECT seq, position FROM as_read_before JOIN (
+                    SELECT digest, max(position) AS position FROM rows
+                    WHERE queue IN ({formers}) AND +state >= {Row.REWRITTEN} GROUP BY 1
+                ) USING (digest)
+            ) AS earlier WHERE queue = {queue} AND rows.seq = earlier.seq AND {is_open}"""
+        )
+
+
 def _may_fit_by_chance(
     db: sqlite3.Connection, former: int, queue: int, source: Source, lines: np.ndarray, seqs: np.ndarray
 ) -> bool:

@@ -1,0 +1,15 @@
+# 1826. An edit and another `--field` together had a whole file acknowledged again
+
+**Found by.** A model testing devices.
+
+**Showed.** One line of a saved file was corrected, and the device was started with another `--field`. Of 200 lines, 384 were acknowledged, in silence. Either change alone was safe.
+
+**Cause.** A file is known under other fields only if it has all of its former lines in order. Otherwise its lines were compared with its path's saved ones by digests of two different readings, of which none is equal.
+
+**Fix.** While such a file has untrained lines, it is also read by the fields of its earlier states. Lines that then equal saved ones are unsure.
+
+**Left.** By reading, and not run: a line of the earlier state that was not yet saved is trained from the new one, but is also reported as vanished, and a cut-off leg's passes over it are not replayed.
+
+**Test.** `test_a_trimmed_file_has_its_saved_lines_doubted_under_other_fields`, and the one after it.
+
+**Cost.** That file is parsed once more for each earlier set of fields, at each reading until its unsure lines are settled and the rest trained.
