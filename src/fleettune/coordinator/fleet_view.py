@@ -45,6 +45,7 @@ class FleetView:
     _revocations_due: deque[tuple[float, int]] = field(default_factory=lambda: deque([(0.0, 0)]))
     _is_intake_behind: bool = False
     _looked_at: float = -math.inf
+    _lost_a_server_at: float = -math.inf
     _counted: int = 0
     _count_again_at: float = 0.0
 
@@ -70,7 +71,9 @@ class FleetView:
 
     def look_at_servers(self) -> None:
         """A time in which this coordinator did not run counts as trouble too."""
-        now, self.servers = self.ledger.now(), self.fit_servers()
+        now, before, self.servers = self.ledger.now(), self.servers, self.fit_servers()
+        if {each.name for each in before} - {each.name for each in self.split_servers.alive()}:
+            self._lost_a_server_at = now
         if not self.slots:
             self.trouble = "no split server is serving"
         elif not self.aggregators.serving():
@@ -82,6 +85,12 @@ class FleetView:
         if not any(server.wants for server in self.servers):
             self.full_at = now
         self._looked_at = now
+
+    def voters_troubled_at(self) -> float:
+        """When a server may last have held up a vote. A device waits out the silence of the one that it was sent to."""
+        is_one_late = any(self.split_servers.is_late(each.name) for each in self.split_servers.serving())
+        self.look_at_servers()
+        return self.ledger.now() if is_one_late else max(self.troubled_at, self._lost_a_server_at)
 
     def is_intake_behind(self) -> bool:
         """Any aggregator takes any update, so it is only when devices queue at all of them.

@@ -5,6 +5,7 @@ import logging
 import time
 from collections import Counter
 from collections.abc import Callable, Mapping, Set
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import NoReturn
 
@@ -23,6 +24,7 @@ from fleettune.ledger.records import Regroup, Retire
 from fleettune.ledger.rules import Rejected
 from fleettune.ledger.state import State
 from fleettune.store.errors import StoreUnavailable
+from fleettune.store.presence import LOST_AFTER_S
 from fleettune.wire.fingerprint import BLANK, decode_evidence
 
 log = logging.getLogger(__name__)
@@ -62,10 +64,13 @@ class _Census:
     """Those that it waits to hear: all that had asked for it, and all for which it has proposed centres."""
     deadline: float
     latest: float
-    """No rehearsal puts the deadline off beyond this, since a liar could dawdle in one."""
+    """Nothing puts the deadline off beyond this, since a liar could dawdle in a rehearsal."""
     has_proposed: bool = False
     fingerprints: Set[bytes] = frozenset()
     """Of the strays for which it has proposed centres."""
+
+    def hear_anew(self, now: float) -> None:
+        self.deadline = max(self.deadline, min(now + HEARING_S, self.latest))
 
     def has_missed(self, report: Report) -> bool:
         """Whether a stray came too late to have a centre proposed, and doubts all that were.
@@ -105,7 +110,7 @@ class Regrouper:
         self._sharpener.note(state, heard)
         since = {name: state.devices[name].stray_since for name in census.strays if name not in heard}
         if any(_is_rehearsing(state, name, now) for name in since):
-            census.deadline = max(census.deadline, min(now + HEARING_S, census.latest))
+            census.hear_anew(now)
         if now < census.deadline and not since.items() <= self._silent.items():
             return None
         self._silent |= since
@@ -186,9 +191,14 @@ async def keep_clusters(view: FleetView, settings: Settings, leads: Callable[[],
         started, reports = time.monotonic(), view.fingerprints.of_enrolled(state)
         steady = view.centres.restored(state.steady_copy())
         record = await asyncio.to_thread(regrouper.next_record, steady, reports, ledger.now())
-        pause_s = 5 * (time.monotonic() - started)
+        pause_s, asked_at = 5 * (time.monotonic() - started), ledger.now()
         if record and not await _lands(view, record):
             regrouper.census = seen = None
+        if regrouper.census and not record:
+            with suppress(StoreUnavailable):
+                await ledger.latest()
+        if regrouper.census and ledger.now() > asked_at + LOST_AFTER_S:  # no stray is heard while the store is out
+            regrouper.census.hear_anew(ledger.now())
         await asyncio.sleep(pause_s if regrouper.census or not state.centres else max(pause_s, CENSUS_EVERY_S))
 
 

@@ -83,12 +83,19 @@ def _showing_ruin(rises_E: np.ndarray, nights_E: np.ndarray) -> tuple[int, ...]:
 
 
 def has_heard_enough(
-    measuring: Measuring, began_at: float, now: float, longest_s: float, ends_at: float, troubled_at: float | None = 0.0
+    measuring: Measuring,
+    began_at: float,
+    now: float,
+    longest_s: float,
+    ends_at: float,
+    troubled_at: float | None = 0.0,
+    asked_at: float = math.inf,
 ) -> bool:
     """Waits for half of the panel, since fewer may mean an outage, and then twice as long again, within the window.
 
     Time counts from `troubled_at`, when the servers last could not serve. If that leaves devices none in the window,
     they get as long as the servers were late. Give None where the votes do not decide.
+    The half's time counts from `asked_at` if that is earlier, as it is once a wait has begun again.
     """
     if not measuring.awaited or now >= began_at + longest_s:
         return True
@@ -97,7 +104,7 @@ def has_heard_enough(
         last_at = max(last_at, able_at + STRAGGLERS_S + max(0.0, able_at - ends_at))
     if measuring.has_quorum:
         half_at, _ = measuring.reports[(len(measuring.awaited) + len(measuring.reports) - 1) // 2]
-        last_at = min(last_at, able_at + 3 * max(0.0, half_at - began_at) + STRAGGLERS_S)
+        last_at = min(last_at, able_at + 3 * max(0.0, half_at - min(began_at, asked_at)) + STRAGGLERS_S)
     return now >= last_at
 
 

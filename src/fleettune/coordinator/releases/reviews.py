@@ -14,6 +14,7 @@ from fleettune.ledger.state import Cluster
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.follower import Ledger
+from fleettune.store.presence import LOST_AFTER_S
 
 log = logging.getLogger(__name__)
 
@@ -31,22 +32,30 @@ async def review_nights(
     state = ledger.state
     longest_s = settings.measure_s if settings.held_back else 0.0
     reviewing: dict[str, asyncio.Task[None]] = {}
+    unready_at: dict[str, float] = {}  # when each cluster last had nothing to vote on, whoever led then
 
     async def review(name: str, cluster: Cluster) -> None:
         def subject() -> tuple[str, str, str]:
             return cluster.head.weights, cluster.baseline.weights, cluster.evaluation_set
 
-        began_at, judged = ledger.now(), subject()
+        began_at, stalled_at, judged = ledger.now(), 0.0, subject()
         try:
             by_set = await evaluation_sets.judge(name)
-            while state.clusters.get(name) is cluster and cluster.measuring and subject() == judged and leads():
+            while True:
+                looked_at = ledger.now()
+                await ledger.latest()
+                if ledger.now() > looked_at + LOST_AFTER_S:  # no vote could be recorded meanwhile
+                    stalled_at = ledger.now()
+                if not (state.clusters.get(name) is cluster and cluster.measuring and subject() == judged and leads()):
+                    return
                 if judging.has_heard_enough(
                     cluster.measuring,
                     began_at,
                     ledger.now(),
                     longest_s,
                     state.round.ends_at,
-                    troubled_at() if by_set in (None, UNUSABLE_SET) else None,
+                    max(troubled_at(), stalled_at) if by_set in (None, UNUSABLE_SET) else None,
+                    asked_at=max(state.round.closed_at, unready_at.get(name, 0.0)),
                 ):
                     verdict = judging.review(
                         state,
@@ -56,9 +65,6 @@ async def review_nights(
                         needs_approval=context.needs_approval,
                         token_limit=context.token_limit,
                     )
-                    await ledger.latest()
-                    if not leads():  # it was replaced while it was frozen
-                        return
                     log.info("version %d of %s is %s: %s", verdict.version, name, verdict.outcome, verdict.why)
                     await ledger.propose(Reviewed(verdict))
                 await ledger.changed(state.sequence, LOOK_EVERY_S)
@@ -71,6 +77,8 @@ async def review_nights(
             await ledger.changed(state.sequence, LOOK_EVERY_S)
             reviewing = {name: task for name, task in reviewing.items() if not task.done()}
             for name, cluster in state.clusters.items():
-                if cluster.measuring and name not in reviewing and not state.is_unfinished(cluster) and leads():
+                if not cluster.measuring or state.is_unfinished(cluster):
+                    unready_at[name] = ledger.now()
+                elif name not in reviewing and leads():
                     reviewing[name] = tasks.create_task(review(name, cluster))
     raise AssertionError

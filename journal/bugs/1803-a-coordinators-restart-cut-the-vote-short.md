@@ -1,0 +1,13 @@
+# 1803. A coordinator's restart cut the vote short
+
+**Showed.** Four of six voted after 10 s, which gives the rest until 40 s. After `fleettune restart coordinator` the verdict came at 26 s, and released a night that had ruined the other two's work.
+
+**Found by.** A model testing the core.
+
+**Cause.** The time that the first half took was counted from when this process began to wait, so it was nothing.
+
+**Fix.** It counts from when this coordinator, leading or not, last saw nothing to vote on, or else from the round's close.
+
+**Test.** `test_slower_voters_have_all_their_time_after_a_fault[a new leader]`.
+
+**Cost.** A restarted coordinator counts the merge and its own absence as the half's time, and so waits longer for an absent voter, within the same limits.

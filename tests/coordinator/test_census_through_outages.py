@@ -1,0 +1,52 @@
+"""A census does not count the store's outage as the time that it gives strays to answer."""
+
+import asyncio
+import time
+from unittest.mock import Mock
+
+import pytest
+
+from fleettune.coordinator.clusters.clustering import centres_message
+from fleettune.coordinator.clusters.fingerprints import FingerprintCache, Report
+from fleettune.coordinator.clusters.regrouping import HEARING_S, keep_clusters
+from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.settings import Settings
+from fleettune.store.context import running
+from tests.support.fleets import Fleet, SimulatedDevice
+from tests.support.simulation.clock import in_simulated_time
+from tests.support.tasks import day_of, declare
+
+
+@pytest.mark.parametrize("out_from", [0, 1], ids=["as centres are proposed", "in the hearing"])
+@in_simulated_time
+async def test_strays_that_answer_after_the_stores_outage_found_their_cluster(out_from):
+    declare(fleet := Fleet(), "route", day_of("route", 100))
+    fleet.begin_night("ab")
+    devices = {name: SimulatedDevice(day_of("chat", 200, seed), seed) for seed, name in enumerate("ab")}
+    state, heard, began, out_until = fleet.state, FingerprintCache(), time.monotonic(), HEARING_S + 8
+
+    def now() -> float:
+        return time.monotonic() - began
+
+    async def latest() -> None:
+        await asyncio.sleep(out_until - now() if out_from <= now() < out_until else 0)
+
+    async def propose(record) -> None:
+        await latest()
+        fleet.write(record)
+
+    def call() -> None:
+        for name, device in devices.items():
+            heard.note(name, Report.of(device.check_in(centres_message(state)), state.grouping))
+
+    for name in devices:
+        fleet.stray(name, b"")
+    call()
+    view = Mock(ledger=Mock(state=state, now=now, latest=latest, propose=propose), fingerprints=heard)
+    view.census = FleetCensus(round=state.round.number, enrolled=2, reported=2)
+    view.centres = Mock(restored=lambda state: state, to_store=lambda record, _: record)
+    async with running(keep_clusters(view, Settings(), lambda: True)):
+        await asyncio.sleep(out_until + 5)
+        call()
+        await asyncio.sleep(1)
+    assert len(state.centres) == 2

@@ -1,0 +1,84 @@
+"""A server's fault during the vote takes none of the slower devices' time."""
+
+import asyncio
+import time
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
+import pytest
+
+from fleettune.coordinator.fleet_view import FleetView
+from fleettune.coordinator.releases.reviews import review_nights
+from fleettune.coordinator.settings import Settings
+from fleettune.ledger.versioning import with_version
+from fleettune.store.context import running
+from fleettune.store.errors import StoreUnavailable
+from fleettune.store.presence import Member, Roster
+from tests.support.simulation.clock import in_simulated_time
+
+HALF_S, DEADLINE_S = 5, 25
+NEVER = (0, 0)
+
+
+def verdict_at(fleet, leads_from=0, store_out=NEVER, fails=False, split_out=NEVER) -> float:
+    """Three of five have voted `HALF_S` after the close, and no more do. Times count from the close."""
+    fleet.work("damage:right")
+    for name in "d0", "d1", "d2":
+        fleet[name].vote()
+    closed_at, measuring, verdicts = fleet.state.round.closed_at, fleet.c1.measuring, []
+    measuring.reports[:] = [(closed_at + HALF_S, each) for _, each in measuring.reports]
+
+    @in_simulated_time
+    async def wait() -> None:
+        began = time.monotonic()
+
+        def since() -> float:
+            return time.monotonic() - began
+
+        async def latest() -> None:
+            if store_out[0] <= since() < store_out[1]:
+                await asyncio.sleep(store_out[1] - since())
+                if fails:
+                    raise StoreUnavailable("no node answers")
+
+        async def beat() -> None:
+            while True:
+                for name in ["sound"] if split_out[0] <= since() < split_out[1] else ["sound", "paused"]:
+                    split._hear(with_version(msgspec.msgpack.encode(Member("split", name, name, 1, slots=1))))
+                await asyncio.sleep(1)
+
+        async def propose(_) -> None:
+            verdicts.append(since())
+
+        ledger = Mock(state=fleet.state, now=lambda: closed_at + since(), latest=latest, propose=propose)
+        ledger.changed = lambda _, timeout_s: asyncio.sleep(timeout_s)
+        aggregators = Mock(serving=lambda: [Member("aggregator", "a", "", 1)], alive=list)
+        view, sets = FleetView(ledger, Mock(), split := Roster(), aggregators), Mock(judge=AsyncMock(return_value=None))
+        async with running(beat(), view.refresh()):
+            await asyncio.sleep(leads_from)
+            context = Mock(needs_approval=False, token_limit=64)
+            async with running(review_nights(context, ledger, Settings(), sets, lambda: True, view.voters_troubled_at)):
+                while not verdicts:
+                    await asyncio.sleep(1)
+
+    wait()
+    return verdicts[0]
+
+
+@pytest.mark.parametrize(
+    ("fault", "able_at"),
+    [
+        ({}, 0),
+        ({"leads_from": 8}, 8),
+        ({"store_out": (20, 40)}, 40),
+        ({"store_out": (20, 50), "fails": True}, 51),
+        ({"split_out": (22.5, 1000)}, 26),
+    ],
+    ids=["no fault", "a new leader", "the store stalls", "the store fails", "one split server of two falls silent"],
+)
+def test_slower_voters_have_all_their_time_after_a_fault(fleet, fault, able_at):
+    assert verdict_at(fleet, **fault) == pytest.approx(able_at + DEADLINE_S, abs=1)
+
+
+def test_a_split_server_that_misses_a_beat_puts_off_the_verdict_only_until_its_next(fleet):
+    assert verdict_at(fleet, split_out=(23.5, 25.5)) == pytest.approx(26, abs=0.5)
