@@ -186,6 +186,20 @@ def test_a_namesake_of_a_file_of_which_a_full_queue_keeps_only_hashes_is_kept(tm
     assert (folder / "rejected/notes.csv").read_text() == text
 
 
+@pytest.mark.parametrize("killed_in", [(Inbox, "_delete_if_finished"), (Queue, "add_dropped")], ids=["after", "before"])
+def test_a_namesake_is_kept_though_the_device_is_killed_as_it_adds_it(tmp_path, folder, killed_in):
+    machine = Machine(tmp_path)
+    (folder / "notes.csv").write_text("prompt,completion,day\n1,yes,2027-01-01\n")
+    with patch.object(*killed_in, side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+        Inbox(folder, machine.queue).take()
+    assert (Inbox(folder, machine.queue).take(), machine.night()) == (0, [1])
+    (folder / "notes.csv").write_text(text := "prompt,completion,day\n1,yes,2027-01-02\n")
+    with patch.object(Queue, "add_dropped", side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+        Inbox(folder, machine.queue).take()
+    assert (Inbox(folder, machine.queue).take(), (folder / "rejected/notes.csv").exists()) == (1, True)
+    assert (folder / "rejected/notes.csv").read_text() == text
+
+
 def test_an_inbox_that_cannot_be_listed_is_reported(tmp_path, caplog):
     (folder := tmp_path / "inbox").mkdir()
     inbox = Inbox(folder, Machine(tmp_path).queue)

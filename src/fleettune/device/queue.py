@@ -137,7 +137,9 @@ class Queue:
             )
         return added
 
-    def add_rest(self, records: Numbered, name: str, task: str, checksum: bytes | None = None) -> int:
+    def add_rest(
+        self, records: Numbered, name: str, task: str, checksum: bytes | None = None, *, must_gain: bool = False
+    ) -> int:
         """Adds what a file has gained since `add_dropped` took it. Returns how many examples."""
         with self._spooled(records, name) as (spool, _), self._database.writing() as db:
             self._make_room(db, spool.size)
@@ -145,6 +147,8 @@ class Queue:
             if not (known := beginning_of(db, printable(name), spool)):
                 raise NotExamples(f"Nothing was added, since {name} no longer begins with what was taken from it.")
             queue, length, chain = known
+            if must_gain and length == spool.count:
+                raise NotExamples(f"Nothing was added, since {name} has gained no example.")
             _insert(db, queue, length, chain, islice(spool, length, None))
             db.execute("UPDATE queues SET salt = ?, checksum = ? WHERE id = ?", [spool.content, checksum, queue])
             self._make_room(db, 0)

@@ -124,8 +124,8 @@ class Inbox:
         records = partial(self._records, path, stamp, may_grow, check)
         facts = path.name, self._task_of(path), jsonl_source(path).checksum()
         if note.exists():
-            with suppress(NotExamples):
-                return Added(self.queue.add_rest(records(), *facts), Findings(), was_there=True)
+            with suppress(NotExamples):  # with no more examples it may be a namesake, which only its bytes tell
+                return Added(self.queue.add_rest(records(), *facts, must_gain=True), Findings(), was_there=True)
             return self.queue.add_dropped(records(), *facts)
         if may_grow:
             note.touch()
