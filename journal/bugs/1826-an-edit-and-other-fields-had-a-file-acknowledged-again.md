@@ -8,8 +8,8 @@
 
 **Fix.** While such a file has untrained lines, it is also read by the fields of its earlier states. Lines that then equal saved ones are unsure.
 
-**Left.** By reading, and not run: a line of the earlier state that was not yet saved is trained from the new one, but is also reported as vanished, and a cut-off leg's passes over it are not replayed.
+**Left.** A line of the earlier state that was not yet saved is trained from the new one, but is also reported as vanished. By reading, a cut-off leg's passes over it are not replayed either. No fix was tried for these.
 
-**Test.** `test_a_trimmed_file_has_its_saved_lines_doubted_under_other_fields`, and the one after it.
+**Test.** `test_a_trimmed_file_has_its_saved_lines_doubted_under_other_fields`, and the one after it. `test_a_waiting_line_that_is_trained_under_other_fields_is_not_called_vanished` is expected to fail.
 
 **Cost.** That file is parsed once more for each earlier set of fields, at each reading until its unsure lines are settled and the rest trained.

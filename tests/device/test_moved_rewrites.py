@@ -110,6 +110,15 @@ def test_a_restore_has_the_lines_that_were_doubted_under_other_fields_trained_as
     assert (machine.night(), machine.counts["rewritten"]) == ([*range(30, 50)], 10)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1826: only saved lines are compared across fields")
+def test_a_waiting_line_that_is_trained_under_other_fields_is_not_called_vanished(tmp_path):
+    (machine := Machine(tmp_path, leg_size=30)).write("day.jsonl", range(40))
+    machine.night(most_legs=1)
+    machine.fields = OTHER_FIELDS
+    machine.write("day.jsonl", range(20, 50))
+    assert (machine.night(), machine.counts["vanished"]) == ([*range(30, 50)], 0)
+
+
 class Trimming(History):
     def trim_and_rename(self) -> None:
         self._night(most_legs=self.random.randint(0, 1))
