@@ -68,6 +68,14 @@ def test_a_backup_with_neither_a_sound_log_nor_a_sound_snapshot_is_refused(tmp_p
         pass
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1848: the store's name has no checksum")
+def test_a_flipped_bit_in_the_name_of_a_backups_store_is_noticed(tmp_path):
+    name = backup.verified(folder := unpack("0.2.0", tmp_path) / "backup").store.encode()
+    (path := folder / "manifest.json").write_bytes(path.read_bytes().replace(name, flipped(name), 1))
+    with pytest.raises(UserError, match="damaged"):
+        backup.verified(folder)
+
+
 async def back_up_past_a_snapshot(tmp_path, is_trimmed: bool = False):
     """Returns the state that the backup was taken of. A version and an enrollment follow its snapshot."""
     async with running_trio(tmp_path / "old") as trio:

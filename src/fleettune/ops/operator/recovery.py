@@ -131,7 +131,7 @@ def next_epoch(deployment: Deployment, state: State) -> int:
     with suppress(FileNotFoundError, ValueError):
         latest = max(latest, int(path.read_text()))
     epoch = max(latest + 1, (datetime.datetime.now(datetime.UTC) - _FIRST_HOUR) // datetime.timedelta(hours=1))
-    replace_file(path, b"%d\n" % epoch)
+    _write_note(path, b"%d\n" % epoch)
     return epoch
 
 
@@ -139,8 +139,15 @@ def _note_stores(deployment: Deployment, stores: set[str]) -> set[str]:
     """Every store that a restore has begun to fill. A backup does not know of those that came after it."""
     if (path := deployment.authority / "restored-stores.txt").exists():
         stores = stores.union(path.read_text().split())
-    replace_file(path, "\n".join(sorted(stores)).encode())
+    _write_note(path, "\n".join(sorted(stores)).encode())
     return stores
+
+
+def _write_note(path: Path, content: bytes) -> None:
+    try:
+        replace_file(path, content)
+    except OSError as error:
+        raise UserError(f"Cannot write {path} ({error.strerror}): make room there, and run this again.") from None
 
 
 def _snapshots_in(taken: backup.Backup) -> list[snapshots.Snapshot]:

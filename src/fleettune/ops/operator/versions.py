@@ -4,7 +4,7 @@ import asyncio
 import datetime
 import json
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -184,7 +184,11 @@ async def export(
         (folder / "generation_config.json").write_text(json.dumps({"eos_token_id": end_ids}) + "\n")
         (folder / "README.md").write_text(_model_card(deployment, state, base, kept))
     except OSError as error:
-        raise UserError(f"Cannot write {folder} ({error.strerror}): name a folder that you may write to.") from None
+        with suppress(OSError):  # a part of an adapter would pass for one
+            for name in "adapter_model.safetensors", "adapter_config.json", "adapter.gguf":
+                (folder / name).unlink(missing_ok=True)
+        advice = "make room, or name a folder that you may write to"
+        raise UserError(f"Cannot write {folder} ({error.strerror}): {advice}.") from None
 
 
 async def ask(

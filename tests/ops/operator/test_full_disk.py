@@ -1,0 +1,33 @@
+"""An operator's command that cannot write says so in one line, and leaves no part of an adapter."""
+
+import errno
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from fleettune.errors import UserError
+from fleettune.ledger.state import State
+from fleettune.model.base import SMALL_MODEL
+from fleettune.ops.operator import recovery, versions
+
+NO_ROOM = OSError(errno.ENOSPC, "No space left on device")
+
+
+async def test_an_export_that_fills_the_disk_leaves_no_part_of_an_adapter(tmp_path, monkeypatch):
+    def write_a_part(_adapter, _config, folder, _name):
+        (folder / "adapter_model.safetensors").write_bytes(b"cut off")
+        raise NO_ROOM
+
+    monkeypatch.setattr(versions, "base_of", lambda *_: Mock(folder=SMALL_MODEL))
+    monkeypatch.setattr(versions, "read", AsyncMock())
+    monkeypatch.setattr(versions, "export_peft", write_a_part)
+    with pytest.raises(UserError, match="No space left"):
+        await versions.export(Mock(), Mock(), State(), Mock(), tmp_path, base_name="small", with_gguf=False)
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_restore_that_cannot_note_its_epoch_says_so(tmp_path, monkeypatch):
+    monkeypatch.setattr(recovery, "replace_file", Mock(side_effect=NO_ROOM))
+    with pytest.raises(UserError, match=r"epoch\.txt .* run this again"):
+        recovery.next_epoch(SimpleNamespace(authority=tmp_path), State())
