@@ -4,6 +4,7 @@ import gc
 import os
 from collections import Counter
 
+import hypothesis
 import pytest
 
 from tests.support import tiers
@@ -13,6 +14,9 @@ for name in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
 # Once a test has run gRPC in this process, its handlers for a fork can abort the next server before that has started.
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 os.environ["no_proxy"] = "*"
+# By default, a generated case fails its test if a busy machine takes over 0.2 s for it.
+hypothesis.settings.register_profile("untimed", deadline=None)
+hypothesis.settings.load_profile("untimed")
 
 LONGEST = ("test_benchmarks", "promises/test_rig", "promises/test_emulated", "security/test_fuzz")
 """These begin first, so that none runs alone at the end. The rest go by their number of tests, which mixes folders."""

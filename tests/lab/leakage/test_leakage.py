@@ -48,6 +48,7 @@ def test_a_word_is_hidden_by_the_noise_and_by_nothing_else(secrets):
 
 
 def test_the_attack_wins_if_noise_is_drawn_afresh_every_night(secrets, monkeypatch):
+    """It is right 85% of the time, and 240 trials stray from that by 2.3%."""
     monkeypatch.setattr(fingerprint_attack, "SIZES", [1])
     monkeypatch.setattr(fingerprint, "replace_file", lambda *_: None)
-    assert leakage(secrets, "--trials", "60", attack="fingerprints")[0]["right"] > 0.7
+    assert leakage(secrets, "--trials", "240", attack="fingerprints")[0]["right"] > 0.7
