@@ -101,7 +101,7 @@ def test_a_new_merges_first_update_moves_the_layers_as_far_as_one_in_mid_night_d
     assert moved_after(0) == pytest.approx(moved_after(20), rel=0.01)
 
 
-def test_memory_is_flat_in_the_number_of_updates():
+def test_memory_is_flat_in_the_number_of_updates(no_collector):
     def peak(count):
         rng, merge = np.random.default_rng(0), Merge(CONFIG, START)
         tracemalloc.start()
@@ -111,6 +111,7 @@ def test_memory_is_flat_in_the_number_of_updates():
         tracemalloc.stop()
         return most
 
+    peak(600)  # fills the interpreter's free lists, which a full collection empties, and which would count as 6% more
     assert peak(600) < 1.1 * peak(60)
 
 
