@@ -8,6 +8,8 @@
 
 **Fix.** All clusters that the operator calls [the same task](1781-leave-out-parks-a-task-that-was-joined-later.md) share their latest change, and `leave-out` asks about each retirement among them.
 
-**Test.** `test_a_rebase_also_asks_about_a_changed_cluster_that_was_retired_into_an_unchanged_one`.
+That alone left the real case as it was. The old answers ended with a version of the changed cluster, and the twin's legs of the same night came after it. So a review now notes when its round opened, and a twin's old answers end there.
+
+**Test.** `test_a_rebase_also_asks_about_a_changed_cluster_that_was_retired_into_an_unchanged_one`, and the one after it.
 
 **Cost.** A twin that had the new answers before that night has those parked too.

@@ -26,8 +26,9 @@ def _outdated_before(state: State, name: str, other_tasks: Collection[str]) -> i
     def task_of(name: str) -> str:
         return task_of(into) if (into := state.clusters[name].into) and name not in other_tasks else name
 
-    twins = (each for other, each in state.clusters.items() if task_of(other) == task_of(name))
-    return max(each.last_change(each.reviews)[0] for each in twins)
+    changes = {other: each.last_change(each.reviews) for other, each in state.clusters.items()}
+    twins = (other for other in changes if other != name and task_of(other) == task_of(name))
+    return max([changes[name][0], *(max(changes[other][:2]) for other in twins)])
 
 
 def rebase(state: State, record: Rebase) -> str | None:

@@ -126,7 +126,7 @@ class Versions(Struct):
     """Weights that have taken a lost baseline's place. They lack what it had learnt, so to beat them is not enough."""
     former_labels: tuple[str, ...] = ()
     """The deployment file may still name it by one of these."""
-    forgotten_reviews: tuple[int, int] = (0, 0)
+    forgotten_reviews: tuple[int, int, int] = (0, 0, 0)
     """What `last_change` makes of the reviews that it no longer keeps."""
 
     @property
@@ -215,13 +215,15 @@ class Versions(Struct):
         since = max((at for at, each in enumerate(self.reviews) if each.outdates_earlier), default=0)
         return [each for each in reversed(self.reviews[since:]) if each.has_passed]
 
-    def last_change(self, reviews: list[Review]) -> tuple[int, int]:
-        """By the end of its oldest reviews, the versions that were reviewed just before the answers last changed, and
-        last. A version's legs have lower numbers."""
-        outdated, last = self.forgotten_reviews
+    def last_change(self, reviews: list[Review]) -> tuple[int, int, int]:
+        """By the end of its oldest reviews: the version that was reviewed just before the answers last changed, the
+        opening of the round in which they did, and the version reviewed last. A version's legs have lower numbers."""
+        outdated, opened_in, last = self.forgotten_reviews
         for each in reviews:
-            outdated, last = last if each.outdates_earlier else outdated, each.version
-        return outdated, last
+            if each.outdates_earlier and last:
+                outdated, opened_in = last, each.opened_in
+            last = each.version
+        return outdated, opened_in, last
 
     def fresh_nights(self, tonight: int) -> set[int]:
         """The nights in question: tonight until it has its verdict, and the unmeasured ones that it builds on."""

@@ -181,7 +181,7 @@ def _review(state: State, cluster: Cluster, review: Review) -> str | None:
     elif review.outcome == "released":
         _hand_out(state, cluster, cluster.head)
     cluster.measuring, cluster.is_chosen_by_hand, cluster.ordered_weights = None, False, None
-    reviews = [*cluster.reviews, review]
+    reviews = [*cluster.reviews, replace(review, opened_in=state.round.opened_in)]
     cluster.forgotten_reviews, cluster.reviews = cluster.last_change(reviews[:-KEPT_REVIEWS]), reviews[-KEPT_REVIEWS:]
     if review.has_passed:
         _add_voters(state, cluster, cluster.unreviewed, review.round)

@@ -6,15 +6,18 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ledger.rebasing import outdated_legs
 from fleettune.ledger.releases import KEPT_REVIEWS
+from fleettune.ledger.review import Review
 from fleettune.ledger.state import Leg
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import rebasing
 from fleettune.ops.operator.new_deployment import machines
+from fleettune.upgrade import from_rules_5
 from tests.support.set_aside import Fleet
 
 TERMS = r.Terms("another model", 32)
@@ -179,3 +182,25 @@ async def test_a_rebase_also_asks_about_a_changed_cluster_that_was_retired_into_
     fleet.propose(r.Retire("c1", "", "c2"))
     with pytest.raises(UserError, match="c1 was retired into c2"):
         await rebase(fleet, earlier_answers="leave-out")
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+@pytest.mark.parametrize(("name", "heir"), [("c1", "c2"), ("c2", "c1")])
+def test_a_twins_old_answers_end_with_their_night_though_it_trained_after_the_task(name, heir, is_upgraded):
+    def twins_night() -> Leg:
+        fleet.open(), fleet.report_backlog("bob", 8, "c2")
+        leg = fleet.leg("bob", "c2", 8)
+        fleet.publish("c2"), fleet.close()
+        head = fleet.state.clusters["c2"].head
+        fleet.propose(r.Reviewed(Review("c2", fleet.state.round.number, head.number, head.weights, "released", "")))
+        return leg
+
+    (fleet := Fleet()).found()
+    old, _, new = twins_night(), change_answers(fleet), twins_night()
+    fleet.propose(r.Retire(name, "", heir))
+    state = fleet.state
+    if is_upgraded:
+        fleet.cluster.reviews = [replace(each, opened_in=0) for each in fleet.cluster.reviews]
+        state = from_rules_5.convert(state)
+    twins = [each for each in outdated_legs(state, TERMS) if each.cluster == "c2"]
+    assert [is_among(leg, twins) for leg in (old, new)] == [True, False]
