@@ -11,3 +11,4 @@
 **Test.** `test_strays_that_answer_after_the_stores_outage_found_their_cluster`.
 
 **Left.** Strays that are themselves silent for the whole hearing get no second census for those examples that night, unless another device asks for one. They keep their examples.
+Asking again for one that has missed a hearing was not built: a device that always misses it would keep the round open. `test_strays_that_were_silent_throughout_a_hearing_get_another_census` is expected to fail.

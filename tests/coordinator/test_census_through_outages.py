@@ -6,13 +6,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from fleettune.coordinator.clusters.clustering import centres_message
+from fleettune.coordinator.clusters.clustering import FOR_CENSUS, centres_message, why_wait
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache, Report
 from fleettune.coordinator.clusters.regrouping import HEARING_S, keep_clusters
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.store.context import running
-from tests.support.fleets import Fleet, SimulatedDevice
+from tests.support.fleets import Fleet, SimulatedDevice, noised
 from tests.support.simulation.clock import in_simulated_time
 from tests.support.tasks import day_of, declare
 
@@ -50,3 +50,15 @@ async def test_strays_that_answer_after_the_stores_outage_found_their_cluster(ou
         call()
         await asyncio.sleep(1)
     assert len(state.centres) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1804: a census counts strays that it did not hear")
+def test_strays_that_were_silent_throughout_a_hearing_get_another_census():
+    declare(fleet := Fleet(), "route", day_of("route", 100))
+    fleet.begin_night("ab")
+    state, device = fleet.state, SimulatedDevice(day_of("chat", 200), 0)
+    for name in "ab":
+        fleet.stray(name, noised(device.examples.some(0, 200), ord(name)))
+    fleet.regroup(), fleet.regroup()
+    (request := device.check_in(centres_message(state))).has_waited = True
+    assert why_wait(request, state.devices["a"], state, may_founders_come=False, now=0) == FOR_CENSUS
