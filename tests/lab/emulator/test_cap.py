@@ -47,3 +47,23 @@ def test_a_device_that_exceeds_its_cap_ends_and_one_that_does_not_goes_on(tmp_pa
     status_table.close()
     assert status_table.rows["exit_code"].tolist() == [0, OVER_CAP_CODE]
     assert status_table.rows["finished"].tolist() == [1, 0]
+
+
+ASKS_FOR_ITS_FINGERPRINT_AGAIN = """
+import sys
+from pathlib import Path
+from fleettune.device.examples.encoding import Examples
+from fleettune.device.training.fingerprint import Fingerprints
+from fleettune.lab.emulator.devices.fork_server import BaseModel, Sketcher, _warm, encoder
+from fleettune.model.base import SMALL_MODEL
+
+_warm(base := BaseModel(SMALL_MODEL), 192)
+shared, examples = set(sys.modules), Examples.of([(str(n), "Done.") for n in range(64)], encoder(SMALL_MODEL, 192))
+for _ in range(2):
+    Fingerprints(Sketcher(base), Path("fingerprint")).latest(examples, 0, 64)
+print(*sys.modules.keys() - shared)
+"""
+
+
+def test_a_device_that_calls_again_pays_for_no_import_out_of_its_allowance(tmp_path):
+    assert not subprocess.check_output([sys.executable, "-c", ASKS_FOR_ITS_FINGERPRINT_AGAIN], cwd=tmp_path).split()

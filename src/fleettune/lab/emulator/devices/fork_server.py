@@ -11,6 +11,8 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+import numpy as np
+
 from fleettune.coordinator.admission.planning import smallest_plan_bytes
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
@@ -104,6 +106,7 @@ def _warm(base: BaseModel, token_limit: int) -> None:
     examples = backlog.examples
     Bookmark().encrypt(bytes(32))
     fingerprint(Sketcher(base), [examples[0]])
+    np.unique([0])  # it imports `numpy.ma`, and so does `np.isin` for all but short arrays
     identity_of(base)
     half = DeviceHalf(base, initial_adapter(base.config, 1), cut=1, rank=1, exact=False)
     half.backward(half.forward(next(examples.batches(0, 64, 8, token_limit))))
