@@ -8,10 +8,10 @@
 
 **Fix.** Each span that is still lacking then parks the first file that comes to its path.
 
-Until then it also parks a file with a rotated name of that path.
+Until then it also parks the first files with a rotated name of that path.
 
 **Left.** A late file under any other path, or older than the spans, is acknowledged again. The bookmark has only a hash of the former fields, so the device cannot compute any hash that it holds, and the file looks like a new one. A fix needs the fields themselves in the bookmark, which is a change of its format and size. That was not built.
 
 **Test.** `test_a_file_that_comes_a_night_later_than_others_is_parked_under_other_fields`. `test_a_late_file_is_parked_under_other_fields_though_no_span_has_its_path` passes for a rotated name, and its other cases are expected to fail.
 
-**Cost.** A new file at such a path is parked once, and so are rotated ones that come before it.
+**Cost.** A new file at such a path is parked once, and so are the first rotated ones.

@@ -14,7 +14,7 @@
 | has a rotated name of one that went earlier, and begins with its end | all |
 | has another name, and begins with the end of one that has just gone | those of that end |
 
-An end counts only if the former file has that run of lines nowhere else. Otherwise an application with five different lines would have one in five of its new files doubted.
+An end counts only if the former file has that run of lines nowhere else. Otherwise an application with five different lines would have one in five of its new files doubted. It must also have a rare line (1900).
 
 The first try doubted only the lines that a rotated file had when it was found. A copy in progress then had its later lines trained again, which an existing test showed. It also doubted the mended line of a file that `realigning.py` had judged.
 
@@ -22,4 +22,4 @@ The first try doubted only the lines that a rotated file had when it was found. 
 
 **Test.** `test_the_saved_lines_of_a_trimmed_file_are_not_trained_again`, and `tests/device/test_moved_rewrites.py`.
 
-**Cost.** A new file that begins by chance with the last line of one that has just gone has that line unsure. While files both go and come, their digests are in memory, at 8 bytes a line.
+**Cost.** A new file that begins by chance with the last line of one that has just gone has that line unsure, if that is rare. A new day's repeats under a rotated name can be unsure (1901). While files both go and come, their digests are in memory, at 8 bytes a line.

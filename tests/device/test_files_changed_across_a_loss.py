@@ -138,6 +138,17 @@ def test_a_file_that_comes_a_night_later_than_others_is_parked_under_other_field
         assert machine.night() == trained
 
 
+def test_under_other_fields_rotated_files_are_parked_once_and_the_spans_own_path_once(tmp_path):
+    write_with_notes(machine := Machine(tmp_path, fields=Fields({"system": "note"})), "day.jsonl", [1, 2])
+    machine.night()
+    machine.wipe()
+    machine.fields = Fields()
+    (machine.data / "day.jsonl").unlink()
+    for name, lines, trained in ("day.jsonl-1", [3], []), ("day.jsonl-2", [4], [4]), ("day.jsonl", [1, 2], []):
+        write_with_notes(machine, name, lines)
+        assert machine.night() == trained
+
+
 UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1722: no hash or span's path fits it")
 
 

@@ -1,5 +1,6 @@
 """A followed file that is rewritten, and also renamed or given other fields before its next reading, is rewritten."""
 
+import gzip
 import random
 
 import pytest
@@ -9,7 +10,8 @@ from fleettune.device.examples.following import follow
 from fleettune.device.examples.sources import folder_sources
 from fleettune.model.fields import Fields
 from tests.device.test_histories import NIGHTS, UNDOING, History
-from tests.support.examples import Machine
+from tests.support.checking import jsonl
+from tests.support.examples import Machine, numbered
 
 NAMES = ["day.jsonl.1", "monday.jsonl"]
 
@@ -68,8 +70,9 @@ def test_a_trimmed_file_is_known_though_it_is_renamed_while_it_is_read(tmp_path)
     assert machine.night() == [*range(40, 50)]
 
 
-def test_a_trimmed_file_of_few_different_lines_has_just_its_former_end_doubted(tmp_path):
+def test_a_trimmed_and_renamed_file_of_mostly_repeating_lines_has_just_its_former_end_doubted(tmp_path):
     lines = random.Random(0).choices(range(3), k=150)
+    lines[70] = 7
     (machine := saved(tmp_path, lines[:100])).write("monday.jsonl", lines[50:])
     assert (machine.night(), machine.counts["rewritten"]) == (lines[100:], 50)
 
@@ -77,6 +80,45 @@ def test_a_trimmed_file_of_few_different_lines_has_just_its_former_end_doubted(t
 def test_a_new_file_that_begins_with_an_end_which_the_former_repeats_is_trained_whole(tmp_path):
     (machine := saved(tmp_path, [1, 2, 3, 1, 2])).write("monday.jsonl", [1, 2, 4, 3])
     assert machine.night() == [1, 2, 4, 3]
+
+
+def test_hourly_files_of_repeating_lines_are_trained_whole_as_the_last_days_are_deleted(tmp_path):
+    machine, draw = Machine(tmp_path), random.Random(0)
+    for day in range(3):
+        for path in [*machine.data.iterdir()]:
+            path.unlink()
+        for hour in range(24):
+            machine.write(f"{day}-{hour}.jsonl", draw.choices(range(60), k=12))
+        assert len(machine.night()) == 24 * 12
+
+
+def test_a_new_file_that_begins_with_the_last_line_of_an_untrained_one_hides_the_loss_of_no_other(tmp_path):
+    (machine := Machine(tmp_path)).write("monday.jsonl", [1, 2, 3, 4])
+    machine.night(most_legs=0)
+    (machine.data / "monday.jsonl").unlink()
+    machine.write("tuesday.jsonl", [4, 2, 1, 3])
+    assert (machine.night(), machine.counts["vanished"]) == ([4, 2, 1, 3], 3)
+
+
+ROTATED_ON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1902: a new day may be numbered so too")
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        ("day.jsonl", "day.jsonl.2"),
+        ("day.jsonl-20270101", "day.jsonl-20270101.gz"),
+        pytest.param("day.jsonl.1", "day.jsonl.2", marks=ROTATED_ON),
+    ],
+)
+def test_a_corrected_file_is_told_from_the_next_days_once_both_are_rotated(tmp_path, before, after):
+    (machine := Machine(tmp_path)).write(before, range(40))
+    machine.night()
+    (machine.data / before).unlink()
+    machine.write("day.jsonl.1", [100, 101]), machine.write(after, [*range(20), 99, *range(21, 40)])
+    if after.endswith(".gz"):
+        (machine.data / after).write_bytes(gzip.compress((machine.data / after).read_bytes()))
+    assert sorted(machine.night()) == [99, 100, 101]
 
 
 def test_with_replace_a_trimmed_and_rotated_file_is_wholly_new(tmp_path):
@@ -96,6 +138,15 @@ def test_a_trimmed_file_has_its_saved_lines_doubted_under_other_fields(tmp_path,
     assert machine.queue.settle(train) == 20
     machine.append(name, [25])
     assert (machine.night(), machine.counts["unsure"]) == ([*range(20, 40)] * train + [25], 0)
+
+
+def test_repeats_that_are_given_an_id_are_unsure_only_in_the_first_file_that_is_read_so(tmp_path):
+    machine = Machine(tmp_path)
+    for day, trained in enumerate([[1, 2], [], [2, 1]]):
+        lines = (each | {"parcel": f"{day}-{at}"} for at, each in enumerate(numbered([2, 1] if day else [1, 2])))
+        (machine.data / "day.jsonl").write_bytes(jsonl(*lines))
+        machine.fields = Fields({"id": "parcel"} if day else {})
+        assert machine.night() == trained
 
 
 def test_a_restore_has_the_lines_that_were_doubted_under_other_fields_trained_as_far_as_it_undoes_them(tmp_path):

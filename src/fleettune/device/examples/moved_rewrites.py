@@ -10,7 +10,10 @@ from collections import defaultdict
 from collections.abc import Callable, Collection
 from functools import cache, partial
 
-from fleettune.device.examples.database import Kind, Row
+import numpy as np
+
+from fleettune.device.examples.database import OF_FILES, Kind, Row, one
+from fleettune.device.examples.saving import SAME_LINE
 from fleettune.device.examples.sources import unrotated
 
 _DIGEST_BYTES = 8
@@ -25,6 +28,7 @@ def link_moved_rewrites(
 
     A new file is a former one if that has just gone, and it has a rotated name of that one or begins with its end.
     If it does both, it does not matter when that went. Under any other name, only the lines of that end are doubted.
+    Of several such files, it is the one that begins with most of its end, or else has most of its lines.
     A file that may be the former one mended, or has only its first lines, has rules of its own.
     """
     numbers = ",".join(map(str, present))
@@ -44,24 +48,39 @@ def link_moved_rewrites(
             just_gone[name] = queue
         if queue in were_there or name in paths:
             by_last_line[last].append((queue, name))
-    found, ending_of = dict[int, tuple[int, int, int]](), cache(partial(_ending_of, db))
+    found, ending_of = dict[int, tuple[tuple[int, int], int, int]](), cache(partial(_ending_of, db))
     for queue, name in new if by_last_line else ():
         check()
         lines, path = _digests(db, queue), unrotated(name)
-        text = lines.tobytes()
-        is_rotated = path != name and path in just_gone and not ending_of(just_gone[path])[0].startswith(text)
-        overlaps = {just_gone[path]: (0, path)} if is_rotated else {}
+        text, earlier_names = lines.tobytes(), {path, name.removesuffix(".gz")} - {name}
+        namesakes = [just_gone[each] for each in earlier_names & just_gone.keys()]
+        matches = {former: (0, _ALL_LINES) for former in namesakes if not ending_of(former)[0].startswith(text)}
         for former, its_name in (each for last in by_last_line.keys() & lines for each in by_last_line[last]):
-            if (former in were_there or its_name == path) and (overlap := _overlap(*ending_of(former), text)):
-                overlaps[former] = overlap, its_name
-        for former, (overlap, its_name) in overlaps.items():
-            if former not in found or overlap > found[former][0]:
-                found[former] = overlap, queue, 0 if its_name == name else _ALL_LINES if its_name == path else overlap
+            overlap = (former in were_there or its_name == path) and _overlap(*ending_of(former), text)
+            if overlap and _has_a_rare_line(db, queue, overlap):
+                matches[former] = (
+                    overlap,
+                    0 if its_name == name else _ALL_LINES if its_name in earlier_names else overlap,
+                )
+        for former, (overlap, doubted) in matches.items():
+            likeness = overlap, int(np.isin(lines, np.frombuffer(ending_of(former)[0], np.int64)).sum())
+            if former not in found or likeness > found[former][0]:
+                found[former] = likeness, queue, doubted
     for former, (_, queue, doubted) in found.items():
         if doubted:  # or it has kept its path, and is known by that
             db.execute("UPDATE queues SET rewrite = ? WHERE id = ?", [queue, former])
             more = "UPDATE queues SET settled_length = max(coalesce(settled_length, 0), ?) WHERE id = ?"
             db.execute(more, [doubted, queue])
+
+
+def _has_a_rare_line(db: sqlite3.Connection, queue: int, stop: int) -> bool:
+    """Whether any of a new file's first lines has at most one equal. Common ones fit some file's end by chance."""
+    db.execute(
+        f"""CREATE TEMP TABLE IF NOT EXISTS repeated AS SELECT digest FROM rows
+        WHERE {OF_FILES} AND +state NOT IN ({Row.REWRITTEN}, {Row.DROPPED})
+        GROUP BY 1 HAVING count(DISTINCT {SAME_LINE}) > 2"""
+    )
+    return bool(one(db, "SELECT 1 FROM rows WHERE queue = ? AND seq < ? AND digest NOT IN repeated", queue, stop))
 
 
 def _digests(db: sqlite3.Connection, queue: int) -> array:

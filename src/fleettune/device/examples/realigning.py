@@ -71,11 +71,17 @@ def _match_across_fields(db: sqlite3.Connection, present: Mapping[int, Source], 
 
 
 def doubt_across_fields(db: sqlite3.Connection, present: Mapping[int, Source], check: Callable[[], None]) -> None:
-    """For `append`. A rewritten file's lines are compared with its earlier states by the fields that read those."""
+    """For `append`. A rewritten file's lines are compared with its earlier states by the fields that read those.
+
+    Only the path's first state under the new fields is. Its unsure lines then cast the doubt on later ones.
+    """
     numbers = ",".join(map(str, present))
     gone = f"gone.kind = {Kind.FILE} AND gone.id NOT IN ({numbers}) AND gone.heir IS NULL AND gone.fields != own.fields"
     states = f"""SELECT gone.id AS former, gone.fields, own.id, own.length AS stop
         FROM queues AS own CROSS JOIN queues AS gone ON gone.name = own.name WHERE own.id IN ({numbers}) AND {gone}
+        AND NOT EXISTS (
+            SELECT 1 FROM queues WHERE name = own.name AND fields = own.fields AND id > gone.id AND id < own.id
+        )
         UNION SELECT gone.id, gone.fields, own.id, own.settled_length
         FROM queues AS gone CROSS JOIN queues AS own ON own.id = gone.rewrite WHERE own.id IN ({numbers}) AND {gone}"""
     is_open = f"+state <= {Row.SKIPPED} AND NOT is_called_new"

@@ -14,6 +14,8 @@ from fleettune.device.examples.sources import unrotated
 _NO_PATH = 1
 """The name of a span that casts no more doubt on its path, where each later day's file may repeat one of its lines."""
 _ANY_LINE = 1
+_OWN_PATH = 0
+"""The `least` of a span of any line that has had its rotated files parked, and now doubts only its very path."""
 _IS_UNTRAINED = f"+state <= {Row.SKIPPED} AND NOT is_called_new"
 _PARK = f"UPDATE rows SET state = {Row.PARKED}, position = ?, since = ? WHERE queue = ? AND {_IS_UNTRAINED}"
 
@@ -28,12 +30,15 @@ def park_rewritten(
     if not (of_files := [span for span in spans if span.name % 2]):
         return tuple(spans)
     judged = {span.name for span in of_files if may_be_a_clone}
+    rotated = set[Span]()
     has_trained = one(db, "SELECT 1 FROM rows WHERE leg > 0")  # then release 0.2.0 has judged its own spans long ago
     for queue, path in db.execute(f"SELECT id, name FROM queues WHERE kind = {Kind.FILE} AND is_open").fetchall():
         judged.add(name := name_of(Kind.FILE, path))
         own = [span for span in of_files if span.name == name and (span.last or not has_trained)]
-        names = name, name_of(Kind.FILE, unrotated(path))
-        if by_path := [span for span in of_files if span.name in names and span.last == span.least == _ANY_LINE]:
+        by_path, former = [span for span in own if span.last == _ANY_LINE], name_of(Kind.FILE, unrotated(path))
+        by_path += [span for span in of_files if span.name == former and span.last == span.least == _ANY_LINE]
+        if by_path:
+            rotated.update(by_path)
             db.execute(_PARK, [max(span.position for span in (*own, *by_path)), since, queue])
         elif files == "unique":
             if own or _has_a_line(db, f"queue = {queue} AND {_IS_UNTRAINED}", of_files):
@@ -42,6 +47,7 @@ def park_rewritten(
             is_unknown = not (may_be_a_clone or all(span.last for span in own))
             if is_unknown or _has_a_line(db, f"queue = {queue} AND +state <= {Row.REWRITTEN}", own):
                 db.execute(_PARK, [max(span.position for span in own), since, queue])
+    spans = [span._replace(least=_OWN_PATH) if span in rotated else span for span in spans]
     return tuple(span._replace(name=_NO_PATH) if span.name in judged else span for span in spans)
 
 

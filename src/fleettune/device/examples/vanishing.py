@@ -2,7 +2,7 @@
 
 import sqlite3
 
-from fleettune.device.examples.database import NO_ROW, OF_FILES, OF_GONE_FILES, UNKNOWN_PATH, Files, Kind, Row
+from fleettune.device.examples.database import NO_ROW, OF_FILES, OF_GONE_FILES, UNKNOWN_PATH, Files, Kind, Row, one
 from fleettune.device.examples.saving import SAME_LINE
 
 _IS_UNTRAINED = f"state IN ({Row.AWAY}, {Row.SKIPPED}, {Row.PARKED})"
@@ -38,18 +38,22 @@ def note_rewrites(db: sqlite3.Connection) -> None:
 
 
 def _strike_rewritten(db: sqlite3.Connection) -> None:
-    """A line lives on in the file that took its own file's path, as often as that has it."""
+    """A line lives on in the file that took its own file's path, as often as that has it.
+
+    Only the part of that file counts which is taken for the former one: see `moved_rewrites.py`.
+    """
     listed = f"SELECT queue FROM rows WHERE {_IS_LISTED}"
     for queue, rewrite in db.execute(f"SELECT id, rewrite FROM queues WHERE rewrite AND id IN ({listed})").fetchall():
+        stop = one(db, "SELECT coalesce(settled_length, length) FROM queues WHERE id = ?", rewrite)
         db.execute(
             """DELETE FROM vanished WHERE row IN (
                 SELECT id FROM (
                     SELECT id, queue, row_number() OVER (PARTITION BY digest, queue ORDER BY seq) AS nth,
-                        sum(queue = :rewrite) OVER (PARTITION BY digest) AS kept
+                        sum(queue = :rewrite AND seq < :stop) OVER (PARTITION BY digest) AS kept
                     FROM rows WHERE queue IN (:queue, :rewrite)
                 ) WHERE queue = :queue AND nth <= kept
             )""",
-            {"queue": queue, "rewrite": rewrite},
+            {"queue": queue, "rewrite": rewrite, "stop": stop},
         )
 
 
