@@ -7,7 +7,8 @@
 **Cause.** The time that the first half took was counted from when this process began to wait, so it was nothing.
 
 **Fix.** It counts from when this coordinator, leading or not, last saw nothing to vote on, or else from the round's close.
+At first a leader that was killed every 30 s then gave no verdict at all (1940). Once half have voted, `coordinator.measure_s` now counts from then too.
 
-**Test.** `test_slower_voters_have_all_their_time_after_a_fault[a new leader]`.
+**Test.** `test_slower_voters_have_all_their_time_after_a_fault[a new leader]`, and `test_a_leader_that_keeps_being_restarted_gives_the_slower_voters_no_more_than_measure_s_in_all`.
 
-**Cost.** A restarted coordinator counts the merge and its own absence as the half's time, and so waits longer for an absent voter, within the same limits.
+**Cost.** A restarted coordinator counts the merge and its own absence as the half's time, and so waits longer for an absent voter, within the same limits: about three minutes after an outage of one (1944). If it keeps being killed, the verdict can take `coordinator.measure_s`.

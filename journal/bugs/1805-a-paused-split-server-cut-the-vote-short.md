@@ -6,7 +6,8 @@
 
 **Cause.** The voters' time began anew only if no split server at all was serving.
 
-**Fix.** It does so whenever one that was serving is lost. While one has missed a beat, the verdict waits to see whether it is.
+**Fix.** It does so when one that was serving is lost, or a coordinator is, whose pause did the same (1943). While one has missed a beat, the verdict waits to see whether it is.
+At first every loss counted, so a server that kept failing held the verdict back until `coordinator.measure_s` (1941). Now each server's counts once in a vote.
 
 **Test.** `test_slower_voters_have_all_their_time_after_a_fault`, and the one after it.
 

@@ -44,7 +44,7 @@ async def test_a_last_device_is_too_late_only_after_the_servers_have_been_well_f
     night.call("d0"), night.call_roll()
     ledger = Mock(state=night.state, now=lambda: now, propose=AsyncMock(side_effect=lambda x: night.write(x, now)))
     aggregators = Mock(serving=lambda: members[1], alive=lambda: members[1])
-    view = FleetView(ledger, Mock(), Mock(serving=lambda: members[0], alive=lambda: members[0]), aggregators)
+    view = FleetView(ledger, Mock(), Mock(serving=lambda: members[0]), aggregators)
     service = companions.Companions(view, Mock(), Settings())
     with pytest.raises(Refused, match="too_late"):
         for now in range(300):

@@ -45,7 +45,9 @@ class FleetView:
     _revocations_due: deque[tuple[float, int]] = field(default_factory=lambda: deque([(0.0, 0)]))
     _is_intake_behind: bool = False
     _looked_at: float = -math.inf
-    _lost_a_server_at: float = -math.inf
+    _voting_in: int = 0
+    _serving_voters: set[str] = field(default_factory=set)
+    _lost_to_voters: dict[str, float] = field(default_factory=dict)
     _counted: int = 0
     _count_again_at: float = 0.0
 
@@ -71,9 +73,7 @@ class FleetView:
 
     def look_at_servers(self) -> None:
         """A time in which this coordinator did not run counts as trouble too."""
-        now, before, self.servers = self.ledger.now(), self.servers, self.fit_servers()
-        if {each.name for each in before} - {each.name for each in self.split_servers.alive()}:
-            self._lost_a_server_at = now
+        now, self.servers = self.ledger.now(), self.fit_servers()
         if not self.slots:
             self.trouble = "no split server is serving"
         elif not self.aggregators.serving():
@@ -87,10 +87,18 @@ class FleetView:
         self._looked_at = now
 
     def voters_troubled_at(self) -> float:
-        """When a server may last have held up a vote. A device waits out the silence of the one that it was sent to."""
-        is_one_late = any(self.split_servers.is_late(each.name) for each in self.split_servers.serving())
-        self.look_at_servers()
-        return self.ledger.now() if is_one_late else max(self.troubled_at, self._lost_a_server_at)
+        """When a server may last have held up a vote, since a device waits out the silence of the one that it calls.
+
+        Ask throughout the vote. Each server's loss counts once, or one that keeps failing would hold the verdict back.
+        """
+        now, night, rosters = self.ledger.now(), self.ledger.state.round.number, (self.split_servers, self.coordinators)
+        if self._voting_in != night:
+            self._voting_in, self._serving_voters, self._lost_to_voters = night, set(), {}
+        is_late = {each.name: roster.is_late(each.name) for roster in rosters for each in roster.serving()}
+        for name in self._serving_voters - {each.name for roster in rosters for each in roster.alive()}:
+            self._lost_to_voters.setdefault(name, now)
+        self._serving_voters = {*is_late}
+        return now if any(is_late.values()) else max([self.troubled_at, *self._lost_to_voters.values()])
 
     def is_intake_behind(self) -> bool:
         """Any aggregator takes any update, so it is only when devices queue at all of them.

@@ -96,6 +96,7 @@ def has_heard_enough(
     Time counts from `troubled_at`, when the servers last could not serve. If that leaves devices none in the window,
     they get as long as the servers were late. Give None where the votes do not decide.
     The half's time counts from `asked_at` if that is earlier, as it is once a wait has begun again.
+    So does `longest_s` once half have voted, however often it begins again.
     """
     if not measuring.awaited or now >= began_at + longest_s:
         return True
@@ -104,7 +105,8 @@ def has_heard_enough(
         last_at = max(last_at, able_at + STRAGGLERS_S + max(0.0, able_at - ends_at))
     if measuring.has_quorum:
         half_at, _ = measuring.reports[(len(measuring.awaited) + len(measuring.reports) - 1) // 2]
-        last_at = min(last_at, able_at + 3 * max(0.0, half_at - min(began_at, asked_at)) + STRAGGLERS_S)
+        slower_s = min(3 * (half_at - min(began_at, asked_at)), asked_at + longest_s - able_at)
+        last_at = min(last_at, able_at + max(0.0, slower_s) + STRAGGLERS_S)
     return now >= last_at
 
 
