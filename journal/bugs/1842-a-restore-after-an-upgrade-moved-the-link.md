@@ -6,8 +6,8 @@
 
 **Cause.** A disk of 0.2.0 has no note of the rows and names that it has seen, so the rows that the restore undid passed for new ones.
 
-**Fix.** A row that a new era has undone is never new. The table `undone` already has those.
+**Fix.** A row that a new era has undone is not new, if the device knows its task. The table `undone` already has those.
 
-**Test.** `test_rows_that_a_restore_undoes_name_no_task_on_a_disk_that_has_just_been_upgraded`.
+**Test.** `test_rows_that_a_restore_undoes_name_a_task_on_an_upgraded_disk_only_if_it_knows_of_none`.
 
 **Cost.** None.

@@ -63,17 +63,18 @@ def test_old_rows_that_wait_again_name_no_task_until_they_get_another_name(fleet
     assert tasks_after(10, "UPDATE queues SET task = 'harm'") == ["harm"], "though it has had that name before"
 
 
-def test_rows_that_a_restore_undoes_name_no_task_on_a_disk_that_has_just_been_upgraded(fleet):
+@pytest.mark.parametrize("named", [["chat"], []])
+def test_rows_that_a_restore_undoes_name_a_task_on_an_upgraded_disk_only_if_it_knows_of_none(fleet, named):
     (state := (device := fleet["d0"]).folder.in_use.parent).joinpath(LOCK_FILE).touch()
     Queue(state).add(numbered([1]), task="damage")
     with device.disk.database.writing() as db:
         db.execute(f"UPDATE rows SET state = {Row.SAVED}, position = 1, since = 0")
         db.execute("UPDATE device SET position = 1")
-    device.adopting.note_tasks(["chat"], 2)  # with no note of what it has seen, as 0.2.0 leaves it
+    device.adopting.note_tasks(named, 2)  # with no note of what it has seen, as earlier releases leave it
     device.disk.train_in(99, {})
     for night in 3, 4:
         device.adopting.note_new_examples(night)
-        assert device.folder.memo().tasks == ["chat"]
+        assert device.folder.memo().tasks == (named or ["damage"])
     Queue(state).add(numbered([2]), task="damage")
     device.adopting.note_new_examples(5)
     assert device.folder.memo().tasks == ["damage"]

@@ -58,8 +58,9 @@ class Adopting:
         self._may_be_awaited = has_offered or not hello.open  # for examples that it has since lost, and it must say so
 
     def note_new_examples(self, night: int) -> None:
-        names, last_row = new_tasks(self._disk.database, (memo := self._folder.memo()).seen_row)
-        renamed, seen = renamed_tasks(self._disk.database, memo.seen_tasks)
+        memo = self._folder.memo()
+        names, last_row = new_tasks(self._disk.database, memo.seen_row, has_named=bool(memo.tasks))
+        renamed, seen = renamed_tasks(self._disk.database, memo.seen_tasks, has_named=bool(memo.tasks))
         self.note_tasks(names | renamed, night, last_row)
         if seen != memo.seen_tasks:
             with self._folder.changing_memo() as memo:

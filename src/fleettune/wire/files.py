@@ -1,6 +1,7 @@
 """Atomic file writes: after a crash or a power cut, a file has its old content or its new. And files in memory."""
 
 import ctypes
+import fcntl
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -24,9 +25,20 @@ def replace_file(path: Path, data: bytes, mode: int = 0o666) -> None:
 
 
 def append_line(path: Path, line: str) -> None:
-    """It also begins with a line break, so that a line which a crash cut short spoils no later one."""
-    with path.open("a") as file:
-        print(f"\n{line}", file=file, flush=True)
+    """It also begins with a line break, so that a line which a crash cut short spoils no later one.
+
+    A part that a full disk has taken is cut off again, since the beginning of a name may be another name.
+    """
+    with path.open("ab", buffering=0) as file:
+        with suppress(OSError):  # not every file system has locks
+            fcntl.flock(file, fcntl.LOCK_EX)
+        size, rest = file.seek(0, os.SEEK_END), f"\n{line}\n".encode()
+        try:
+            while rest:
+                rest = rest[file.write(rest) :]
+        except OSError:
+            file.truncate(size)
+            raise
         os.fsync(file.fileno())
     sync_folder_of(path)
 

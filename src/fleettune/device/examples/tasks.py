@@ -2,11 +2,14 @@
 
 from fleettune.device.examples.database import Database, Kind, Row, one
 
-_WAS_NEVER_UNDONE = "id NOT IN (SELECT row FROM undone)"
-"""A disk of an earlier release has no note of the rows that it has seen, but these have been trained before."""
+
+def _may_be_news(has_named: bool) -> str:
+    """A disk of an earlier release has no note of the rows that it has seen. Those that a new era has undone were
+    trained before, so they name a task only if the device knows of none."""
+    return "id NOT IN (SELECT row FROM undone)" if has_named else "TRUE"
 
 
-def new_tasks(database: Database, seen_row: int) -> tuple[set[str], int]:
+def new_tasks(database: Database, seen_row: int, *, has_named: bool) -> tuple[set[str], int]:
     """Those of the waiting rows after that one, with "" for rows of none, and the last row there has ever been.
 
     Rows that are left over, or are trained again, say nothing of the present. Nor do a leftover's new rows, which it
@@ -17,19 +20,21 @@ def new_tasks(database: Database, seen_row: int) -> tuple[set[str], int]:
         since = seen_row if seen_row <= last else 0  # or the database has been replaced
         gone = f"FROM rows AS old JOIN queues AS its ON its.id = queue WHERE state = {Row.AWAY} AND old.id <= {since}"
         new = f"""SELECT queue FROM rows WHERE state = {Row.WAITING} AND origin IS NULL AND id > {since}
-            AND {_WAS_NEVER_UNDONE} AND digest NOT IN (SELECT digest {gone})
+            AND {_may_be_news(has_named)} AND digest NOT IN (SELECT digest {gone})
             AND (queue << 32 | seq) NOT IN (SELECT its.heir << 32 | old.heir {gone} AND its.heir AND old.heir >= 0)"""
         return {task for (task,) in db.execute(f"SELECT DISTINCT task FROM queues WHERE id IN ({new})")}, last
 
 
-def renamed_tasks(database: Database, seen: dict[str, list[int]]) -> tuple[set[str], dict[str, list[int]]]:
+def renamed_tasks(
+    database: Database, seen: dict[str, list[int]], *, has_named: bool
+) -> tuple[set[str], dict[str, list[int]]]:
     """The names that waiting rows have been given since it was last called, and what to call it with next.
 
     Rows that wait again under the name which they had, as after a restore, have been given none.
     """
     with database.reading() as db:
         waits = f"id IN (SELECT queue FROM rows WHERE state = {Row.WAITING} AND origin IS NULL)"
-        fresh = f"SELECT DISTINCT queue FROM rows WHERE state = {Row.WAITING} AND {_WAS_NEVER_UNDONE}"
+        fresh = f"SELECT DISTINCT queue FROM rows WHERE state = {Row.WAITING} AND {_may_be_news(has_named)}"
         new = {queue for (queue,) in db.execute(fresh)} if not seen else set()
         found = db.execute(f"SELECT DISTINCT task, CASE WHEN {waits} THEN id END FROM queues ORDER BY 1, 2").fetchall()
     former = {queue: task for task, queues in seen.items() for queue in queues}
