@@ -13,14 +13,17 @@ from fleettune.device.disk import forget_examples
 from fleettune.device.examples import inbox
 from fleettune.device.examples.database import Database
 from fleettune.device.examples.inbox import Inbox
+from fleettune.device.examples.leg_notes import LegNotes
 from fleettune.device.examples.old_batches import shrink_oldest
 from fleettune.device.examples.retention import forget_oldest_batch
+from fleettune.device.examples.saving import taught_rows
 from fleettune.device.limits import Stopped
 from fleettune.device.queue import Queue
 from fleettune.model.fields import Fields
+from fleettune.wire import fleet_pb2 as pb
 from tests.device.test_queue import drop
 from tests.device.test_vanished_and_dropped import as_of_0_2
-from tests.support.examples import Machine, numbered
+from tests.support.examples import KEY, Machine, numbered
 
 
 @pytest.fixture
@@ -198,6 +201,22 @@ def test_a_namesake_is_kept_though_the_device_is_killed_as_it_adds_it(tmp_path, 
         Inbox(folder, machine.queue).take()
     assert (Inbox(folder, machine.queue).take(), (folder / "rejected/notes.csv").exists()) == (1, True)
     assert (folder / "rejected/notes.csv").read_text() == text
+
+
+@pytest.mark.parametrize(("name", "replayed"), [("notes.csv", 2), ("other.csv", 0)])
+def test_a_lost_disks_leg_is_replayed_from_a_file_that_comes_again_with_other_bytes(tmp_path, name, replayed):
+    def deliver(name: str, day: int) -> LegNotes:
+        (folder / name).write_text("prompt,completion,day\n" + "".join(f"{n},yes,{day}\n" for n in range(3)))
+        Inbox(folder, machine.queue).take()
+        return LegNotes(Database(machine.state), KEY)
+
+    (folder := tmp_path / "inbox").mkdir()
+    machine = Machine(tmp_path)
+    taught = pb.Taught(leg=1, examples=2, rows=deliver("notes.csv", 1).of([1, 2, 3]))
+    machine.wipe()
+    deliver(name, 2).recall(taught)
+    with Database(machine.state).reading() as db:
+        assert taught_rows(db, 1, 2)[0] == [1, 2][:replayed]
 
 
 def test_an_inbox_that_cannot_be_listed_is_reported(tmp_path, caplog):

@@ -4,14 +4,14 @@ import json
 import math
 import sqlite3
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import groupby, islice
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
-from fleettune.device.examples.database import CHAIN_BYTES, Database, Row, one
+from fleettune.device.examples.database import CHAIN_BYTES, Database, Kind, Row, hashed, one
 from fleettune.device.examples.saving import note_rows, queues_with
 from fleettune.device.examples.spent import ALL_AT_RISK, batches_at_risk
 from fleettune.wire import fleet_pb2 as pb
@@ -21,7 +21,8 @@ MOST_RUNS = 256
 _PARTS, _SHORTEST_PART = 16, 16
 """Runs are cut into parts, so that a disk which has only the beginning of a file can prove most of that."""
 _RUN = struct.Struct(f">IH{CHAIN_BYTES}s")
-"""Of neighbouring rows: the last one's number, how many there are, and the last one's chain."""
+"""Of neighbouring rows: the last one's number, how many there are, and the last one's chain. Of a named batch it is
+the hash of its name and content, since an inbox file's chain depends on bytes that make no difference to a replica."""
 _PURPOSE, _OF_BATCHES = [b"fleettune leg"], [b"fleettune batches"]
 
 
@@ -45,8 +46,9 @@ class LegNotes:
                 "ORDER BY key",
                 [max(_SHORTEST_PART, math.ceil(len(rows) / _PARTS)), json.dumps([*rows])],
             ).fetchall()
+            batches = _named_batches(db, ",".join({str(row[2]) for row in found}))
         runs = ([*run] for _, run in islice(groupby(found, key=lambda row: row[2:]), MOST_RUNS))
-        return [(run[-1][0], len(run), run[-1][1].to_bytes(CHAIN_BYTES)) for run in runs]
+        return [(run[-1][0], len(run), batches.get(run[-1][2], run[-1][1]).to_bytes(CHAIN_BYTES)) for run in runs]
 
     def of_batches(self) -> bytes:
         """Under `privacy.epsilon` another disk replays nothing, and must only know which batches to park."""
@@ -78,13 +80,22 @@ class LegNotes:
 
     def _rows_in(self, db: sqlite3.Connection, taught: pb.Taught) -> list[int]:
         runs = _RUN.iter_unpack(AESSIV(self._key).decrypt(taught.rows, _PURPOSE))
-        return [row for run in runs for row in _rows_of(db, *run)][: taught.examples]
+        waiting = _named_batches(db, f"SELECT queue FROM rows WHERE state = {Row.WAITING}")
+        batches = {its_hash: queue for queue, its_hash in waiting.items()}
+        return [row for run in runs for row in _rows_of(db, batches, *run)][: taught.examples]
 
 
-def _rows_of(db: sqlite3.Connection, last: int, count: int, chain: bytes) -> list[int]:
+def _named_batches(db: sqlite3.Connection, queues: str) -> dict[int, int]:
+    """Those among these queues, each with the hash of its name and content."""
+    named = f"SELECT id, name, salt FROM queues WHERE id IN ({queues}) AND kind = {Kind.ADDED} AND name IS NOT NULL"
+    return {queue: hashed(name, content) for queue, name, content in db.execute(named)}
+
+
+def _rows_of(db: sqlite3.Connection, batches: Mapping[int, int], last: int, count: int, chain: bytes) -> list[int]:
     """Each waits in at most one of a file's copies. 0 stands for one that does not."""
     places, found = range(last + 1 - count, last + 1), dict[int, int]()
     waiting = f"SELECT seq, id FROM rows WHERE queue = ? AND seq BETWEEN ? AND ? AND +state = {Row.WAITING}"
-    for queue, _, _ in queues_with(db, last, int.from_bytes(chain)):
+    batch = batches.get(its_hash := int.from_bytes(chain))
+    for queue in [batch] if batch else [each[0] for each in queues_with(db, last, its_hash)]:
         found.update(db.execute(waiting, [queue, places.start, last]))
     return [found.get(seq, 0) for seq in places]
