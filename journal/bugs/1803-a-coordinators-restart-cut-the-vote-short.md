@@ -11,4 +11,4 @@ At first a leader that was killed every 30 s then gave no verdict at all (1940).
 
 **Test.** `test_slower_voters_have_all_their_time_after_a_fault[a new leader]`, and `test_a_leader_that_keeps_being_restarted_gives_the_slower_voters_no_more_than_measure_s_in_all`.
 
-**Cost.** A restarted coordinator counts the merge and its own absence as the half's time, and so waits longer for an absent voter, within the same limits: about three minutes after an outage of one (1944). If it keeps being killed, the verdict can take `coordinator.measure_s`.
+**Cost.** A restarted coordinator counts the merge and its own absence as the half's time, and so waits longer for an absent voter, within the same limits: about three minutes after an outage of one (1944). Votes that come at once after a restart may have taken a second or the whole outage, and to assume a second would cut slower voters off again. If it keeps being killed, the verdict can take `coordinator.measure_s`.
