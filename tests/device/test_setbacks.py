@@ -111,3 +111,15 @@ def test_a_device_that_starts_on_a_full_disk_says_so_once_and_waits_for_room(tmp
     monkeypatch.setattr(Disk, "prepare", Mock(side_effect=[FULL, FULL, None]))
     result = CliRunner().invoke(main, ["device", "--state", str(tmp_path)])
     assert "has not joined yet" in result.output and caplog.text.count("No space left") == 1
+
+
+@pytest.mark.parametrize("option", ["--inbox", "--data"])
+@pytest.mark.parametrize("has_joined", [True, False])
+def test_only_a_device_that_has_joined_starts_while_its_folder_is_missing(tmp_path, monkeypatch, option, has_joined):
+    monkeypatch.setattr("fleettune.device.trainer.Trainer", Mock(side_effect=UserError("It has started.")))
+    monkeypatch.setattr(logging, "basicConfig", Mock())
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
+    if has_joined:
+        (tmp_path / "keys").mkdir(), (tmp_path / "keys/certificate.pem").touch()
+    result = CliRunner().invoke(main, ["device", "--state", str(tmp_path), option, str(tmp_path / "card")])
+    assert ("It has started." if has_joined else "does not exist") in result.output

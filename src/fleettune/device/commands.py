@@ -85,13 +85,13 @@ _queue_mb_option = click.option(
 @click.option(
     "--inbox",
     metavar="FOLDER",
-    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    type=click.Path(file_okay=False, path_type=Path),
     help="Move each file that appears here into the queue, and delete it. Write it hidden, then rename it.",
 )
 @click.option(
     "--data",
     metavar="FOLDER",
-    type=click.Path(exists=True, file_okay=False, path_type=Path),
+    type=click.Path(file_okay=False, path_type=Path),
     help="Follow the .jsonl and .json files here, at any depth, without changing them. Try `fleettune check` on it.",
 )
 @click.option(
@@ -174,9 +174,14 @@ def device(
     """
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from fleettune.device.trainer import FIRST_RETRY_S, DiskFull, Trainer
+    from fleettune.wire.identity import CERTIFICATE_FILE
 
     if not (state := state or next((each / ".fleettune" for each in (data, inbox) if each), None)):
         raise UserError("Say where the examples are: --state for a queue, --inbox or --data.")
+    for option, folder in ("--inbox", inbox), ("--data", data):
+        # Once it has joined, the folder's card may only be out, and the device has other work.
+        if folder and not (os.path.exists(folder) or os.path.exists(state / "keys" / CERTIFICATE_FILE)):  # noqa: PTH110
+            raise click.BadParameter(f"Directory {str(folder)!r} does not exist.", param_hint=[option])
     (handler := logging.StreamHandler()).setFormatter(Formatter("%(asctime)s %(message)s", "%F %T"))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     is_stopping = False
