@@ -100,6 +100,16 @@ def test_a_new_file_that_begins_with_the_last_line_of_an_untrained_one_hides_the
     assert (machine.night(), machine.counts["vanished"]) == ([4, 2, 1, 3], 3)
 
 
+def test_a_line_is_not_taken_for_a_common_one_because_an_untrained_earlier_state_has_it(tmp_path):
+    machine = Machine(tmp_path)
+    for name, lines, legs in ("friday", range(40), 0), ("saturday", range(10, 40), 1), ("monday", range(20, 50), 1):
+        for path in [*machine.data.iterdir()]:
+            path.unlink()
+        machine.write(f"{name}.jsonl", lines)
+        machine.night(most_legs=legs)
+    assert machine.ledger.trained == [*range(10, 50)]
+
+
 ROTATED_ON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1902: a new day may be numbered so too")
 
 
@@ -140,9 +150,12 @@ def test_a_trimmed_file_has_its_saved_lines_doubted_under_other_fields(tmp_path,
     assert (machine.night(), machine.counts["unsure"]) == ([*range(20, 40)] * train + [25], 0)
 
 
-def test_repeats_that_are_given_an_id_are_unsure_only_in_the_first_file_that_is_read_so(tmp_path):
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_repeats_that_are_given_an_id_are_unsure_only_in_the_first_file_that_is_read_so(tmp_path, is_rotated):
     machine = Machine(tmp_path)
     for day, trained in enumerate([[1, 2], [], [2, 1]]):
+        if is_rotated and day == 2:
+            (machine.data / "day.jsonl").rename(machine.data / "day.jsonl.1")
         lines = (each | {"parcel": f"{day}-{at}"} for at, each in enumerate(numbered([2, 1] if day else [1, 2])))
         (machine.data / "day.jsonl").write_bytes(jsonl(*lines))
         machine.fields = Fields({"id": "parcel"} if day else {})

@@ -78,6 +78,7 @@ def _has_a_rare_line(db: sqlite3.Connection, queue: int, stop: int) -> bool:
     db.execute(
         f"""CREATE TEMP TABLE IF NOT EXISTS repeated AS SELECT digest FROM rows
         WHERE {OF_FILES} AND +state NOT IN ({Row.REWRITTEN}, {Row.DROPPED})
+        AND NOT (+state = {Row.AWAY} AND queue IN (SELECT id FROM queues WHERE rewrite))
         GROUP BY 1 HAVING count(DISTINCT {SAME_LINE}) > 2"""
     )
     return bool(one(db, "SELECT 1 FROM rows WHERE queue = ? AND seq < ? AND digest NOT IN repeated", queue, stop))

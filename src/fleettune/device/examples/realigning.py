@@ -80,7 +80,9 @@ def doubt_across_fields(db: sqlite3.Connection, present: Mapping[int, Source], c
     states = f"""SELECT gone.id AS former, gone.fields, own.id, own.length AS stop
         FROM queues AS own CROSS JOIN queues AS gone ON gone.name = own.name WHERE own.id IN ({numbers}) AND {gone}
         AND NOT EXISTS (
-            SELECT 1 FROM queues WHERE name = own.name AND fields = own.fields AND id > gone.id AND id < own.id
+            SELECT 1 FROM queues WHERE fields = own.fields AND id > gone.id AND id < own.id AND id IN (
+                SELECT id FROM queues WHERE name = own.name UNION ALL SELECT rewrite FROM queues WHERE name = own.name
+            )
         )
         UNION SELECT gone.id, gone.fields, own.id, own.settled_length
         FROM queues AS gone CROSS JOIN queues AS own ON own.id = gone.rewrite WHERE own.id IN ({numbers}) AND {gone}"""
