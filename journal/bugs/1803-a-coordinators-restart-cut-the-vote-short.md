@@ -8,6 +8,7 @@
 
 **Fix.** It counts from when this coordinator, leading or not, last saw nothing to vote on, or else from the round's close.
 At first a leader that was killed every 30 s then gave no verdict at all (1940). Once half have voted, `coordinator.measure_s` now counts from then too.
+That left the slower voters no time after an outage longer than it (1980), so they always get what the half has taken since this wait began.
 
 **Test.** `test_slower_voters_have_all_their_time_after_a_fault[a new leader]`, and `test_a_leader_that_keeps_being_restarted_gives_the_slower_voters_no_more_than_measure_s_in_all`.
 

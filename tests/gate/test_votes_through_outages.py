@@ -25,13 +25,15 @@ HALF_S, DEADLINE_S = 5, 25
 NEVER = (0, 0)
 
 
-def verdict_at(fleet, leads_from=0, store_out=NEVER, fails=False, out=(), role="split", ticket_at=0) -> float:
-    """Three of five have voted `HALF_S` after the close, and no more do. Times count from the close."""
+def verdict_at(
+    fleet, leads_from=0, store_out=NEVER, fails=False, out=(), role="split", ticket_at=0, half_at=HALF_S
+) -> float:
+    """Three of five have voted at `half_at`, and no more do. Times count from the close."""
     fleet.work("damage:right")
     for name in "d0", "d1", "d2":
         fleet[name].vote()
     closed_at, measuring, verdicts = fleet.state.round.closed_at, fleet.c1.measuring, []
-    measuring.reports[:] = [(closed_at + HALF_S, each) for _, each in measuring.reports]
+    measuring.reports[:] = [(closed_at + half_at, each) for _, each in measuring.reports]
 
     @in_simulated_time
     async def wait() -> None:
@@ -113,3 +115,8 @@ def test_a_leader_that_keeps_being_restarted_gives_the_slower_voters_no_more_tha
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1942: the leader knows of no voter's ticket")
 def test_a_voter_has_time_to_give_up_a_split_server_that_beats_but_is_out_of_its_reach(fleet):
     assert verdict_at(fleet, ticket_at=DEADLINE_S - 3) > DEADLINE_S - 3 + SILENCE_S
+
+
+def test_slower_voters_have_their_time_when_the_half_votes_after_an_outage_longer_than_measure_s(fleet):
+    back_at = 2 * Settings.measure_s
+    assert verdict_at(fleet, back_at, half_at=back_at + HALF_S) == pytest.approx(back_at + DEADLINE_S, abs=1)

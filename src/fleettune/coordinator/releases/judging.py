@@ -89,14 +89,14 @@ def has_heard_enough(
     longest_s: float,
     ends_at: float,
     troubled_at: float | None = 0.0,
-    asked_at: float = math.inf,
+    asked_at: float | None = None,
 ) -> bool:
     """Waits for half of the panel, since fewer may mean an outage, and then twice as long again, within the window.
 
     Time counts from `troubled_at`, when the servers last could not serve. If that leaves devices none in the window,
     they get as long as the servers were late. Give None where the votes do not decide.
     The half's time counts from `asked_at` if that is earlier, as it is once a wait has begun again.
-    So does `longest_s` once half have voted, however often it begins again.
+    What that adds ends `longest_s` after `asked_at`, however often it begins again.
     """
     if not measuring.awaited or now >= began_at + longest_s:
         return True
@@ -105,8 +105,9 @@ def has_heard_enough(
         last_at = max(last_at, able_at + STRAGGLERS_S + max(0.0, able_at - ends_at))
     if measuring.has_quorum:
         half_at, _ = measuring.reports[(len(measuring.awaited) + len(measuring.reports) - 1) // 2]
-        slower_s = min(3 * (half_at - min(began_at, asked_at)), asked_at + longest_s - able_at)
-        last_at = min(last_at, able_at + max(0.0, slower_s) + STRAGGLERS_S)
+        asked_at = began_at if asked_at is None else asked_at
+        slower_s = min(3 * (half_at - asked_at), asked_at + longest_s - able_at)
+        last_at = min(last_at, able_at + max(0.0, 3 * (half_at - began_at), slower_s) + STRAGGLERS_S)
     return now >= last_at
 
 
