@@ -70,9 +70,14 @@ def test_a_trimmed_file_is_known_though_it_is_renamed_while_it_is_read(tmp_path)
     assert machine.night() == [*range(40, 50)]
 
 
-def test_a_trimmed_and_renamed_file_of_mostly_repeating_lines_has_just_its_former_end_doubted(tmp_path):
+ALL_COMMON = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1902: common lines fit an end by chance")
+
+
+@pytest.mark.parametrize("has_a_rare_line", [True, pytest.param(False, marks=ALL_COMMON)])
+def test_a_trimmed_and_renamed_file_of_repeating_lines_has_just_its_former_end_doubted(tmp_path, has_a_rare_line):
     lines = random.Random(0).choices(range(3), k=150)
-    lines[70] = 7
+    if has_a_rare_line:
+        lines[70] = 7
     (machine := saved(tmp_path, lines[:100])).write("monday.jsonl", lines[50:])
     assert (machine.night(), machine.counts["rewritten"]) == (lines[100:], 50)
 

@@ -206,12 +206,15 @@ def most_parked(run: Run, device: str, t: float) -> int:
     """The lines of its rewritten files, with those written since, until it has caught up on its last lost disk.
 
     It has by the close of the first round in which it says again what it has left.
+    Sorting loses no line, so it counts only from the last close before the first loss, as of which an old disk is.
     """
     if not (losses := [each["t"] for each in run.during(0, t, device) if each.get("disk") in ("old", "empty")]):
         return 0
-    closes = (each["t"] for each in run.lines("closed") if each["t"] < t)
+    closes = [each["t"] for each in run.lines("closed") if each["t"] < t]
+    start = max((at for at in closes if at < min(losses)), default=0)
     end = min((at for at in closes if any(c["t0"] > max(losses) for c in run.last_check_ins(device, at))), default=t)
     rewrites = [each for each in run.noted("rewritten") if each["rewritten"] == device and each["t"] < end]
+    rewrites = [each for each in rewrites if each["t"] > start or not each.get("is_sorted")]
     since = (e for e in run.noted("data") if e["data"] == device and rewrites and rewrites[0]["t"] < e["t"] < end)
     return sum(each["lines"] for each in rewrites) + sum(len(each["examples"]) for each in since)
 

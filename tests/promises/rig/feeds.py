@@ -48,7 +48,7 @@ class UniqueFiles(Files):
         every = sorted(path.read_bytes().splitlines(keepends=True))
         path.write_bytes(b"".join(every))
         if not path.read_bytes().startswith(before):
-            self._operator.note(rewritten=self._device, lines=len(every))
+            self._operator.note(rewritten=self._device, lines=len(every), is_sorted=True)
         if dice.random() < 0.5:
             path.with_name(f"copy-{self._operator.night}-{file}").write_bytes(b"".join(every[::2]))
 
