@@ -87,7 +87,7 @@ def verdict_at(
         ({"store_out": (20, 50), "fails": True}, 51),
         ({"out": [(22.5, 1000)]}, 26),
         ({"out": [(22.5, 1000)], "role": "coordinator"}, 26),
-        ({"out": [(at + 0.5, at + 6.5) for at in range(2, 1000, 20)]}, 6),
+        ({"out": [(at + 0.5, at + 6.5) for at in range(2, 1000, 30)]}, 6),
     ],
     ids=[
         "no fault",
@@ -105,6 +105,12 @@ def test_slower_voters_have_all_their_time_after_a_fault(fleet, fault, able_at):
 
 def test_a_split_server_that_misses_a_beat_puts_off_the_verdict_only_until_its_next(fleet):
     assert verdict_at(fleet, out=[(23.5, 25.5)]) == pytest.approx(26, abs=0.5)
+
+
+@pytest.mark.parametrize("role", ["split", "coordinator"])
+def test_each_later_loss_of_a_server_leaves_time_to_call_another(fleet, role):
+    out = [(at + 0.5, at + 6.5) for at in range(2, 1000, 20)]
+    assert verdict_at(fleet, out=out, role=role) == pytest.approx(26 + STRAGGLERS_S, abs=1)
 
 
 def test_a_leader_that_keeps_being_restarted_gives_the_slower_voters_no_more_than_measure_s_in_all(fleet):
