@@ -488,7 +488,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 946 | [The host `ip6-localhost` listened on every address](946-a-name-for-loopback-listened-everywhere.md) | mended |
 | 947 | [A restore lost forgotten rows in silence](947-restore-lost-forgotten-rows-in-silence.md) | mended |
 | 950 | [A replaced machine that comes back stops its sound successor](950-a-replaced-machine-stops-its-successor.md) | mended |
-| 951 | [After a rollback is undone, `retrain` teaches a cut-off leg's stored passes twice](951-an-undone-rollback-has-stored-passes-taught-twice.md) | mended in part |
+| 951 | [After a rollback is undone, `retrain` teaches a cut-off leg's stored passes twice](951-an-undone-rollback-has-stored-passes-taught-twice.md) | mended |
 | 952 | [A round closed at its opening on devices that had been upgraded](952-a-round-closed-before-upgraded-devices-called.md) | mended |
 | 953 | [A replaced machine that boots again stops its successor for good](953-replaced-machine-boots-again.md) | mended |
 | 960 | [The inbox deleted a file that two writers had opened](960-inbox-deleted-a-file-with-two-writers.md) | mended |
@@ -687,14 +687,14 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1447 | [Twelve thousand callers in one second slow a night](1447-twelve-thousand-callers-in-one-second-slow-a-night.md) | open |
 | 1500 | [A cut-off leg was taught twice if its file was away when the device next trained](1500-a-cut-off-leg-whose-file-was-away-was-taught-twice.md) | mended |
 | 1501 | [A server's start could crash servers on other machines](1501-a-servers-start-crashed-others.md) | mended |
-| 1520 | [After a new rule, held-back lines of an earlier export were not made again](1520-held-back-lines-of-an-export-were-not-made-again.md) | mended in part |
+| 1520 | [After a new rule, held-back lines of an earlier export were not made again](1520-held-back-lines-of-an-export-were-not-made-again.md) | mended |
 | 1521 | [A rule that was added and taken out again erased the held-back examples for good](1521-a-rule-that-was-taken-out-erased-held-back-examples.md) | mended |
 | 1522 | [`forget --all` stopped no followed line from being trained](1522-forget-all-left-followed-lines-waiting.md) | mended |
 | 1523 | [A rollback on a disk that stayed full ran no `--on-release`](1523-a-rollback-on-a-full-disk-ran-no-hook.md) | mended |
 | 1524 | [The queue took nearly twice `--queue-mb`](1524-the-queue-took-twice-its-limit.md) | mended in part |
 | 1525 | [Many followed files take a device past `--memory-mb`](1525-many-followed-files-pass-the-memory-limit.md) | open |
 | 1526 | [SIGTERM waited for the whole inbox](1526-a-stop-waited-for-the-whole-inbox.md) | mended |
-| 1527 | [The inbox deleted a file whose content was new, as a repeat](1527-the-inbox-deleted-a-new-file-as-a-repeat.md) | mended in part |
+| 1527 | [The inbox deleted a file whose content was new, as a repeat](1527-the-inbox-deleted-a-new-file-as-a-repeat.md) | mended |
 | 1540 | [A restore that lacked a rollback's target undid the rollback](1540-a-restore-without-its-target-undid-a-rollback.md) | mended |
 | 1541 | [`scrub --from` put back no snapshot that had been deleted, and then nothing else](1541-scrub-put-back-no-deleted-snapshot.md) | mended |
 | 1542 | [A nearly full disk left half a restore, which servers served](1542-a-full-disk-left-half-a-restore-in-service.md) | mended |
@@ -730,7 +730,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1700 | [`scrub --from` took no snapshot from the backup that had just been restored](1700-scrub-refused-the-backup-that-was-restored.md) | mended |
 | 1701 | [`--earlier-answers leave-out` trained some of the old answers](1701-leave-out-trained-some-old-answers.md) | mended |
 | 1702 | [After a restore and a rollback, devices trained the rest of a held night](1702-a-restore-shortened-a-held-night.md) | mended |
-| 1720 | [A cut-off leg is taught twice if its lines come back in a new export](1720-a-cut-off-leg-that-returns-in-a-new-export-is-taught-twice.md) | open |
+| 1720 | [A cut-off leg is taught twice if its lines come back in a new export](1720-a-cut-off-leg-that-returns-in-a-new-export-is-taught-twice.md) | mended |
 | 1721 | [`forget --all` left followed lines that waited for `retrain`](1721-forget-all-left-ordered-lines.md) | mended |
 | 1722 | [After a wipe and another `--field`, a file that came a night late was acknowledged again](1722-other-fields-and-a-late-file.md) | mended in part |
 | 1724 | [The inbox deleted a new namesake if `--field` dropped the fields that differ](1724-the-inbox-deleted-a-namesake-whose-fields-were-passed-over.md) | mended |
@@ -741,7 +741,45 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1742 | [`queue train NAME` was undone by the next reading](1742-queue-train-was-undone-by-the-next-reading.md) | mended |
 | 1743 | [A detector in a global passed for an edit](1743-a-detector-in-a-global-passed-for-an-edit.md) | mended |
 | 1744 | [Lines that the user called new were parked again](1744-lines-that-the-user-called-new-were-parked-again.md) | mended |
-| 1760 | [A file that is trimmed and then rotated is trained again](1760-a-file-that-is-trimmed-and-then-rotated-is-trained-again.md) | open |
-| 1780 | [After two changes of answers and an undone rollback, `leave-out` trains the middle answers](1780-leave-out-trains-the-middle-answers.md) | open |
-| 1781 | [`leave-out` parks an unlike task that was retired into one whose answers had changed](1781-leave-out-parks-a-task-that-was-joined-later.md) | open |
-| 1790 | [A lone device is refused by the cluster that it founded](1790-a-lone-device-is-refused-by-the-cluster-that-it-founded.md) | open |
+| 1760 | [A file that is trimmed and then rotated is trained again](1760-a-file-that-is-trimmed-and-then-rotated-is-trained-again.md) | mended in part |
+| 1780 | [After two changes of answers and an undone rollback, `leave-out` trains the middle answers](1780-leave-out-trains-the-middle-answers.md) | mended |
+| 1781 | [`leave-out` parks an unlike task that was retired into one whose answers had changed](1781-leave-out-parks-a-task-that-was-joined-later.md) | mended |
+| 1790 | [A lone device is refused by the cluster that it founded](1790-a-lone-device-is-refused-by-the-cluster-that-it-founded.md) | mended |
+| 1801, 1802 | [An outage of the store cut the vote short](1802-a-stores-outage-cut-the-vote-short.md) | mended |
+| 1803, 1940, 1944, 1980 | [A coordinator's restart cut the vote short](1803-a-coordinators-restart-cut-the-vote-short.md) | mended, but for 1944 |
+| 1804 | [An outage of the store cut a census short](1804-a-stores-outage-cut-a-census-short.md) | mended in part |
+| 1805, 1941, 1943 | [One paused split server of two cut the vote short](1805-a-paused-split-server-cut-the-vote-short.md) | mended |
+| 1820 | [A paused device that was revoked forgot nothing](1820-a-paused-device-that-was-revoked-forgot-nothing.md) | mended |
+| 1821 | [forget --all left the lines of a file that was away](1821-forget-all-left-the-lines-of-a-file-that-was-away.md) | mended |
+| 1822 | [Three kinds of edit to a rule for secrets were not seen](1822-three-kinds-of-edit-to-a-rule-for-secrets-were-not-seen.md) | mended |
+| 1823 | [An old SQLite gave a traceback](1823-an-old-sqlite-gave-a-traceback.md) | mended |
+| 1824 | [A missing inbox kept a device out of its round](1824-a-missing-inbox-kept-a-device-out-of-its-round.md) | mended |
+| 1825 | [SIGTERM waited for the whole of one large inbox file](1825-sigterm-waited-for-one-large-inbox-file.md) | mended |
+| 1826 | [An edit and another `--field` together had a whole file acknowledged again](1826-an-edit-and-other-fields-had-a-file-acknowledged-again.md) | mended in part |
+| 1840 | [On a full disk, `revoke` said that it was done, and was not](1840-revoke-said-done-and-was-not.md) | mended |
+| 1841 | [On a full disk, `rollback --descendants withdraw` said that it was done, and left the bad release](1841-rollback-said-done-and-was-not.md) | mended |
+| 1842 | [A restore straight after an upgrade moved `adapter` to a former task](1842-a-restore-after-an-upgrade-moved-the-link.md) | mended |
+| 1843 | [A clone with an empty node in its second group deleted the original's blobs](1843-a-clones-empty-node-swept-the-bucket.md) | mended |
+| 1844 | [Rehearsal brought back a night that was replayed and then rolled back](1844-rehearsal-brought-back-a-replayed-night.md) | mended |
+| 1845 | [A vote on one night ended an objection that had taken several](1845-one-nights-vote-ended-an-objection.md) | mended |
+| 1846 | [`leave-out` trained the old answers of a twin into which the changed task was retired](1846-leave-out-trained-the-heirs-old-answers.md) | mended |
+| 1847 | [The runbook's cure for a full disk freed too little](1847-the-cure-for-a-full-disk-freed-too-little.md) | mended |
+| 1848 | [Small faults on a full or damaged disk](1848-small-faults-on-a-full-or-damaged-disk.md) | mended in part |
+| 1849 | [A slow device that falls silent holds its lane for one step](1849-a-silent-slow-device-holds-its-lane.md) | open |
+| 1870 | [A stored centre's noise has its own task refused](1870-a-stored-centres-noise-refuses-its-own-task.md) | open |
+| 1890 | [An emulated device paid for an import out of its allowance](1890-an-emulated-device-paid-for-an-import-out-of-its-allowance.md) | mended |
+| 1900 | [Honest repeats fitted the ends of deleted files](1900-honest-repeats-fitted-the-ends-of-deleted-files.md) | mended |
+| 1901 | [A new day under a rotated name is unsure if the file that was read has gone](1901-a-new-day-under-a-rotated-name-is-unsure.md) | open |
+| 1902 | [A corrected file that is rotated on is acknowledged again](1902-a-corrected-file-that-is-rotated-on-is-acknowledged-again.md) | mended in part |
+| 1903 | [Rotated files were parked for ever after a wipe and another `--field`](1903-rotated-files-were-parked-for-ever.md) | mended |
+| 1904 | [An id by `--field` left honest repeats unsure on every night](1904-an-id-field-left-repeats-unsure-every-night.md) | mended |
+| 1905 | [One equal line hid the loss of an untrained file](1905-one-equal-line-hid-the-loss-of-a-file.md) | mended |
+| 1906 | [An inbox file that came again with other bytes had its cut-off leg taught twice](1906-an-inbox-file-with-other-bytes-had-its-cut-off-leg-taught-twice.md) | mended |
+| 1907 | [A device would not start while its inbox was missing](1907-a-device-would-not-start-while-its-inbox-was-missing.md) | mended |
+| 1920 | [After a restore, a device that had no note of its task left `adapter` on the former one](1920-a-restore-left-the-link-on-the-former-task.md) | mended |
+| 1921 | [`leave-out --same-task` trained a twin's old answers from nights on which the task had no work](1921-leave-out-missed-a-twins-night.md) | mended |
+| 1922 | [A name that a full disk had cut short revoked another device](1922-a-cut-off-name-revoked-another-device.md) | mended |
+| 1942 | [A split server that devices cannot reach cuts the vote short](1942-a-split-server-out-of-devices-reach-cuts-the-vote-short.md) | open |
+| 1981 | [A server's second loss cut the vote short](1981-a-servers-second-loss-cut-the-vote-short.md) | mended |
+| 1982 | [With logrotate, an id by `--field` still left repeats unsure on every night](1982-an-id-field-left-rotated-repeats-unsure-every-night.md) | mended |
+| 1983 | [An untrained earlier state made every line of a file common](1983-an-untrained-earlier-state-made-every-line-common.md) | mended |

@@ -48,6 +48,12 @@ def test_a_file_that_was_sorted_and_rotated_has_only_its_new_lines_trained(tmp_p
     assert (machine.night(), machine.counts["rewritten"]) == ([*range(49, 39, -1)], 30)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1901: it looks like the former file, sorted")
+def test_a_new_days_repeats_under_a_rotated_name_are_trained_though_the_former_file_has_gone(tmp_path):
+    (machine := saved(tmp_path)).write("day.jsonl-20270102", lines := [7, 3, 21, 3, 50])
+    assert machine.night() == lines
+
+
 def test_a_trimmed_file_is_doubted_as_it_is_copied_to_its_rotated_name(tmp_path):
     machine = saved(tmp_path)
     for stop, trained in (30, []), (50, [*range(40, 50)]):

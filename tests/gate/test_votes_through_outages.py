@@ -126,3 +126,8 @@ def test_a_voter_has_time_to_give_up_a_split_server_that_beats_but_is_out_of_its
 def test_slower_voters_have_their_time_when_the_half_votes_after_an_outage_longer_than_measure_s(fleet):
     back_at = 2 * Settings.measure_s
     assert verdict_at(fleet, back_at, half_at=back_at + HALF_S) == pytest.approx(back_at + DEADLINE_S, abs=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1944: a new leader cannot tell when voting began")
+def test_an_outage_before_the_vote_is_not_waited_again_for_an_absent_voter(fleet):
+    assert verdict_at(fleet, leads_from=60, half_at=60 + HALF_S) == pytest.approx(60 + DEADLINE_S, abs=1)
