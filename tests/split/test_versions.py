@@ -7,7 +7,7 @@ from fleettune.ledger.state import Cluster, State, Version
 from fleettune.split.versions import VersionCache
 from fleettune.store.labels import Label
 from fleettune.store.versions import lower_key, write_version
-from tests.support.store import running_trio
+from tests.support.store import lose_blobs, running_trio
 
 
 async def test_the_lower_layers_are_read_alone_are_kept_with_their_version_and_can_be_done_without(tmp_path):
@@ -22,5 +22,5 @@ async def test_the_lower_layers_are_read_alone_are_kept_with_their_version_and_c
 
         state = State(clusters={"c1": Cluster(Version(2, 2, head))})
         assert set(garbage(state, await store.blobs.keys())) == {old, lower_key(old)}
-        await store.blobs.delete(lower_key(old))
+        await lose_blobs(store, lower_key(old))
         assert await versions.from_below(old) == b"old upper"

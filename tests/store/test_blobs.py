@@ -60,10 +60,10 @@ async def test_blobs_of_any_size_are_put_listed_read_and_deleted(tmp_path, setti
 
         await blobs.delete(*keys[1:3], keys[1], "half.7.*", f"half.9.{keys[0][-64:]}")
         assert await other.keys("half") == sorted([keys[0], *keys[3:]])
+        await until(lambda: not any(list(tmp_path.rglob(f"{key}*")) for key in keys[1:3]))  # their room is given back
         for key in (keys[1], f"half.8.{keys[0][-64:]}", f"../{state}", ""):
             with pytest.raises(BlobMissing):
                 await other.get(key)
-        await until(lambda: not any(list(tmp_path.rglob(f"{key}*")) for key in keys[1:3]))  # their room is given back
         assert await other.get(await blobs.put("half.7", contents[1])) == contents[1]
         for label in ("../up", "", "x" * 200):
             with pytest.raises(ValueError, match="label"):

@@ -20,6 +20,7 @@ from collections.abc import AsyncIterator
 from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, suppress
 from dataclasses import asdict
 from pathlib import Path
+from unittest.mock import patch
 
 import psutil
 import uvloop
@@ -199,6 +200,12 @@ async def running_trio(
         trio.kill(*trio.processes)
         await asyncio.gather(*(each.close() for each in [*trio.stores, *relays]))
         trio.claims.close()
+
+
+async def lose_blobs(store: Store, *keys: str) -> None:
+    """Deletes them on all three nodes. A plain deletion returns after two, and the third may still supply them."""
+    with patch.object(type(store.blobs), "_quorum", len(NODES)):
+        await store.blobs.delete(*keys)
 
 
 async def _is_current(stream: Stream) -> bool:

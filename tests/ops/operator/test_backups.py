@@ -24,7 +24,7 @@ from fleettune.store.follower import Ledger
 from fleettune.store.log import Log
 from fleettune.store.stream import Stream
 from tests.support.backups import Killed, Night
-from tests.support.store import NODES, running_trio
+from tests.support.store import NODES, lose_blobs, running_trio
 
 
 @pytest.fixture
@@ -67,7 +67,7 @@ async def test_a_backup_that_is_slower_than_the_sweep_has_the_head(tmp_path, mon
 async def test_a_head_that_no_node_has_fails_the_backup_and_the_scrub(tmp_path):
     async with running_trio(tmp_path) as trio:
         store, folder = await trio.connect(), tmp_path / "backup"
-        await store.blobs.delete(head := await Night(store).new_version())
+        await lose_blobs(store, head := await Night(store).new_version())
         with pytest.raises(UserError, match="No backup was made"):
             await recovery.back_up(store, folder)
         assert list(folder.iterdir()) == []

@@ -14,7 +14,7 @@ from fleettune.store.log import Log
 from tests.support.backups import Killed, Night
 from tests.support.servers import sums
 from tests.support.site import restore, running_site
-from tests.support.store import running_trio
+from tests.support.store import lose_blobs, running_trio
 
 
 def test_a_rollback_and_a_retirement_outlast_a_restore(tmp_path):
@@ -82,7 +82,7 @@ async def test_weights_are_backed_up_and_restored_though_their_lead_is_lost(tmp_
 async def test_the_other_tasks_are_backed_up_once_one_whose_head_is_lost_is_retired(tmp_path):
     async with running_trio(tmp_path) as trio:
         store = await trio.connect()
-        await store.blobs.delete(await Night(store).new_version())
+        await lose_blobs(store, await Night(store).new_version())
         with pytest.raises(UserError, match="fleettune retire"):
             await recovery.back_up(store, tmp_path / "backup")
         await store.log.append(r.encode(r.Envelope(r.Retire("c1", ""), 0, 0.0)))

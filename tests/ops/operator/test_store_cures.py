@@ -27,7 +27,7 @@ from fleettune.store.follower import Ledger
 from fleettune.store.labels import Label
 from fleettune.store.versions import lower_key, write_version
 from tests.support.backups import Night
-from tests.support.store import running_trio
+from tests.support.store import lose_blobs, running_trio
 
 
 async def test_a_store_whose_blobs_fill_their_quota_is_trimmed(tmp_path):
@@ -119,7 +119,7 @@ async def test_a_backup_does_without_the_head_only_if_later_versions_prove_that_
         await (night := Night(store := await trio.connect())).new_version()
         head = await night.new_version()
         await store.blobs.put(f"version-c1.{night.state.clusters['c1'].head.generation + ahead}", os.urandom(30_000))
-        await store.blobs.delete(head)
+        await lose_blobs(store, head)
         with nullcontext() if has_gone_back else pytest.raises(UserError, match="no store node supplies"):
             assert (await recovery.back_up(store, tmp_path / "backup")).lost_versions
 
@@ -148,7 +148,7 @@ async def test_blobs_that_were_all_deleted_come_back_from_a_backup_of_the_same_s
         await recovery.back_up(store, folder := tmp_path / "backup")
         await free_store(None, store)
         await store.log.append(r.encode(r.Envelope(r.Enroll(["late"]), 0, 0.0)))
-        await store.blobs.delete(*await store.blobs.keys())
+        await lose_blobs(store, *await store.blobs.keys())
         manifest = (other := shutil.copytree(folder, tmp_path / "other")) / "manifest.json"
         manifest.write_text(manifest.read_text().replace(store.identity, "another"))
         assert not await mend(None, store, [other], gives_up=False)
@@ -171,7 +171,7 @@ async def test_after_a_restore_deleted_snapshots_come_back_only_from_the_backup_
     async with running_trio(tmp_path / "new") as trio:
         await recovery.restore(SimpleNamespace(authority=tmp_path), store := await trio.connect(), restored)
         await store.log.append(r.encode(r.Envelope(r.Enroll(["late"]), 0, 0.0)))
-        await store.blobs.delete(*await store.blobs.keys())
+        await lose_blobs(store, *await store.blobs.keys())
         assert not await mend(None, store, [later], gives_up=False)
         await mend(None, store, [later, restored], gives_up=False)
         assert await store.blobs.get(weights) and set((await snapshots.latest_state(store)).devices) == {"a", "late"}
@@ -182,6 +182,6 @@ async def test_a_version_whose_lead_is_lost_does_not_count_as_stored(tmp_path):
         store = await trio.connect()
         weights, lead = [await store.blobs.put("version-c1.1", os.urandom(300)) for _ in range(2)]
         await check_is_stored(store, version := Version(1, 1, weights, lead=lead))
-        await store.blobs.delete(lead)
+        await lose_blobs(store, lead)
         with pytest.raises(UserError, match="fleettune scrub"):
             await check_is_stored(store, version)
