@@ -1,6 +1,6 @@
 # Last checks of 0.3.0
 
-These follow [the third ones](third-checks-of-0.3.0.md), from `3cc12141`. The last change to `src/` is `b55e482f`. Every tester and checker was a model.
+These follow [the third ones](third-checks-of-0.3.0.md), from `3cc12141`. The last change to `src/` is `b55e482f`. Every tester and checker was a model. [Later ones](fifth-checks-of-0.3.0.md) mended some of what is open here.
 
 **Fresh testing still finds new bugs**, the last check included. [The README](../README.md#known-issues) has all that are open.
 

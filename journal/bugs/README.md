@@ -772,7 +772,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1901 | [A new day under a rotated name is unsure if the file that was read has gone](1901-a-new-day-under-a-rotated-name-is-unsure.md) | open |
 | 1902 | [A corrected file that is rotated on is acknowledged again](1902-a-corrected-file-that-is-rotated-on-is-acknowledged-again.md) | mended in part |
 | 1903 | [Rotated files were parked for ever after a wipe and another `--field`](1903-rotated-files-were-parked-for-ever.md) | mended |
-| 1904 | [An id by `--field` left honest repeats unsure on every night](1904-an-id-field-left-repeats-unsure-every-night.md) | mended |
+| 1904 | [An id by `--field` left honest repeats unsure on every night](1904-an-id-field-left-repeats-unsure-every-night.md) | mended in part |
 | 1905 | [One equal line hid the loss of an untrained file](1905-one-equal-line-hid-the-loss-of-a-file.md) | mended |
 | 1906 | [An inbox file that came again with other bytes had its cut-off leg taught twice](1906-an-inbox-file-with-other-bytes-had-its-cut-off-leg-taught-twice.md) | mended |
 | 1907 | [A device would not start while its inbox was missing](1907-a-device-would-not-start-while-its-inbox-was-missing.md) | mended |

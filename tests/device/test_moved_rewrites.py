@@ -194,6 +194,15 @@ def test_a_waiting_line_that_is_trained_under_other_fields_is_not_called_vanishe
     assert (machine.night(), machine.counts["vanished"]) == ([*range(30, 50)], 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1904: only the first file is compared across fields")
+def test_a_saved_line_that_comes_back_in_a_later_file_under_other_fields_is_not_trained_again(tmp_path):
+    (machine := saved(tmp_path)).write("day.jsonl", range(20, 50))
+    machine.fields = OTHER_FIELDS
+    machine.night()
+    machine.write("day.jsonl", range(10, 60))
+    assert machine.night() == [*range(50, 60)]
+
+
 class Trimming(History):
     def trim_and_rename(self) -> None:
         self._night(most_legs=self.random.randint(0, 1))
