@@ -19,7 +19,7 @@ from fleettune.ledger.release_state import Stint
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import Cluster, State, Version
 from fleettune.store import backup
-from fleettune.upgrade import from_rules_4, from_rules_5
+from fleettune.upgrade import from_rules_4, from_rules_5, from_rules_6
 from fleettune.upgrade.backups import in_this_format
 from fleettune.upgrade.frozen import RELEASES
 from tests.upgrade.fixture import DEVICES, unpack
@@ -43,7 +43,7 @@ def old_state(release, folder, tmp_path):
 def differences(release, old, new, path="state"):
     """Each place where the converted state lacks what the old one had, or has something else."""
     if isinstance(old, SimpleNamespace) and isinstance(new, msgspec.Struct):
-        converters = (from_rules_4, from_rules_5)[release.rules - 4 :]
+        converters = (from_rules_4, from_rules_5, from_rules_6)[release.rules - 4 :]
         for name in set(vars(old)).difference(*(each.NOT_COPIED.get(type(new).__name__, ()) for each in converters)):
             yield from differences(release, getattr(old, name), getattr(new, name, ...), f"{path}.{name}")
     elif isinstance(old, dict) and isinstance(new, dict) and old.keys() == new.keys():
@@ -120,6 +120,7 @@ def test_the_frozen_release_is_the_pinned_one(release):
     assert hashlib.sha256(Path(release.environment["PYTHONPATH"]).read_bytes()).hexdigest() == release.sha256
 
 
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"], indirect=True)
 def test_each_key_gets_its_name_and_each_token_a_date_on_which_it_ends(release, old_state):
     state = release.convert(old_state())
     assert state.names == {key: name for name, device in state.devices.items() for key in device.keys}

@@ -17,7 +17,13 @@ HOSTS = "127.0.0.2", "127.0.0.3", "127.0.0.4"
 
 @pytest.mark.parametrize(
     ("release", "left_out", "nodes"),
-    [("0.1.0", "authority", 1), ("0.1.0", "nothing", 1), ("0.2.0", "authority", 1), ("0.2.0", "authority", 2)],
+    [
+        ("0.1.0", "authority", 1),
+        ("0.1.0", "nothing", 1),
+        ("0.2.0", "authority", 1),
+        ("0.2.0", "authority", 2),
+        ("0.3.0", "authority", 1),
+    ],
 )
 def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path, release, left_out, nodes):
     skip_if_quick()
@@ -38,7 +44,7 @@ def test_each_machine_upgrades_its_node_and_tokens_stay_valid(tmp_path, release,
             operator.run("keys")
             for machine in machines.values():
                 shutil.copytree(operator.folder, machine.folder, ignore=shutil.ignore_patterns(left_out))
-            only_the_store = ["--only", "store"] * (release == "0.2.0")  # its worker cannot run from an archive
+            only_the_store = ["--only", "store"] * (release != "0.1.0")  # its worker cannot run from an archive
             everywhere("up", *only_the_store, then="are up")
             token = operator.run("enroll", "scanner")
             for process in operator.processes.values():

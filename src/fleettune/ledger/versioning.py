@@ -7,7 +7,7 @@ later rules than its own, and nothing is written to a ledger before its rules ar
 
 from fleettune.errors import UserError
 
-RULES = 6
+RULES = 7
 
 _FIRST_BYTE_OF_VERSION_1 = 0x93
 """Version 1 had no prefix: its records begin as any msgpack array of three does."""

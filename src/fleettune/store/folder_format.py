@@ -7,7 +7,7 @@ from fleettune.wire.files import replace_file
 
 FIRST_FORMAT = 1
 """That of release 0.1.0, which wrote no such file and kept everything in NATS's own files."""
-FORMAT = 3
+FORMAT = 4
 """It rises with the ledger's rules too, so that a node with an earlier release's log does not start."""
 
 _PREFIX = "format-"

@@ -1,8 +1,4 @@
-"""Converts the ledger's state from version 5 of the rules, which release 0.2.0 has.
-
-Fields are carried over by name, and one that the old state lacks gets its default. `tests/upgrade/test_converter.py`
-fails for any old field that is neither carried over nor listed in `NOT_COPIED`.
-"""
+"""Converts the ledger's state from version 5 of the rules, which release 0.2.0 has, by way of `from_rules_6`."""
 
 from types import SimpleNamespace
 
@@ -11,15 +7,16 @@ import msgspec
 from fleettune.ledger.enrollment import name_keys
 from fleettune.ledger.records import Legs
 from fleettune.ledger.state import Cluster, State
+from fleettune.upgrade import from_rules_6
 
 NOT_COPIED: dict[str, set[str]] = {}
-"""By the struct that took their place: the old fields that `convert` moves elsewhere, or that nothing needs."""
+"""Besides those of `from_rules_6`."""
 _KEPT_REVIEWS = 30
 
 
 def convert(old: SimpleNamespace) -> State:
     """Returns the same ledger under this release's rules. A state from `from_rules_4` lacks the fields of version 5."""
-    state = msgspec.convert(old, State, from_attributes=True)
+    state = from_rules_6.convert(old)
     for name, cluster in state.clusters.items():
         _name_weights_of_orders(cluster)
         _date_changes(state, cluster)

@@ -10,7 +10,7 @@ from fleettune.wire import fleet_pb2 as pb
 Request = TypeVar("Request", bound=Message)
 Reply = TypeVar("Reply", bound=Message)
 
-PROTOCOL = 3
+PROTOCOL = 4
 """Rises with a release whose devices and servers cannot work with the last one's. Release 0.1.0 named none."""
 LONGEST_KIND = 32
 PROTOCOL_HEADER = "fleettune-protocol"
