@@ -56,7 +56,7 @@ def test_rotated_files_are_read_oldest_first_and_one_that_is_cut_short_waits(tmp
         (tmp_path / name).write_bytes(data[:-5] if "half" in name else data)
         os.utime(tmp_path / name, (age, age))
     backlog = backlog_of(tmp_path / ".state", folder_sources(tmp_path))
-    assert list(backlog.progress().items()) == [(name, (0, 1)) for name in names[:3]]
+    assert list(backlog.progress().items()) == [(name, (0, 1)) for name in [*names[:3], names[4]]]
 
 
 def test_a_source_that_changes_between_its_two_readings_is_left_for_later(tmp_path):

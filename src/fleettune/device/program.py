@@ -13,7 +13,7 @@ from fleettune.device.adopting import Adopting
 from fleettune.device.announcing import OnRelease
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download
-from fleettune.device.examples.backlog import Backlog, Progress
+from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.database import Files
 from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.erasing import Erased
@@ -21,6 +21,7 @@ from fleettune.device.examples.following import MOST_READINGS, follow
 from fleettune.device.examples.holding_again import hold_again
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.leg_notes import LegNotes
+from fleettune.device.examples.progress import Progress
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.set_aside import legs_with_waiting_rows, note_stints
 from fleettune.device.examples.sources import Source

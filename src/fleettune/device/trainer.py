@@ -16,9 +16,9 @@ from typing import Any, Self, get_args
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.announcing import OnRelease
 from fleettune.device.disk import Disk, forget_examples
-from fleettune.device.examples.backlog import Progress
 from fleettune.device.examples.database import Files
 from fleettune.device.examples.inbox import Inbox
+from fleettune.device.examples.progress import Progress, none_of, summed
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source, folder_sources, with_tasks
 from fleettune.device.former_name import join_as_itself, note_name, refuse_anothers_token
@@ -89,8 +89,8 @@ class Trainer:
         self._replace = [replace] if isinstance(replace, str) else list(replace)
         Replacer(self._replace)  # a mistake is reported now, and not in the night
         self._on_progress, self._on_release, self._in_use = on_progress, on_release, Lock()
-        self.progress = Progress(0, 0)
-        """The latest, over all the sources that the device last read."""
+        self.progress = none_of(1)
+        """The latest, over all the sources that the device last read. Before the first reading none may be deleted."""
         self._folder, self._data, self._kind = Path(folder), Path(data) if data else None, kind
         self._memory_bytes = memory_mb << 20 if memory_mb else spare_bytes()
         cap = None if mb_a_night is None else int(mb_a_night * 2**20)
@@ -266,8 +266,7 @@ class Trainer:
         return self._coordinators if self._limits.has_half_left() else []
 
     def _report(self, by_source: Mapping[str, Progress]) -> None:
-        each = by_source.values()
-        self.progress = Progress(sum(one.acknowledged for one in each), sum(one.usable for one in each))
+        self.progress = summed(by_source.values())
         self._on_progress(self.progress)
 
     def _identify(self) -> Credentials:

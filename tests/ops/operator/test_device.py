@@ -81,7 +81,7 @@ def test_a_device_with_only_its_own_dependencies_trains_and_holds_only_its_own_l
 def test_any_iterable_is_trained_once_even_by_a_device_that_lost_its_disk(site, caplog):
     folder = site.folder / "api"
     with Trainer(folder, site.run("enroll", "api")) as trainer:
-        assert trainer.train("day", iter([*sums(20), {"prompt": "a", "completion": "b"}, ("half",), 7])) == (21, 21)
+        assert trainer.train("day", iter([*sums(20), {"prompt": "a", "completion": "b"}, ("half",), 7])) == (21, 23)
         with pytest.raises(UserError, match="Another process"):
             Trainer(folder)
     assert "2 left out as broken" in caplog.text and "day:22, day:23" in caplog.text
@@ -120,7 +120,7 @@ def test_a_reused_file_name_and_a_rotation_train_what_is_new_and_status_says_wha
 
 def test_a_device_that_could_use_none_of_its_lines_is_not_done(site):
     with Trainer(site.folder / "misshapen", site.run("enroll", "misshapen")) as trainer:
-        assert trainer.train("day", [{"asked": "Wet?", "said": "yes"}] * 12) == (0, 0)
+        assert trainer.train("day", [{"asked": "Wet?", "said": "yes"}] * 12) == (0, 12)
     said = site.run("status", "--device", "misshapen")
     assert "data that cannot be trained" in said and "12 broken" in said
     assert site.metric("coordinator-1", "fleettune_devices", state="unusable") >= 1

@@ -9,7 +9,6 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby
-from typing import NamedTuple
 
 import numpy as np
 
@@ -22,6 +21,7 @@ from fleettune.device.examples.erasing import Permit
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import IS_CONFIRMED, hold, how_many
+from fleettune.device.examples.progress import Progress, none_of
 from fleettune.device.examples.replacing import Replacer
 from fleettune.device.examples.retention import retrain, tidy
 from fleettune.device.examples.set_aside import note_unsaved_passes
@@ -52,12 +52,6 @@ _LATEST_WORK = f"""SELECT id FROM rows WHERE state = {Row.WAITING} AND cluster =
 
 Place = Callable[[Examples, Sequence[str]], Sequence[str]]
 """Given some consecutive examples and their tasks' names, gives each one's cluster, or "" if it fits none."""
-
-
-class Progress(NamedTuple):
-    acknowledged: int
-    """The examples that are saved in the cluster. The source may be deleted once these are all the usable ones."""
-    usable: int
 
 
 @dataclass
@@ -335,13 +329,17 @@ class Backlog:
             found = db.execute(
                 f"""SELECT iif(kind = {Kind.FILE}, queue, 0), sum(state IN ({Row.SAVED}, {Row.COPY})),
                     sum(state NOT IN ({Row.SKIPPED}, {Row.HELD_BACK}, {Row.DROPPED})
-                        AND rows.id NOT IN (SELECT value FROM json_each(?)))
+                        AND rows.id NOT IN (SELECT value FROM json_each(?))),
+                    sum(state = {Row.SKIPPED} AND {_IS_NEW})
                 FROM queues CROSS JOIN rows ON queue = queues.id WHERE {_IS_THERE} GROUP BY 1""",
                 [json.dumps(planned or [])],
-            )
-            names = {0: QUEUE} | {queue: source.name for queue, source in self.followed.sources.items()}
-            counted = {names[queue]: Progress(*counts) for queue, *counts in found}
-        return dict.fromkeys(self.followed.names, Progress(0, 0)) | counted
+            ).fetchall()
+        names = {0: QUEUE} | {queue: source.name for queue, source in self.followed.sources.items()}
+        progress = {name: none_of(count) for name, count in self.followed.left_out.items()}
+        for queue, saved, usable, skipped in found:
+            skipped += self.followed.left_out.get(names[queue], 0)
+            progress[names[queue]] = Progress(saved, usable + skipped, skipped)
+        return progress
 
     def examine(self, first: Row = Row.WAITING) -> None:
         """Finds all the rows that must be skipped tonight. Otherwise each is found when it is first loaded."""

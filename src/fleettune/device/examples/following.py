@@ -67,8 +67,8 @@ class Followed:
         self.broken = self.unread = 0
         """The broken lines that the servers have not been told of, and the files that cannot be read."""
         self.database, self.files, self._unread_paths = database, files, set[str]()
-        self.names = list[str]()
-        """Of all that were parsed, even if they have no example."""
+        self.left_out = dict[str, int]()
+        """For each source by name, how many of its lines are broken. One that cannot be read counts as one line."""
         with database.reading() as db:
             db.execute("CREATE TEMP TABLE scan (seq INTEGER PRIMARY KEY, digest INTEGER, chain INTEGER)")
             partial_copies.keep_settled(db)
@@ -104,6 +104,7 @@ class Followed:
             facts = printable(source.name), (checksum := source.checksum()), source.fields.as_json, source.task
             if (queue := one(db, f"SELECT id FROM queues WHERE {same}", *facts)) and queue not in self.sources:
                 self.sources[queue] = source
+                self.left_out[source.name] = one(db, "SELECT broken FROM queues WHERE id = ?", queue)
                 self._note_writing(db, queue, source)
                 return
             with db:
@@ -115,9 +116,10 @@ class Followed:
         except OSError as error:
             log.warning("%s: mend that, and it is trained in a later round.", why_unreadable(source.name, error))
             self.unread += 1
+            self.left_out[source.name] = 1
             self._unread_paths.add(f"{printable(source.name)}/".removeprefix("./"))
             return
-        self.names.append(source.name)
+        self.left_out[source.name] = broken.total()
         reported = 0
         if length > 0:
             with transaction(db):
