@@ -6,6 +6,15 @@ from fleettune.ledger.record import Record
 from fleettune.ledger.review import Review
 
 
+class VoterTicket(Record, frozen=True):
+    """A device is given the means to measure a night's last version. From then on its silence is an objection."""
+
+    cluster: str
+    round: int
+    weights: str
+    device: str
+
+
 class Measurement(Record, frozen=True):
     """One device's vote: the loss of each held-back answer, whole, under a night's last version and its predecessor."""
 
@@ -84,4 +93,4 @@ class Holdings(Record, frozen=True):
 
 
 ByTheOperator = Rollback | Release | EvaluationSet
-AboutReleases = ByTheOperator | Measurement | Reviewed | Reissue | Holdings
+AboutReleases = ByTheOperator | VoterTicket | Measurement | Reviewed | Reissue | Holdings

@@ -28,6 +28,8 @@ class Measuring(Struct):
     awaited: list[str]
     reports: list[tuple[float, Measurement]] = []
     """Each with the time at which it came."""
+    tickets: dict[str, float] = {}
+    """When each voter took its first ticket."""
 
     @property
     def has_quorum(self) -> bool:

@@ -31,8 +31,8 @@ def apply(state: State, record: r.AboutReleases) -> str | None:
     if (cluster := state.clusters.get(name)) is None:
         return "there is no such cluster"
     match record:
-        case r.Measurement():
-            return _measure(state, cluster, record)
+        case r.VoterTicket() | r.Measurement():
+            return _hear_voter(state, cluster, record)
         case r.Reviewed():
             return _review(state, cluster, record.review)
         case r.Release():
@@ -150,18 +150,20 @@ def _note_holdings(state: State, record: r.Holdings) -> str | None:
     return None
 
 
-def _is_being_measured(state: State, cluster: Cluster, record: r.Measurement | Review) -> bool:
+def _is_being_measured(state: State, cluster: Cluster, record: r.VoterTicket | r.Measurement | Review) -> bool:
     is_last = (record.round, record.weights) == (state.round.number, cluster.head.weights)
     return is_last and not state.is_unfinished(cluster)
 
 
-def _measure(state: State, cluster: Cluster, record: r.Measurement) -> str | None:
+def _hear_voter(state: State, cluster: Cluster, record: r.VoterTicket | r.Measurement) -> str | None:
     if not (cluster.measuring and _is_being_measured(state, cluster, record)):
         return "that version is not being measured"
     if record.device not in cluster.measuring.awaited:
         return "the device is not awaited"
-    cluster.measuring.awaited.remove(record.device)
-    cluster.measuring.reports.append((state.time, record))
+    cluster.measuring.tickets.setdefault(record.device, state.time)
+    if isinstance(record, r.Measurement):
+        cluster.measuring.awaited.remove(record.device)
+        cluster.measuring.reports.append((state.time, record))
     return None
 
 

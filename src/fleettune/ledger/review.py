@@ -12,6 +12,10 @@ UNIT = "nats per token"
 Outcome = Literal["released", "passed", "held", "unmeasured", "overruled", "withdrawn"]
 """`passed` awaits the operator's approval. The last two are the operator's later `release` and `rollback`."""
 
+Doubt = Literal["", "inconclusive", "disputed", "incomplete", "masked"]
+"""Why a night that was measured waits: it is worse but not clearly, devices object to it, voters were not heard, or a
+rule for secrets changed much of its task. Its outcome is `unmeasured`, like that of one which nothing could measure."""
+
 
 class Loss(msgspec.Struct, frozen=True):
     examples: int
@@ -55,6 +59,14 @@ class Review(msgspec.Struct, frozen=True):
     """Of a change that was withdrawn: whether a rollback to a later night has put it behind the head again."""
     opened_in: int = 0
     """The number of the record that opened its round. Every cluster's legs of earlier nights have lower ones."""
+    doubt: Doubt = ""
+    unheard: tuple[str, ...] = ()
+    """The voters whose silence counts as an objection, with those whose silence the operator has overruled."""
+
+    @property
+    def name(self) -> str:
+        """The outcome as it is shown to a person."""
+        return self.doubt if self.doubt and self.outcome == "unmeasured" else self.outcome
 
     @property
     def has_passed(self) -> bool:

@@ -249,6 +249,8 @@ class Review(Line):
     set_aside: int = 0
     caveat: str = ""
     objectors: tuple[str, ...] = ()
+    doubt: str = ""
+    unheard: tuple[str, ...] = ()
 
 
 class Released(Line):
