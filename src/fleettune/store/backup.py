@@ -10,9 +10,10 @@ import struct
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextlib import aclosing, contextmanager, suppress
-from dataclasses import asdict, dataclass, field, replace
+from dataclasses import asdict, dataclass, field, fields, replace
 from itertools import islice, zip_longest
 from pathlib import Path
+from typing import Any
 
 from fleettune.errors import UserError
 from fleettune.store.blobs import key_of
@@ -23,7 +24,8 @@ from fleettune.store.log import Entry, Extent
 from fleettune.store.snapshots import restore_marks
 from fleettune.wire.files import replace_file
 
-_MANIFEST, _LOG, _BLOBS, _UNFINISHED = "manifest.json", "log.bin", "blobs", "unfinished-backup"
+MANIFEST = "manifest.json"
+_LOG, _BLOBS, _UNFINISHED = "log.bin", "blobs", "unfinished-backup"
 _SPARE = "spare-"
 _HEADER = struct.Struct("<QdI")  # sequence, time, length
 _ENTRIES_IN_FLIGHT = 128
@@ -45,6 +47,10 @@ class Backup:
     def span(self) -> range:
         """The numbers of its log's entries."""
         return range(self.first_sequence, self.last_sequence + 1)
+
+    @property
+    def checksum(self) -> str:
+        return hashlib.sha256(json.dumps(asdict(self)).encode()).hexdigest()
 
 
 class LogDoesNotFit(StoreFull):
@@ -103,14 +109,19 @@ async def back_up(store: Store, folder: Path, copy: Callable[[Draft], Awaitable[
         source = store.identity, sorted(await store.history())
         backup = Backup(draft.last, draft.last_time, log_sha256, blobs, missing, draft.first, *source)
         await asyncio.to_thread(_sync, [*folder.rglob("*"), folder])
-        replace_file(folder / _MANIFEST, json.dumps(asdict(backup), indent=1).encode(), _PRIVATE)
+        write_manifest(folder, backup)
     return backup
+
+
+def write_manifest(folder: Path, backup: Backup) -> None:
+    manifest = asdict(backup) | {"checksum": backup.checksum}
+    replace_file(folder / MANIFEST, json.dumps(manifest, indent=1).encode(), _PRIVATE)
 
 
 @contextmanager
 def _claimed(folder: Path) -> Iterator[None]:
     """Takes a new or empty folder, or one that a killed backup has left, and empties it again if the block fails."""
-    if (folder / _MANIFEST).exists():
+    if (folder / MANIFEST).exists():
         raise UserError(f"{folder} already holds a backup: choose another folder.")
     new = [each for each in (folder, *folder.parents) if not each.exists()]
     folder.mkdir(0o700, parents=True, exist_ok=True)
@@ -128,7 +139,7 @@ def _claimed(folder: Path) -> Iterator[None]:
             (folder / _BLOBS).mkdir(0o700)
             yield
         except BaseException:
-            for name in (_MANIFEST, _LOG):
+            for name in (MANIFEST, _LOG):
                 (folder / name).unlink(missing_ok=True)
                 (folder / name).with_suffix(".draft").unlink(missing_ok=True)
             shutil.rmtree(folder / _BLOBS, ignore_errors=True)
@@ -204,7 +215,10 @@ def entries_in(folder: Path) -> Iterator[Entry]:
 
 
 def write_as_links(folder: Path, backup: Backup, source: Path, more_blobs: dict[str, bytes]) -> None:
-    """Makes a backup in `folder`, of `more_blobs` and links to another's files. It has all of that log, or none."""
+    """Makes a backup in `folder`, of `more_blobs` and links to another's files. It has all of that log, or none.
+
+    It is for immediate use, and has no checksum, since an earlier release may have to read it.
+    """
     (folder / _BLOBS).mkdir()
     for key in backup.blobs:
         (folder / _BLOBS / key).symlink_to((source / _BLOBS / key).absolute())
@@ -215,14 +229,27 @@ def write_as_links(folder: Path, backup: Backup, source: Path, more_blobs: dict[
     else:
         (folder / _LOG).touch()
     backup = replace(backup, log_sha256=_sha256(folder / _LOG), blobs=[*backup.blobs, *more_blobs])
-    (folder / _MANIFEST).write_text(json.dumps(asdict(backup)))
+    (folder / MANIFEST).write_text(json.dumps(asdict(backup)))
 
 
 def manifest_in(folder: Path) -> Backup:
+    """Returns what the manifest says, whether or not it matches its checksum."""
     try:
-        return Backup(**json.loads((folder / _MANIFEST).read_text()))
+        stored = _stored_manifest(folder)
+        return Backup(**{each.name: stored[each.name] for each in fields(Backup) if each.name in stored})
     except (OSError, ValueError, TypeError):
-        raise UserError(f"{folder} has no readable {_MANIFEST}: name the folder of a finished backup.") from None
+        raise UserError(f"{folder} has no readable {MANIFEST}: name the folder of a finished backup.") from None
+
+
+def _stored_manifest(folder: Path) -> dict[str, Any]:
+    return dict(json.loads((folder / MANIFEST).read_text()))
+
+
+def _matches_checksum(folder: Path, backup: Backup) -> bool:
+    """A manifest from before release 0.4.0 has none, and passes. An unknown field may be the checksum, misspelt."""
+    stored = _stored_manifest(folder)
+    checksum = stored.pop("checksum", backup.checksum)
+    return checksum == backup.checksum and stored.keys() <= asdict(backup).keys()
 
 
 def verified(folder: Path) -> Backup:
@@ -230,8 +257,9 @@ def verified(folder: Path) -> Backup:
     for path in _damaged_files(folder, backup):
         raise UserError(f"{path} is missing or damaged: restore from another copy of the backup.")
     logged = (each.sequence for each in entries_in(folder))
-    if any(expected != number for expected, number in zip_longest(backup.span, logged)):
-        raise UserError(f"{folder / _MANIFEST} is damaged: restore from another copy of the backup.")
+    has_its_log = all(expected == number for expected, number in zip_longest(backup.span, logged))
+    if not (has_its_log and _matches_checksum(folder, backup)):
+        raise UserError(f"{folder / MANIFEST} is damaged: restore from another copy of the backup.")
     return backup
 
 
@@ -239,13 +267,20 @@ def verified(folder: Path) -> Backup:
 def sound_part(folder: Path) -> Iterator[tuple[Path, list[Path]]]:
     """Yields a backup without the damaged files, and those. A snapshot stands in for a log that is of no use.
 
-    That is the spare one, of the log's end. Without it, the backup ends at its newest other snapshot.
+    That is the spare one, of the log's end. Without it, the backup ends at its newest other snapshot. A damaged
+    manifest is mended from the files as far as they tell, and is among the damaged ones unless that makes it whole.
     """
-    if not (damaged := _damaged_files(folder, backup := manifest_in(folder))):
+    backup = manifest_in(folder)
+    damaged = _damaged_files(folder, backup)
+    if not damaged and _matches_checksum(folder, backup):
         yield folder, []
         return
     listed = [key for key in backup.blobs if folder / _BLOBS / key not in damaged]
-    backup = replace(backup, blobs=[*listed, *_unlisted_blobs(folder, backup)])
+    as_listed, backup = backup, replace(backup, blobs=sorted([*listed, *_unlisted_blobs(folder, backup)]))
+    if folder / _LOG not in damaged:
+        backup = _with_span_of_log(folder, backup)
+    if not (_matches_checksum(folder, as_listed) or _matches_checksum(folder, backup)):
+        damaged.append(folder / MANIFEST)
     newest = max((label.number for label in map(Label.of, backup.blobs) if label.kind == SNAPSHOT), default=0)
     spare: dict[str, bytes] = {}
     if folder / _LOG in damaged or (not newest and backup.first_sequence > 1):
@@ -259,6 +294,11 @@ def sound_part(folder: Path) -> Iterator[tuple[Path, list[Path]]]:
     with tempfile.TemporaryDirectory() as scratch:
         write_as_links(Path(scratch), backup, folder, spare)
         yield Path(scratch), damaged
+
+
+def _with_span_of_log(folder: Path, backup: Backup) -> Backup:
+    numbers = [each.sequence for each in entries_in(folder)]
+    return replace(backup, first_sequence=numbers[0], last_sequence=numbers[-1]) if numbers else backup
 
 
 def _unlisted_blobs(folder: Path, backup: Backup) -> list[str]:

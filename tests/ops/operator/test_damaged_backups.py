@@ -1,6 +1,6 @@
 """One damaged file costs a backup no more than that file had."""
 
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 
 import pytest
@@ -68,14 +68,6 @@ def test_a_backup_with_neither_a_sound_log_nor_a_sound_snapshot_is_refused(tmp_p
         pass
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="bug 1848: the store's name has no checksum")
-def test_a_flipped_bit_in_the_name_of_a_backups_store_is_noticed(tmp_path):
-    name = backup.verified(folder := unpack("0.2.0", tmp_path) / "backup").store.encode()
-    (path := folder / "manifest.json").write_bytes(path.read_bytes().replace(name, flipped(name), 1))
-    with pytest.raises(UserError, match="damaged"):
-        backup.verified(folder)
-
-
 async def back_up_past_a_snapshot(tmp_path, is_trimmed: bool = False):
     """Returns the state that the backup was taken of. A version and an enrollment follow its snapshot."""
     async with running_trio(tmp_path / "old") as trio:
@@ -117,3 +109,33 @@ async def test_a_sound_version_whose_name_is_damaged_in_the_manifest_is_restored
 
     contents, state = await restored(tmp_path / "backup", "manifest.json", is_costly=False, damage=misspelt)
     assert state.clusters["c1"].head.weights == weights and not contents.what_is_missing()
+
+
+async def test_no_flipped_bit_in_a_manifest_goes_unnoticed(tmp_path):
+    await back_up_past_a_snapshot(tmp_path)
+    taken = backup.verified(folder := tmp_path / "backup")
+    sound = (path := folder / "manifest.json").read_bytes()
+    for bit in range(8 * len(sound)):
+        path.write_bytes((int.from_bytes(sound) ^ 1 << bit).to_bytes(len(sound)))
+        with suppress(UserError):
+            assert backup.verified(folder) == taken
+
+
+@pytest.mark.parametrize("after", [b'"store": "', b'"checksum": "', b'"check', b'"hist'])
+async def test_a_backup_with_a_damaged_manifest_is_restored_whole_but_only_by_giving_up(tmp_path, after):
+    def misspelt(data: bytes) -> bytes:
+        before, _, rest = data.partition(after)
+        return before + after + flipped(rest)
+
+    weights = (await back_up_past_a_snapshot(tmp_path)).clusters["c1"].head.weights
+    contents, state = await restored(tmp_path / "backup", "manifest.json", is_costly=True, damage=misspelt)
+    assert state.clusters["c1"].head.weights == weights and "late" in state.devices and not contents.what_is_missing()
+
+
+async def test_a_manifest_whose_count_of_entries_is_damaged_is_mended_from_the_log(tmp_path):
+    def miscounted(data: bytes) -> bytes:
+        return data.replace(b'"last_sequence": ', b'"last_sequence": 1')
+
+    await back_up_past_a_snapshot(tmp_path)
+    _, state = await restored(tmp_path / "backup", "manifest.json", is_costly=False, damage=miscounted)
+    assert "late" in state.devices

@@ -1,7 +1,6 @@
 """Going back: to an older version, to a backup, and from a theft."""
 
 import asyncio
-import json
 import shutil
 import sys
 from dataclasses import replace
@@ -11,6 +10,7 @@ import pytest
 
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
+from fleettune.store import backup
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import read_token, write_token
@@ -143,9 +143,9 @@ def test_an_acknowledged_update_that_the_backup_lacks_is_reported_and_trained_ag
         carried = site.history("a", "acked")[-1]
         assert carried["carried"]
         site.run("backup", "torn")
-        manifest = json.loads((tmp_path / "torn/manifest.json").read_text())
-        manifest["blobs"].remove(next(key for key in manifest["blobs"] if f"half.{carried['update'][1:]}." in key))
-        (tmp_path / "torn/manifest.json").write_text(json.dumps(manifest))
+        taken = backup.manifest_in(tmp_path / "torn")
+        taken.blobs.remove(next(key for key in taken.blobs if f"half.{carried['update'][1:]}." in key))
+        backup.write_manifest(tmp_path / "torn", taken)
 
         assert restore(site, "torn")["lost_updates"] == {carried["update"]: "a"}
         position = site.history("a", "sent")[-1]["position"]

@@ -76,7 +76,8 @@ async def restore(deployment: Deployment, store: Store, folder: Path, gives_up: 
     with backup.sound_part(folder) as (sound, damaged):
         async with in_this_format(sound) as converted:
             state = _replay(converted, taken := backup.verified(converted))
-            needed, lacks_log = needed_blobs(state), backup.manifest_in(sound).span != backup.manifest_in(folder).span
+            needed = {*needed_blobs(state), backup.MANIFEST}
+            lacks_log = backup.manifest_in(sound).span != backup.manifest_in(folder).span
             if not gives_up and (costly := [path for path in damaged if lacks_log or path.name in needed]):
                 raise UserError(
                     f"{costly[0]} is missing or damaged: restore from another copy of the backup, or go on without "
