@@ -97,7 +97,7 @@ def test_a_lead_of_release_0_1_0_is_read_and_a_later_format_is_refused():
     lead, counts = np.arange(64, dtype=np.float32), {"recent_tokens": 9.0, "usual_tokens": 3.0, "earlier_tokens": 1.0}
     stride = counts | {"lead": encode_flat(lead, exact=False), "is_at_mean": 1.0, "tail": 0.7, "momentum": b""}
     night, checkpoint, leads = saved_replica.unpack(
-        msgspec.msgpack.encode([["c1", 4], 7, stride, b"correlations", b"merge"]), 2
+        msgspec.msgpack.encode([["c1", 4], 7, stride, b"correlations", b"merge"]), 32
     )
     assert (night, checkpoint[:3]) == (("c1", 4), (9, 3, 1))
     assert np.stack([decode_flat(each, exact=False) for each in leads]) == pytest.approx(lead.reshape(2, -1), rel=0.01)

@@ -175,7 +175,7 @@ class Owner:
         night, inherited = saved_replica.Night(self._name, state.round.number), {*self._cluster.pending}
         kind = partial(PrivateSchedule, deviation=context.guarantee.deviation) if context.guarantee else Schedule
         schedule = kind(config, head.tokens, context.recipe.rate)
-        layers = await saved_replica.resume(schedule, context.store, head, night=night, upper=upper)
+        layers = await saved_replica.resume(schedule, context.store, head, night=night, codec=codec)
         lower = (codec.mean_of(*each)[1] for each in enumerate(layers[: codec.cut], -codec.cut))
         merge = await asyncio.to_thread(lambda: Merge(config, {key: each[key] for each in lower for key in each}))
         merge.optimizer = self._optimizers.get(head.lineage, merge.optimizer)

@@ -4,17 +4,16 @@ It has no optimizer state. That is learnt again in a few dozen steps: see journa
 """
 
 import asyncio
-from itertools import zip_longest
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
 from fleettune.errors import UserError
 from fleettune.ledger.state import Version
 from fleettune.model.codec import decode_flat, encode_flat
+from fleettune.model.config import PROJECTIONS
 from fleettune.model.replica import Checkpoint, Schedule
-from fleettune.model.stored_layer import StoredLayer
+from fleettune.model.stored_layer import LayerCodec, StoredLayer
 from fleettune.store.client import Store
 
 FORMAT = 2
@@ -30,8 +29,8 @@ def pack(night: Night, checkpoint: Checkpoint, layers: list[StoredLayer]) -> byt
     return msgspec.msgpack.encode((FORMAT, night, checkpoint._asdict() | {"lead": [each.lead for each in layers]}))
 
 
-def unpack(data: bytes, layers: int) -> tuple[Night, Checkpoint, list[bytes]]:
-    """With the lead of each of so many layers, if it has any. Raises `UserError` at a blob of a later release."""
+def unpack(data: bytes, layer_floats: int) -> tuple[Night, Checkpoint, list[bytes]]:
+    """With the lead of each layer that was above the cut, if it has any. Raises `UserError` at a later release's."""
     match msgspec.msgpack.decode(data):
         case [int(number), *_] if number > FORMAT:
             raise UserError(f"A version's lead has format {number} and this release reads {FORMAT}: upgrade it.")
@@ -39,21 +38,27 @@ def unpack(data: bytes, layers: int) -> tuple[Night, Checkpoint, list[bytes]]:
             leads = fields["lead"]
         case [night, _, fields, _, _]:
             whole = decode_flat(fields["lead"], exact=False)
-            leads = [encode_flat(each, exact=False) for each in np.split(whole, layers)] if len(whole) > 1 else []
+            leads = (
+                [encode_flat(each, exact=False) for each in whole.reshape(-1, layer_floats)] if len(whole) > 1 else []
+            )
     return Night(*night), Checkpoint(*(fields[name] for name in Checkpoint._fields)), leads
 
 
 async def resume(
-    schedule: Schedule, store: Store, version: Version, *, night: Night, upper: range
+    schedule: Schedule, store: Store, version: Version, *, night: Night, codec: LayerCodec
 ) -> list[StoredLayer]:
-    """Returns every layer of a version. The schedule goes on from it, and begins `night` if that is a new one."""
-    keys, leads = (version.weights, version.lead), list[bytes]()
+    """Returns every layer of a version. The schedule goes on from it, and begins `night` if that is a new one.
+
+    The cut may have moved since it was stored. Only the layers that were above it then have a lead.
+    """
+    keys, leads, layers = (version.weights, version.lead), list[bytes](), codec.config.layers
     weights, lead = await asyncio.gather(*(store.blobs.get(key) if key else asyncio.sleep(0, b"") for key in keys))
     if lead:
-        saved_in, checkpoint, leads = await asyncio.to_thread(unpack, lead, len(upper))
+        layer_floats = version.rank * sum(sum(codec.config.shape(each)) for each in PROJECTIONS)
+        saved_in, checkpoint, leads = await asyncio.to_thread(unpack, lead, layer_floats)
         schedule.resume(checkpoint)
         if saved_in != night:
             schedule.begin_night()
-    size = len(weights) // upper.stop
-    means = (weights[layer * size : (layer + 1) * size] for layer in range(upper.stop))
-    return [*map(StoredLayer._make, zip_longest(means, [b""] * upper.start + leads, fillvalue=b""))]
+    size = len(weights) // layers
+    leads = [b""] * (layers - len(leads)) + leads
+    return [StoredLayer(weights[layer * size : (layer + 1) * size], leads[layer]) for layer in range(layers)]

@@ -21,12 +21,18 @@ _NO_LEAD = np.zeros(1)
 def check_run(evidence: Evidence) -> Findings:
     leads: dict[tuple[str, int] | None, np.ndarray] = {None: _NO_LEAD}
     ranks: dict[tuple[str, int] | None, int] = {}
+    cuts: dict[tuple[str, int] | None, int] = {}
     for line in evidence.ledger.of(lines.Version):
         inherited, ranks[line.cluster, line.version] = leads.get(line.origin), line.rank
         if 0 < ranks.get(line.origin, 0) < line.rank:
             inherited = None
             yield Unchecked("the lead that was carried to a higher rank: its probe depends on the rank")
         update = next(filter(None, map(evidence.replica_updates.get, line.updates)), None)
+        earlier_cut = cuts.get(line.origin, 0)
+        cuts[line.cluster, line.version] = _cut_of(evidence, update) or earlier_cut
+        if earlier_cut not in (0, cuts[line.cluster, line.version]):
+            inherited = None
+            yield Unchecked("the lead that was carried to another cut: its probe depends on the cut")
         if update:
             yield from _check_trace(evidence, update)
             yield from _check_steps(line, update, inherited)
@@ -35,6 +41,12 @@ def check_run(evidence: Evidence) -> Findings:
             leads[line.cluster, line.version] = inherited
         if line.arithmetic:
             yield from _check_devices_layers(evidence, line, line.arithmetic)
+
+
+def _cut_of(evidence: Evidence, update: lines.ReplicaUpdate | None) -> int:
+    """Returns the cut at which its steps were taken, or 0 if none of its legs is known."""
+    legs = (evidence.legs.get(each.leg) for each in (update.legs if update else ()))
+    return next((leg.cut for leg in legs if leg), 0)
 
 
 def _check_trace(evidence: Evidence, update: lines.ReplicaUpdate) -> Findings:
