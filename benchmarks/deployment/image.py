@@ -45,7 +45,9 @@ def drain(site: Site, name: str) -> int:
 
 def night(site: Site, port: int) -> dict[str, object]:
     """The only split server is a lent one."""
-    site.run("init", "--port", port, "--cores", 2, "--set=coordinator.idle_call_s=1")
+    site.run(
+        "init", "--port", port, "--cores", 2, "--set=coordinator.idle_call_s=1", "--set=coordinator.discover_tasks=true"
+    )
     site.edit("\nsplit = 1\n", "\nsplit = 0\n")
     site.up()
     site.start(

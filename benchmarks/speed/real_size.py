@@ -115,7 +115,15 @@ def main(folder: Path, window: int, examples: int) -> None:
     config = ModelConfig.load(write_model(folder))
     with tempfile.TemporaryDirectory(dir=folder.parent) as scratch, free_ports() as port:
         site = Site(Path(scratch))
-        site.run("init", "--port", port, "--model", folder.resolve(), "--set=coordinator.idle_call_s=1")
+        site.run(
+            "init",
+            "--port",
+            port,
+            "--model",
+            folder.resolve(),
+            "--set=coordinator.idle_call_s=1",
+            "--set=coordinator.discover_tasks=true",
+        )
         site.edit(f"\nsplit = {site.deployment.machines[0].split}\n", f"\nsplit = {len(MEMORY_MB)}\n")
         try:
             site.up()

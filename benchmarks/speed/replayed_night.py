@@ -138,7 +138,15 @@ def main(
     out.mkdir(parents=True)
     site = Site(out)
     with free_ports() as port:
-        site.run("init", "--port", port, "--model", write_model(model), *(f"--set={each}" for each in settings))
+        site.run(
+            "init",
+            "--port",
+            port,
+            "--model",
+            write_model(model),
+            "--set=coordinator.discover_tasks=true",
+            *(f"--set={each}" for each in settings),
+        )
         for role, count in ("split", split), ("aggregator", aggregators):
             site.edit(f"\n{role} = {getattr(site.deployment.machines[0], role)}\n", f"\n{role} = {count}\n")
         try:

@@ -67,7 +67,7 @@ def test_a_small_device_of_two_tasks_trains_each_in_its_cluster_though_it_calls_
 def test_the_first_census_waits_for_an_absent_device_only_so_long(called, called_at, now, waits):
     (fleet := Fleet()).begin_night("abc")
     census = FleetCensus(round=1, enrolled=3, reported=called, grew_at=called_at)
-    assert awaits_callers(fleet.state, census, Settings(), now) == waits
+    assert awaits_callers(fleet.state, census, Settings(discover_tasks=True), now) == waits
 
 
 def test_a_census_waits_to_hear_a_stray_but_only_once_for_one_that_has_gone():

@@ -45,7 +45,7 @@ async def test_strays_that_answer_after_the_stores_outage_found_their_cluster(ou
     view = Mock(ledger=Mock(state=state, now=now, latest=latest, propose=propose), fingerprints=heard)
     view.census = FleetCensus(round=state.round.number, enrolled=2, reported=2)
     view.centres = Mock(restored=lambda state: state, to_store=lambda record, _: record)
-    async with running(keep_clusters(view, Settings(), lambda: True)):
+    async with running(keep_clusters(view, Settings(discover_tasks=True), lambda: True)):
         await asyncio.sleep(out_until + 5)
         call()
         await asyncio.sleep(1)

@@ -198,12 +198,8 @@ def test_a_waiting_run_is_not_described_by_another_runs_fingerprint(tmp_path):
     assert fingerprints.latest(run, 0, 40, have_waited=True) == wire.BLANK
 
 
-@pytest.mark.parametrize(
-    ("strays", "homes"),
-    [(24, {"chats": 48}), (40, {"c2": 80, "chats": 0})],
-    ids=["until their task is declared", "until they get a side cluster"],
-)
-async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_kept(tmp_path, strays, homes):
+@pytest.mark.parametrize("strays", [24, 40])
+async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_kept(tmp_path, strays):
     async with running_servers(tmp_path) as servers:
         state, pairs, totals = servers.ledger.state, [], Counter()
         await servers.start_all()
@@ -218,10 +214,10 @@ async def test_examples_that_fit_no_cluster_keep_no_later_ones_waiting_and_are_k
             await start(servers, "desk", pairs)
             await servers.until(lambda: not state.round.open and state.reviewed)
             assert trained(servers)["c1"] == 40
-            assert state.devices["desk"].excuse == ("fits_no_cluster" if night < (2 if "c2" in homes else 3) else None)
+            assert state.devices["desk"].excuse == ("fits_no_cluster" if night < 3 else None)
             assert state.devices["desk"].cluster == "c1"
             totals.update({state.title(name): count for name, count in trained(servers).items()})
-        assert dict(totals) == {"sums": 120} | homes
+        assert dict(totals) == {"sums": 120, "chats": 2 * strays}
 
 
 @pytest.mark.parametrize("fit", [60, 110])

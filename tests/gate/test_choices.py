@@ -123,10 +123,8 @@ def test_the_link_moves_at_once_to_a_release_that_does_the_earlier_work_too(flee
     assert fleet["d0"].folder.preferred() == "c2" and fleet["d0"].knows(RIGHT) and fleet["d0"].knows(OTHER)
 
 
-@pytest.mark.parametrize("is_side", [True, False])
-def test_an_unconfirmed_cluster_that_unlearns_a_devices_task_does_not_have_its_link(fleet, is_side):
+def test_an_unconfirmed_cluster_that_unlearns_a_devices_task_does_not_have_its_link(fleet):
     fleet.work(RIGHT, {"d0": f"{OTHER}@c2"})
-    fleet.state.clusters["c2"].members = ["d0"] * is_side
     fleet.judge()
     fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
     assert fleet["d0"].knows(RIGHT)

@@ -61,7 +61,7 @@ def test_a_census_shows_no_device_anothers_fingerprint():
     for name, fingerprint in sent.items():
         fleet.stray(name, fingerprint)
     fleet.regroup()
-    shown = centres_message(fleet.state, "a").centres
+    shown = centres_message(fleet.state).centres
     assert not {centre_of(wire.decode([sent[name]])) for name in "bc"} & {*shown}
 
 

@@ -131,7 +131,7 @@ class Fleet:
     With `losses`, every cluster that has been trained in counts as having a release from the next night on.
     """
 
-    def __init__(self, discovers: bool = True, losses: Losses | None = None, model: Model = SMALL) -> None:
+    def __init__(self, discovers: bool | None = True, losses: Losses | None = None, model: Model = SMALL) -> None:
         self.state, self.reports, self.regrouper = State(), dict[str, Report](), Regrouper(discovers)
         self._discovers, self._losses, self._model, self.released = discovers, losses, model, set[str]()
 
@@ -183,7 +183,7 @@ class Fleet:
         for start, stop in pairwise([0, *accumulate(waves), len(devices)]):
             while calling := [(name, each) for name, each in devices[start:stop] if each.first < len(each.tasks)]:
                 for name, device in calling:
-                    centres = clustering.centres_message(self.state, name)
+                    centres = clustering.centres_message(self.state)
                     centres.released.extend(self.released & {*centres.clusters} if self._losses else ())
                     self._check_in(name, device, centres, night)
                 self.regroup()
@@ -193,14 +193,16 @@ class Fleet:
     def _check_in(self, name: str, device: SimulatedDevice, centres: pb.Centres, night: Night) -> None:
         state, request, run = self.state, device.check_in(centres), device.chooser.run_at(device.first)
         self.reports[name] = Report.of(request, state.grouping)
-        if not self._discovers:
+        if self._discovers is False:
             request.is_stray = request.is_surely_stray = False
-        if clustering.why_wait(request, state.devices[name], state, False, 0):
+        if clustering.must_declare(state, self._discovers):
+            request.is_surely_stray |= not state.centres
+        elif clustering.why_wait(request, state.devices[name], state, False, 0):
             if run not in device.waited:
                 self.write(records.BacklogReport(name, state.round.number, "", 0, None, is_stray=True))
             device.waited.add(run)
             return
-        cluster = clustering.cluster_for(request, state, state.devices[name].cluster, name)
+        cluster = clustering.cluster_for(request, state, state.devices[name].cluster)
         excuse = Reason.FITS_NO_CLUSTER if request.is_surely_stray else None
         self.write(records.BacklogReport(name, state.round.number, "", 0, cluster, excuse))
         if not cluster:

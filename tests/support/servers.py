@@ -52,6 +52,8 @@ class Servers:
         context = replace(
             context, peer_address=peer, peer_listen=peer, machine=machine, cores=cores, guarantee=self.guarantee
         )
+        if role == "coordinator":  # most tests declare no task
+            settings.setdefault("discover_tasks", True)
         run = import_module(f"fleettune.{role}.server").run
         self.contexts[name] = context
         self.tasks[name] = asyncio.create_task(

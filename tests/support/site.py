@@ -124,13 +124,16 @@ def restore(site: Site, backup: str, rekey: bool = False) -> dict:
 
 
 @contextmanager
-def running_site(folder: Path, *settings: str, command: list[str] = FLEETTUNE, split: int = 1) -> Iterator[Site]:
-    """With `split` split servers. Devices train every example, unless the settings say otherwise."""
+def running_site(
+    folder: Path, *settings: str, command: list[str] = FLEETTUNE, split: int = 1, discovers: bool = True
+) -> Iterator[Site]:
+    """With `split` split servers. Devices train every example, and tasks are discovered, unless told otherwise."""
     skip_if_quick()
     site = Site(folder, command)
     with free_ports() as port:
         usual = [
             "coordinator.idle_call_s=0.3",
+            *(["coordinator.discover_tasks=true"] if discovers else []),
             *(["coordinator.held_back=0", "coordinator.quorum=1"] if command is FLEETTUNE else []),
         ]
         assignments = [f"--set={each}" for each in (*usual, *settings)]

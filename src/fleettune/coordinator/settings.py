@@ -28,8 +28,9 @@ class Settings:
     """How long a night may take. Its round closes a little sooner, to leave time for measuring and releasing."""
     idle_call_s: float = 10.0
     """How often a device asks for a round between rounds, when there is no schedule. With one, at most hourly."""
-    discover_tasks: bool = True
-    """Found a cluster for devices whose work is like no cluster's. Without it, they join the nearest."""
+    discover_tasks: bool | None = None
+    """Unset, a fleet of 40 devices or more finds its own tasks, and a smaller one trains only those that you declare.
+    With true, a fleet of any size finds them. With false, none does, and all work joins the nearest cluster."""
     quorum: int = 3
     """The fewest devices in a step, or half of the cluster's if that is fewer. With 1, no device waits for company."""
     held_back: int = 8

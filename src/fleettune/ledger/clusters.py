@@ -3,40 +3,21 @@
 from msgspec.structs import replace
 
 from fleettune.ledger.records import Declare, Regroup, Retire
-from fleettune.ledger.state import Cluster, Device, State, Version
-from fleettune.wire.refusals import Reason
+from fleettune.ledger.state import Cluster, State, Version
 
 IDS_AN_EPOCH = 1000
-
-
-def side_clusters(state: State) -> dict[str, list[str]]:
-    """Each with its members. One that the operator has named is open to all, and so are all if no other is left."""
-    live = {name: each for name, each in state.clusters.items() if not each.ended}
-    sides = {name: each.members for name, each in live.items() if each.members and not each.label}
-    return sides if len(sides) < len(live) else {}
-
-
-def begin_round(device: Device) -> None:
-    """Called before the last round's facts are cleared. One that it missed or broke off changes nothing."""
-    if seen := device.backlog_report:
-        if device.excuse == Reason.FITS_NO_CLUSTER or seen.is_stray:
-            device.unplaced_nights += 1
-        elif device.position >= seen.total:
-            device.unplaced_nights = 0
 
 
 def regroup(state: State, record: Regroup) -> str | None:
     named = {*record.kept, *(new.parent for new in record.founded if new.parent)}
     if record.grouping != state.grouping or not named <= state.centres.keys():
         return "the clusters have changed since"
-    state.grouping += bool(record.kept or record.founded or record.members or record.proposed != state.proposed)
+    state.grouping += bool(record.kept or record.founded or record.proposed != state.proposed)
     state.proposed, state.counted = record.proposed, max(state.counted, record.counted)
     for name, centres in record.kept.items():
         state.clusters[name].centres = centres
     for new in record.founded:
         _branch(state, new.parent).centres = [new.centre, *new.more_centres]
-    for name in record.members.keys() & state.clusters.keys():
-        state.clusters[name].members = record.members[name]
     return None
 
 
@@ -96,7 +77,6 @@ def retire(state: State, record: Retire) -> str | None:
     cluster.ended, cluster.into, cluster.ended_in = True, record.nearest or "", state.round.number
     if record.nearest:
         state.clusters[record.nearest].centres = state.clusters[record.nearest].centres + cluster.centres
-        state.clusters[record.nearest].members = []
     for device in state.devices.values():
         if device.cluster == record.cluster:
             device.cluster = None

@@ -189,8 +189,6 @@ class Regroup(Record, frozen=True):
     """The hashes of the centres that belong to no cluster yet. Those stay in the coordinators' memory."""
     counted: int = 0
     """If it ends a census: the number of the ledger's last record when that began."""
-    members: dict[str, list[str]] = {}
-    """All the members of each side cluster that is founded or gains some. With none, it is opened to every device."""
 
 
 class Start(msgspec.Struct, frozen=True, array_like=True):

@@ -176,7 +176,6 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number, due_at=due_at)
     for device in state.devices.values():
         company.begin_round(device)
-        clusters.begin_round(device)
         if device.backlog_report:
             device.earlier_twins = len(device.twins)
             twins.forget(device)

@@ -125,8 +125,6 @@ class Cluster(Versions):
     """The latest round when it was retired."""
     owner_term: ServerTerm = ServerTerm()
     """Which process of that name owns it."""
-    members: list[str] = []
-    """The only devices that are offered it, if it is a side cluster: see `side_clusters.py`."""
 
 
 class Taught(Struct, frozen=True, array_like=True, gc=False):
@@ -233,8 +231,6 @@ class Device(Struct, gc=False):
     """The number, position and `rows` of its latest leg that may move a replica."""
     earlier_taught: tuple[Taught, ...] = ()
     """Its last few that were replaced while they had unsaved passes. Undoing a rollback may bring those back."""
-    unplaced_nights: int = 0
-    """How many of its rounds in a row, before this one, have left it with work that is like no cluster's."""
     outdated_in: int = 0
     """The latest round in which it called with another release, or was upgraded."""
     newest_nonce: int = 0

@@ -10,7 +10,10 @@ import msgspec
 
 from fleettune.ledger.state import State
 
-NOT_COPIED: dict[str, set[str]] = {}
+NOT_COPIED: dict[str, set[str]] = {
+    "Cluster": {"members"},
+    "Device": {"unplaced_nights"},
+}
 """By the struct that took their place: the old fields that `convert` moves elsewhere, or that nothing needs."""
 
 

@@ -218,7 +218,7 @@ class Fleet:
         return ["unshare", "--mount", "sh", "-c", " && ".join([*mounts, 'exec "$@"']), "sh"]
 
     def _init(self) -> None:
-        settings = (*self.store.settings, *self.options.settings)
+        settings = ("coordinator.discover_tasks=true", *self.store.settings, *self.options.settings)
         words = [*(f"--host={host}" for host in HOSTS), *(f"--set={each}" for each in settings)]
         words += [f"--model={self.options.model}"] if self.options.model else []
         assert self.operator.run("init", *words, "--port", FIRST_PORT, "--cores", self.options.cores), (

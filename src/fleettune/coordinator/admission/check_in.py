@@ -146,11 +146,11 @@ class CheckInService:
             return call_again(RATE_LIMITED_S, "another machine is training under its name")
         if answer := await self._replay_first(name, device, request):
             return answer
-        if first := clustering.centres_for(request, state, self._view.centres, name):
+        if first := clustering.centres_for(request, state, self._view.centres):
             return first
         if wait := await self._wait_if_stray(name, device, request):
             return wait
-        cluster = clustering.cluster_for(request, state, device.cluster, name)
+        cluster = clustering.cluster_for(request, state, device.cluster)
         if backlog.total == backlog.position:
             cluster = cluster or device.cluster
             has_changed = (
@@ -278,7 +278,11 @@ class CheckInService:
         state, view, now = self._ledger.state, self._view, self._ledger.now()
         if request.fingerprint:
             view.fingerprints.note(name, Report.of(request, state.grouping))
-        if not self._settings.discover_tasks:
+        if clustering.must_declare(state, self._settings.discover_tasks):
+            request.is_stray = False
+            request.is_surely_stray |= not state.centres
+            return None
+        if self._settings.discover_tasks is False:
             request.is_stray = request.is_surely_stray = False
         may_come = clustering.may_founders_come(state, view.census, self._settings.close_at_share)
         is_first, why = clustering.is_first_call(request), clustering.why_wait(request, device, state, may_come, now)

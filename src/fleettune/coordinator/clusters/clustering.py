@@ -3,15 +3,18 @@
 A *stray* is a device whose next examples may fit no cluster. Before there are any clusters, every device is one.
 """
 
+from itertools import islice
+
 from fleettune.coordinator.clusters.proposing import quorum
 from fleettune.coordinator.clusters.stored_centres import CentreCache
 from fleettune.coordinator.rounds.census import FleetCensus
-from fleettune.ledger.clusters import side_clusters
 from fleettune.ledger.state import Device, State
 from fleettune.wire import fingerprint as wire
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 
+FEWEST_TO_DISCOVER = 40
+"""In a smaller fleet, a task's fingerprints are too few to rise above their noise (journal/declared-tasks.md)."""
 STRAY_WAIT_S, STRAY_CALLS_PER_S = 0.5, 10_000
 HEARING_WAIT_S, LONGEST_STRAY_WAIT_S = 0.05, 5.0
 
@@ -19,22 +22,30 @@ FOR_CENSUS = "a census of the fleet, which may found a cluster for its work"
 FOR_FOUNDERS = "more devices with its work, which is like no cluster's"
 
 
-def offered_to(state: State, device: str) -> set[str]:
-    return state.centres.keys() - {name for name, members in side_clusters(state).items() if device not in members}
+def is_small(state: State) -> bool:
+    enrolled = (each for each in state.devices.values() if not each.revoked)
+    return len(list(islice(enrolled, FEWEST_TO_DISCOVER))) < FEWEST_TO_DISCOVER
 
 
-def centres_message(state: State, device: str = "", *, for_operator: bool = False) -> pb.Centres:
-    """For a device, the centres of others' side clusters have no name, like those that are proposed."""
-    offered = set(state.centres) if for_operator else offered_to(state, device)
+def must_declare(state: State, discover_tasks: bool | None) -> bool:
+    """Whether only the operator founds clusters, so that work which fits none waits for its name."""
+    return discover_tasks is None and is_small(state)
+
+
+def takes_census(state: State, discover_tasks: bool | None) -> bool:
+    return not is_small(state) if discover_tasks is None else discover_tasks
+
+
+def centres_message(state: State) -> pb.Centres:
     names, centres = zip(*state.all_centres, strict=True) if state.all_centres else ((), ())
     heirs = {each.label: state.heir(name) for name, each in state.clusters.items() if each.label}
     labels = {label: name for label, name in heirs.items() if name in state.centres}
-    released = [name for name in state.centres if name in offered and state.clusters[name].released.weights]
+    released = [name for name in state.centres if state.clusters[name].released.weights]
     founded_at = {name: each.founded_at for name, each in state.clusters.items() if state.heir(name) in state.centres}
     return pb.Centres(
         grouping=state.grouping,
         centres=centres,
-        clusters=[name if name in offered else "" for name in names],
+        clusters=names,
         labels=labels,
         released=released,
         founded_at=founded_at,
@@ -42,18 +53,16 @@ def centres_message(state: State, device: str = "", *, for_operator: bool = Fals
     )
 
 
-def centres_for(
-    request: pb.CheckInRequest, state: State, cache: CentreCache, device: str = ""
-) -> pb.CheckInReply | None:
+def centres_for(request: pb.CheckInRequest, state: State, cache: CentreCache) -> pb.CheckInReply | None:
     """The centres to send to a device that chooses its cluster, unless it has chosen among these."""
     if not request.HasField("grouping") or request.grouping == state.grouping:
         return None
     if not cache.has_proposed(state):
         return pb.CheckInReply(call_again_s=STRAY_WAIT_S)
-    return pb.CheckInReply(centres=centres_message(cache.restored(state), device))
+    return pb.CheckInReply(centres=centres_message(cache.restored(state)))
 
 
-def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = None, device: str = "") -> str | None:
+def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = None) -> str | None:
     """The device's own choice, or the cluster nearest to its fingerprint. None if its work is surely no cluster's.
 
     One that says nothing of its examples stays in its `last` cluster, or takes the only one.
@@ -64,10 +73,9 @@ def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = Non
         return request.cluster
     if not (state.centres and request.fingerprint):
         return None
-    offered = offered_to(state, device)
-    if request.fingerprint == wire.BLANK and len(state.centres if state.is_private else offered) > 1:
+    if request.fingerprint == wire.BLANK and len(state.centres) > 1:
         return last if last in state.centres and not (state.is_private or request.has_no_votes) else None
-    names, centres = zip(*(each for each in state.all_centres if each[0] in offered), strict=True)
+    names, centres = zip(*(each for each in state.all_centres if each[0]), strict=True)
     mean_1D = wire.decode([request.fingerprint]).means_ND
     return names[wire.nearest(mean_1D, wire.decode_centres(centres), wire.blurs(centres))[0]]
 
@@ -75,7 +83,7 @@ def cluster_for(request: pb.CheckInRequest, state: State, last: str | None = Non
 def require_cluster(request: pb.CheckInRequest, cluster: str | None, state: State) -> None:
     """Refuses examples that have done their waiting and have no cluster."""
     if request.is_surely_stray:
-        why = "its work is like no cluster's, and there is too little of it to found one without `fleettune task`"
+        why = "its work fits no task, and waits until the operator declares it with `fleettune task`"
         raise Refused(Reason.FITS_NO_CLUSTER, why)
     if state.centres and not cluster and state.is_private:
         why = "with privacy.epsilon and several clusters, examples must name one of the tasks of `fleettune task`"

@@ -12,7 +12,6 @@ import numpy as np
 
 from fleettune.coordinator.clusters.bisection import mean_of, twins
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES, centre_of, distinct, kinds_of
-from fleettune.ledger.clusters import side_clusters
 from fleettune.ledger.records import NewCluster, Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
@@ -96,7 +95,6 @@ def _groups(state: State, witnesses: Mapping[str, Witness], quorum: int) -> list
     groups = [[index for index, owner in enumerate(owners) if owner == name] for name in state.centres]
     groups += [[index] for index in np.unique(nearest_N).tolist() if not owners[index]]
     clusters, doubtful = len(state.centres), []
-    sides = [index for index, name in enumerate(state.centres) if name in side_clusters(state)]
     while len(groups) > clusters:
         members_GN = np.stack([np.isin(nearest_N, group) for group in groups])
         said_NG = np.stack([wire.pooled(evidence_NC[:, group]) for group in groups]).T
@@ -106,7 +104,6 @@ def _groups(state: State, witnesses: Mapping[str, Witness], quorum: int) -> list
         said_GG[:clusters] = said_GG.clip(max=np.where(counts_G1 > quorum, np.inf, 0))[:clusters]
         said_GG = np.where(counts_G1, said_GG, UNHEARD * said_GG.T)
         links_GG = np.where(np.tri(len(groups), k=-1), said_GG + said_GG.T, -np.inf)[clusters:]
-        links_GG[:, sides] = np.where(links_GG[:, sides] > 0, links_GG[:, sides], -np.inf)  # noise would take any task
         if links_GG.max() <= -wire.SURE:
             break
         likeliest = np.where(links_GG > -wire.SURE, links_GG / 2 + np.log(counts_G1[clusters:]), -np.inf).argmax()
@@ -205,8 +202,7 @@ def parent_for(state: State, own: Sequence[bytes]) -> str | None:
     """The cluster from whose adapter a new one begins."""
     if not state.centres:
         return None
-    parents = state.centres.keys() - side_clusters(state).keys()
-    names, centres = zip(*(each for each in state.all_centres if each[0] in parents), strict=True)
+    names, centres = zip(*(each for each in state.all_centres if each[0]), strict=True)
     return names[wire.nearest(wire.decode_centres(own), wire.decode_centres(centres), wire.blurs(centres))[0]]
 
 

@@ -11,10 +11,9 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from fleettune.coordinator.clusters import founding, proposing, side_clusters
-from fleettune.coordinator.clusters.clustering import is_census_due
+from fleettune.coordinator.clusters import founding, proposing
+from fleettune.coordinator.clusters.clustering import is_census_due, must_declare, takes_census
 from fleettune.coordinator.clusters.fingerprints import Report
-from fleettune.coordinator.clusters.sharpening import Sharpener
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.census import FleetCensus
@@ -48,7 +47,7 @@ def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: f
     """
     if census.round != state.round.number:
         return True
-    if census.reported >= ENOUGH_CALLERS or not settings.discover_tasks:
+    if census.reported >= ENOUGH_CALLERS or not takes_census(state, settings.discover_tasks):
         return False
     is_invited = any(len(each.used_by) < each.uses for each in state.invitations.values())
     may_grow = not state.centres and (census.reported < census.enrolled or is_invited)
@@ -85,14 +84,13 @@ class _Census:
 class Regrouper:
     """Chooses the next change to the clusters. It remembers the census under way, and who has founded one tonight."""
 
-    def __init__(self, discovers: bool = True) -> None:
-        self._discovers, self._night, self._foundings = discovers, 0, Counter[str]()
+    def __init__(self, discover_tasks: bool | None = True) -> None:
+        self._discover_tasks, self._night, self._foundings = discover_tasks, 0, Counter[str]()
         self._silent: dict[str, int] = {}
         """The strays that missed a hearing, each with its `stray_since`. No later one waits for them."""
         self._weighed: Set[bytes] = frozenset()
         """The fingerprints for which a census has founded nothing, among these clusters on this night."""
         self._among: object = None
-        self._sharpener = Sharpener()
         self.census: _Census | None = None
 
     def next_record(self, state: State, reports: Mapping[str, Report], now: float) -> Regroup | Retire | None:
@@ -107,7 +105,6 @@ class Regrouper:
             strays = {name for name, each in state.devices.items() if each.stray_since > state.round.opened_in}
             self.census = _Census(state.number, strays, now + HEARING_S, now + state.round.window_s / 10)
         census, heard = self.census, {name: each for name, each in reports.items() if each.grouping == state.grouping}
-        self._sharpener.note(state, heard)
         since = {name: state.devices[name].stray_since for name in census.strays if name not in heard}
         if any(_is_rehearsing(state, name, now) for name in since):
             census.hear_anew(now)
@@ -118,8 +115,8 @@ class Regrouper:
         fleet_size = max(len(reports), placed)
         quorum = proposing.quorum(fleet_size) if _needs_company(state) else 1
         trusted = {name: each for name, each in reports.items() if self._foundings[name] < MOST_FOUNDINGS}
-        is_awaited = is_census_due(state)
-        if self._discovers and is_awaited and not census.has_proposed:
+        is_awaited, discovers = is_census_due(state), takes_census(state, self._discover_tasks)
+        if discovers and is_awaited and not census.has_proposed:
             census.has_proposed, census.deadline = True, now + HEARING_S
             strays = {name for name, each in trusted.items() if name in heard and each.is_stray}
             unplaced = {reports[name].fingerprint for name in strays} - {BLANK}
@@ -132,22 +129,17 @@ class Regrouper:
         witnesses = {
             name: founding.Witness(each.fingerprint, each.sighting)
             for name, each in trusted.items()
-            if self._discovers and name in heard and each.sighting and not census.has_missed(each)
+            if discovers and name in heard and each.sighting and not census.has_missed(each)
             if each.fingerprint != BLANK
         }
-        fingerprints = [each.fingerprint for each in reports.values()]
+        fingerprints = [] if must_declare(state, self._discover_tasks) else [x.fingerprint for x in reports.values()]
         record, founders = founding.judge(state, witnesses, fingerprints, quorum)
-        present = {name: trusted[name] for name in census.strays & heard.keys() & trusted.keys() if self._discovers}
-        if not (record.founded or record.kept):
-            record, founders = side_clusters.place(state, record, present, quorum)
-        if is_awaited:  # every device must then place its examples again, which is worth it only if one is in doubt
-            record = self._sharpener.sharpen(state, record, founders, quorum)
         self._foundings.update(founders)
         unheard = {each.fingerprint for name, each in reports.items() if name not in heard}
         self._weighed = frozenset() if record.founded else (self._weighed | census.fingerprints) - unheard
-        if not (is_awaited or record.founded or record.members or state.proposed):
+        if not (is_awaited or record.founded or state.proposed):
             return None
-        return record if side_clusters.go_on(state, record, present) else replace(record, counted=census.began_in)
+        return replace(record, counted=census.began_in)
 
 
 def _is_rehearsing(state: State, name: str, now: float) -> bool:

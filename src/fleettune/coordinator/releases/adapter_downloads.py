@@ -119,7 +119,6 @@ class AdapterDownloads:
             is_fallback=bool(request.kept_sha256) and cluster.falls_back(request.kept_sha256.hex(), version),
             counted=counted,
             is_unconfirmed=cluster.is_unconfirmed,
-            is_side=bool(cluster.members),
             is_ordered=is_held_on_trial or version.weights == cluster.imposed,
             moves_link=is_held_on_trial or (version.weights == cluster.ordered_weights and not has_trained_since),
         )

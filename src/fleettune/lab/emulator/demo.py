@@ -34,7 +34,9 @@ def prepare(folder: Path | None) -> tuple[Path, Path]:
     """Writes the workload, and returns its folder and the run's."""
     folder = folder or Path("runs") / time.strftime("demo-%Y%m%d-%H%M%S")
     devices = min(max(_DEVICES_A_CORE * len(os.sched_getaffinity(0)), _FEWEST_DEVICES), _MOST_DEVICES)
-    scenario = Scenario(devices, _EXAMPLES, window_s=_WINDOW_S, links=False, silent=0, drift=0, heldout=_HELDOUT)
+    scenario = Scenario(
+        devices, _EXAMPLES, window_s=_WINDOW_S, links=False, silent=0, drift=0, heldout=_HELDOUT, declare=True
+    )
     tasks = {name: kestrel.load(name, scenario.seed, scenario.depots) for name in scenario.task_names}
     try:
         write_workload(folder / "workload", scenario, tasks)

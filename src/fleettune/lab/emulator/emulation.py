@@ -85,6 +85,8 @@ def _lay_out(options: Options, workload: Workload, stack: ExitStack) -> Share:
         settings, folder = new_settings([sizing.one_machine(workload, port, options.counts)]), run
     settings |= {"data": str(run / "servers"), "keys": str(run / "keys")}
     settings.setdefault("coordinator", {}).setdefault("idle_call_s", _IDLE_CALL_S)
+    if not workload.declared_tasks:  # no server is told what they are, however small the fleet
+        settings["coordinator"].setdefault("discover_tasks", True)
     settings.setdefault("aggregator", {})["ledger_rounds"] = workload.nights + 2  # the audit reads every record
     if options.model:
         settings["model"] = as_setting(options.model, Path.home() / ".cache" / "fleettune")

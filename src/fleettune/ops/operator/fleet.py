@@ -9,6 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
+from fleettune.coordinator.clusters.clustering import FEWEST_TO_DISCOVER, must_declare
 from fleettune.errors import UserError
 from fleettune.ledger import records
 from fleettune.ledger.privacy import why_not_open
@@ -109,6 +110,12 @@ async def open_round(
         raise UserError("No device has joined, so the round would close at once: start with `fleettune enroll`.")
     if (wanted := deployment.privacy.guarantee) and state.terms and wanted != (state.terms.epsilon, state.terms.delta):
         raise UserError("The file's privacy.epsilon and privacy.delta are not in force: see `fleettune rebase --help`.")
+    if not state.centres and must_declare(state, settings.discover_tasks):
+        raise UserError(
+            f"Nothing was done, since a fleet of under {FEWEST_TO_DISCOVER} devices cannot find its own tasks. "
+            "Declare each from twenty or so examples, as in `fleettune task NAME examples.jsonl`, and open again. To "
+            "have them found all the same, set coordinator.discover_tasks = true and restart the coordinators."
+        )
     number = state.round.number + 1
     if state.round.open:  # it may close before the record lands, and so lose its verdicts
         raise UserError(f"Nothing was done, since round {number - 1} is still open: {_END_IT}.")

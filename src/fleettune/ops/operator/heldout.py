@@ -91,7 +91,7 @@ async def evaluate(
         raise UserError("The clusters have had no round yet: name the one to evaluate.")
     some = [(np.array(ids), answer, ignored) for ids, answer, ignored, _ in examination.questions[:MOST_EXAMPLES]]
     sketcher = Sketcher(base, state.old_sketches)
-    name = versions.resolve(state, name) if name else choose(sketcher, some, centres_message(state, for_operator=True))
+    name = versions.resolve(state, name) if name else choose(sketcher, some, centres_message(state))
     listed = versions.kept_versions(state, name)
     kept = [each.version for each in listed]
     cluster = state.clusters[name]

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fleettune.coordinator.clusters.clustering import must_declare, takes_census
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.examples.files import NO_FIELDS, read_file, why_unreadable
@@ -103,6 +104,15 @@ async def retire(ledger: Ledger, task: str, into: str | None = None, note: Note 
         raise UserError(f"{into} cannot take in the devices of {task}: choose another cluster that is in use.")
     await session.enact(ledger, Retire(name, "the operator retired it", heir), "see `fleettune versions`", note)
     return heir
+
+
+def fate_of_unnamed_work(state: State, discover_tasks: bool | None) -> str:
+    """Says what becomes of a retired cluster's work, if no other has taken it in."""
+    if must_declare(state, discover_tasks):
+        return "Its work waits on the devices until you declare a task for it, unless another task is like it."
+    if takes_census(state, discover_tasks):
+        return "Devices that go on with its work found a new cluster, unless another does that work already."
+    return "With coordinator.discover_tasks off, devices that go on with its work train in the nearest cluster."
 
 
 def _successors(state: State, name: str, unnamed: dict[str, list[bytes]]) -> dict[str, list[bytes]]:

@@ -73,20 +73,16 @@ def retire(task: str, into: str | None, deployment_file: Path, as_json: bool) ->
     from fleettune.ops.operator import retirements, session, tasks, versions
     from fleettune.ops.status.data_health import after_retiring
 
-    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> tuple[str | None, bool, str]:
+    async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> tuple[str | None, str, str]:
         cluster = ledger.state.clusters[versions.resolve(ledger.state, task)]
         if cluster.ended:  # perhaps by a run that left no note
             retirements.note_retirements(deployment, ledger.state)
         joined = await tasks.retire(ledger, task, into, note=retirements.note(deployment))
-        return joined and ledger.state.title(joined), deployment.coordinator.discover_tasks, cluster.label
+        fate = tasks.fate_of_unnamed_work(ledger.state, deployment.coordinator.discover_tasks)
+        return joined and ledger.state.title(joined), fate, cluster.label
 
-    joined, discovers, label = session.on_ledger(deployment_file, work)
-    if joined:
-        outcome = f"Its devices join {joined}."
-    elif discovers:
-        outcome = "Devices that go on with its work found a new cluster, unless another does that work already."
-    else:
-        outcome = "With coordinator.discover_tasks off, devices that go on with its work train in the nearest cluster."
+    joined, fate, label = session.on_ledger(deployment_file, work)
+    outcome = f"Its devices join {joined}." if joined else fate
     if label and not joined:
         outcome = f"{outcome} That is for examples that name no task. {after_retiring(label)}"
     click.echo(json.dumps({"cluster": task, "devices_join": joined}) if as_json else f"{task} is retired. {outcome}")

@@ -1,4 +1,4 @@
-"""The commands that find a cluster from a file of examples, when that work has a side cluster."""
+"""The commands that find a cluster from a file of examples, when that work's cluster has a noisy centre."""
 
 import json
 from types import SimpleNamespace
@@ -6,13 +6,13 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from fleettune.coordinator.clusters.proposing import centre_of, distinct
 from fleettune.errors import UserError
 from fleettune.ledger import records
-from fleettune.ledger.clusters import side_clusters
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.ops.operator import heldout, tasks, versions
-from tests.support.fleets import Fleet
-from tests.support.tasks import day_of
+from tests.support.fleets import Fleet, noised
+from tests.support.tasks import day_of, tokens
 
 DEPLOYMENT = SimpleNamespace(token_limit=192, coordinator=SimpleNamespace(metrics=()))
 
@@ -25,10 +25,13 @@ class Chosen(Exception):
 def fleet(monkeypatch):
     monkeypatch.setattr(versions, "base_of", lambda *_: BaseModel(SMALL_MODEL))
     (fleet := Fleet()).night({f"van{row}": day_of("damage", 60, row) for row in range(12)})
-    fleet.night(fleet.night({"desk0": day_of("chat", 57)}).unplaced)
-    if side_clusters(fleet.state) != {"c2": ["desk0"]}:
-        pytest.fail("no side cluster was founded")
+    found_noisy_chats(fleet)
     return fleet
+
+
+def found_noisy_chats(fleet):
+    centre = centre_of(distinct([noised(tokens(day_of("chat", 57)), 0)]))
+    fleet.write(records.Regroup(fleet.state.grouping, {}, [records.NewCluster(centre, "c1")], ""))
 
 
 def file_of(task, folder):
@@ -52,7 +55,7 @@ async def declare(fleet, task, folder, label="", **options):
     return (await tasks.declare(DEPLOYMENT, None, ledger, label or task, file_of(task, folder), **options)).cluster
 
 
-async def test_a_task_is_not_declared_beside_the_side_cluster_that_does_its_work(fleet, tmp_path):
+async def test_a_task_is_not_declared_beside_the_noisy_cluster_that_does_its_work(fleet, tmp_path):
     with pytest.raises(UserError, match=r"`fleettune name c2 chat`.*--apart"):
         await declare(fleet, "chat", tmp_path)
     assert [*fleet.state.clusters] == ["c1", "c2"]
@@ -60,19 +63,19 @@ async def test_a_task_is_not_declared_beside_the_side_cluster_that_does_its_work
     assert await declare(fleet, "chat", tmp_path) == "c2"
 
 
-async def test_the_operator_may_declare_a_task_apart_from_a_side_cluster(fleet, tmp_path):
+async def test_the_operator_may_declare_a_task_apart_from_a_noisy_cluster(fleet, tmp_path):
     assert await declare(fleet, "chat", tmp_path, is_apart=True) == "c3"
     assert await declare(fleet, "chat", tmp_path) == "c3", "nor is it asked again for new examples"
 
 
-async def test_a_side_cluster_does_not_hinder_the_declaration_of_another_clusters_work(fleet, tmp_path):
+async def test_a_noisy_cluster_does_not_hinder_the_declaration_of_another_clusters_work(fleet, tmp_path):
     assert await declare(fleet, "damage", tmp_path) == "c1"
 
 
-async def test_a_retired_task_is_not_brought_back_beside_the_side_cluster_of_its_devices(fleet, tmp_path):
+async def test_a_retired_task_is_not_brought_back_beside_the_noisy_cluster_of_its_devices(fleet, tmp_path):
     fleet.write(records.Retire("c2", ""))
     assert await declare(fleet, "chat", tmp_path) == "c3"
     fleet.write(records.Retire("c3", ""))
-    fleet.night(fleet.night({"desk0": day_of("chat", 57)}).unplaced)
+    found_noisy_chats(fleet)
     with pytest.raises(UserError, match="`fleettune retire c4`"):
         await declare(fleet, "chat", tmp_path)
