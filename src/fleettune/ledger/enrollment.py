@@ -1,6 +1,6 @@
 """The rules for tokens, and for the devices that join with them. Each returns a reason to reject, or None."""
 
-from fleettune.ledger import twins
+from fleettune.ledger import folder_terms, twins
 from fleettune.ledger.records import Invite, Join, Withdraw
 from fleettune.ledger.release_records import Holding
 from fleettune.ledger.state import Device, Invitation, State
@@ -62,6 +62,10 @@ def join(state: State, record: Join) -> str | None:
             for name, each in known.adapters.items()
         }
     replace_key(state, state.devices.setdefault(record.device, Device(joined=state.number)), record.key)
+    if record.serial:
+        folder_terms.give_serial(state, record.device, record.serial)
+    if left := state.devices.get(record.leaves):
+        left.fenced_in = None
     return None
 
 
@@ -69,6 +73,7 @@ def replace_key(state: State, device: Device, key: str) -> None:
     if device.keys[-1:] != (key,):
         device.keys = (*(each for each in device.keys if each != key), key)
         twins.forget(device)
+        folder_terms.forget(device)
         state.void_leg(device)
 
 

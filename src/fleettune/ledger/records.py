@@ -76,6 +76,29 @@ class Join(Record, frozen=True):
     device: str
     key: str
     """The hash of its public key."""
+    serial: str = ""
+    """The hash of its `--name`, by which a depot's device gets this name again after a wipe."""
+    leaves: str = ""
+    """The name under which its state folder was fenced."""
+
+
+class FolderTerm(Record, frozen=True):
+    """This start of a state folder now has the device's name, and earlier ones are fenced: see `folder_terms.py`."""
+
+    device: str
+    term: int
+    former: int
+    """The term that the folder had before this start, or 0."""
+    replaces: int
+    """The term that the start knows to have the name. So a record that was held up on its way takes nothing back."""
+    serial: str = ""
+
+
+class FolderFenced(Record, frozen=True):
+    """A state folder has heard that another has its name."""
+
+    device: str
+    term: int
 
 
 class Revoke(Record, frozen=True):
@@ -133,6 +156,29 @@ class Retrain(Record, frozen=True):
     except_devices: list[str] = []
 
 
+class RuleCount(msgspec.Struct, frozen=True, array_like=True):
+    rule: str
+    changed: int
+    """The examples in which it replaced a secret."""
+    answers: int
+    """Those in whose answer it replaced one that the prompt lacks."""
+
+
+class RuleCounts(msgspec.Struct, frozen=True, array_like=True):
+    """What the rules for secrets have done to the examples that a device trains next: see `secret_rules.py`."""
+
+    examples: int = 0
+    rules: tuple[RuleCount, ...] = ()
+
+
+class SecretRuleKept(Record, frozen=True):
+    """The operator keeps a rule for secrets that has changed much of a task, or says that it has been dropped."""
+
+    cluster: str
+    rule: str
+    is_kept: bool = True
+
+
 class BacklogReport(Record, frozen=True):
     """What a device has to train: written at its first check-in of a round, and when that changes."""
 
@@ -160,6 +206,8 @@ class BacklogReport(Record, frozen=True):
     """Of a stray that has had its census and waits for more devices with its work: how many clusters there were."""
     unknown_tasks: tuple[str, ...] = ()
     """The first few names that its examples give, and no task has."""
+    folder_term: int = 0
+    rule_counts: RuleCounts = RuleCounts()
 
 
 class TwinCalled(Record, frozen=True):
@@ -282,6 +330,8 @@ class Assignment(Record, frozen=True):
     """Its device's encrypted note of which examples it has: see `replay.py`."""
     replayed: int = 0
     """Of a replay: the leg whose passes taught its examples. Releases before 0.3.0 knew only the latest."""
+    folder_term: int = 0
+    """That of the state folder which asked."""
 
     @property
     def replica_weight(self) -> float:
@@ -511,6 +561,7 @@ AnyRecord = (
     | RollCall | Waiting | TwinCalled | Paused | Coordinating | SetEpochs | NightSettings | PrivacyWish
     | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
     | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
+    | FolderTerm | FolderFenced | SecretRuleKept
 )  # fmt: skip
 
 

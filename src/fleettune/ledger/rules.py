@@ -14,6 +14,7 @@ from fleettune.ledger import (
     clusters,
     company,
     enrollment,
+    folder_terms,
     lineage,
     privacy,
     recovery,
@@ -21,6 +22,7 @@ from fleettune.ledger import (
     replay,
     retraining,
     roll_call,
+    secret_rules,
     stints,
     twins,
 )
@@ -37,6 +39,7 @@ UNUSED_LEG = 5
 COMMAND_LASTS_S = 600
 """For this long the ledger knows a copy of a command. The store's own memory of a resent record goes by wall clocks."""
 _COMMANDS = r.SetEpochs | r.Invite | r.Withdraw | r.Retire | r.NameCluster | r.Rebase | r.Retrain | ByTheOperator
+_COMMANDS |= r.SecretRuleKept
 
 
 class Rejected(Struct, frozen=True):
@@ -71,6 +74,12 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _rejected_if(enrollment.withdraw(state, record))
         case r.Join():
             return _rejected_if(enrollment.join(state, record))
+        case r.FolderTerm():
+            return _rejected_if(folder_terms.take(state, record))
+        case r.FolderFenced():
+            return _rejected_if(folder_terms.note_fenced(state, record))
+        case r.SecretRuleKept():
+            return _rejected_if(secret_rules.decide(state, record))
         case r.Revoke():
             return _revoke(state, record)
         case r.Outdated():
@@ -184,6 +193,7 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     for cluster in state.clusters.values():
         cluster.trained, cluster.allowance = 0, 0.0
         stints.begin(state, cluster, cluster.head.weights)
+        secret_rules.begin_round(cluster)
     replay.forget_stints_before(state, record.number - KEPT_ROUNDS)
     releases.begin_round(state, secret)
     return None
@@ -212,6 +222,8 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         return Rejected(f"round {record.round} is not open")
     if (device := state.devices.get(record.device)) is None or device.revoked:
         return Rejected("the device is not enrolled")
+    if folder_terms.is_superseded(device, record.folder_term):
+        return Rejected(folder_terms.FENCED)
     twins.note_report(state, device, record)
     device.backlog_report, device.backlog = record, max(device.backlog, record.total - device.position)
     company.hear(state, device, record.cluster)
@@ -235,6 +247,8 @@ def _assign(state: State, record: r.Assignment) -> Verdict:
         return Rejected(f"round {record.round} is not open")
     if device is None or device.revoked or device.excuse:
         return Rejected("the device may not train")
+    if folder_terms.is_superseded(device, record.folder_term):
+        return Rejected(folder_terms.FENCED)
     if cluster is None or cluster.ended:
         return Rejected("the cluster has ended")
     if record.position != device.position:
@@ -292,6 +306,8 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
 
     cluster.pending[leg.number] = Saved(leg, record, now.merging_in, state.time)
     cluster.trained += record.work.examples
+    counts = device.backlog_report.rule_counts if device.backlog_report else r.RuleCounts()
+    secret_rules.count_saved(cluster, now.number, counts, record.work.examples)
     stints.count(cluster, leg.taught_by, record.work.examples)
     if leg.assignment.is_replay:
         stints.note_replay(cluster, leg.taught_by, leg.assignment.round)
@@ -370,6 +386,7 @@ def _restore(state: State, record: r.Restored) -> Verdict:
         enrollment.replace_key(state, state.devices.setdefault(name, Device()), enrollment.UNKNOWN_KEY)
     for device in state.devices.values():
         twins.forget(device)
+        device.folder_term = 0  # the start that has the name by now takes it again
     state.coordinators = {}  # the backup may have been put back on other machines
     to_lost = [each for each in record.rollbacks if recovery.is_lost(state, each, record.missing)]
     for each in to_lost:  # while the target is still kept. Its loss then takes the cluster further back

@@ -95,6 +95,15 @@ class Saved(Struct, frozen=True, gc=False):
         return self.leg.assignment.device
 
 
+class RuleTally(Struct):
+    """What one rule for secrets did to the examples that a cluster saved in one round."""
+
+    round: int
+    examples: int = 0
+    changed: float = 0.0
+    has_changed_answers: bool = False
+
+
 class Cluster(Versions):
     centres: list[bytes] = []
     """The mean fingerprints of its groups of devices, with more noise: see `stored_centres.py`."""
@@ -125,6 +134,11 @@ class Cluster(Versions):
     """The latest round when it was retired."""
     owner_term: ServerTerm = ServerTerm()
     """Which process of that name owns it."""
+    rule_tallies: dict[str, RuleTally] = {}
+    """Of this round, for each rule for secrets: see `secret_rules.py`."""
+    rule_questions: dict[str, RuleTally] = {}
+    """Those of earlier rounds that still wait for the operator."""
+    kept_rules: tuple[str, ...] = ()
 
 
 class Taught(Struct, frozen=True, array_like=True, gc=False):
@@ -237,6 +251,14 @@ class Device(Struct, gc=False):
     """That of the state folder which was last to make its first call of this round."""
     clones: tuple[int, ...] = ()
     """The nonces of those that have called by turns in this round."""
+    folder_term: int = 0
+    """That of the start which has its name, or 0 if none has yet: see `folder_terms.py`."""
+    fenced_terms: tuple[int, ...] = ()
+    """Those from which no folder may start again."""
+    fenced_in: int | None = None
+    """The latest round in which a folder said that it was fenced, unless one has taken a name of its own since."""
+    serial: str = ""
+    """The hash of its `--name`."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]
