@@ -332,6 +332,10 @@ class Assignment(Record, frozen=True):
     """Of a replay: the leg whose passes taught its examples. Releases before 0.3.0 knew only the latest."""
     folder_term: int = 0
     """That of the state folder which asked."""
+    lacks_rehearsers: bool = False
+    """Whether it is a latecomer's, and makes do with any quorum since too few finished devices came to rehearse."""
+    largest_pass: float = 0.0
+    """The most examples that its device can take in one pass, or 0 if the leg does not tell."""
 
     @property
     def replica_weight(self) -> float:

@@ -120,6 +120,8 @@ class Cluster(Versions):
     """Examples acknowledged in this round."""
     allowance: float = 0.0
     """The most that one device may pull on it in this round. It is 0 until its roll call."""
+    roll_called_at: float = 0.0
+    """When its work began in this round."""
     epochs: int = 0
     """How often its devices pass over each example. Until the operator says, the recipe does."""
     founded_from: Version = Version(0, 0)
@@ -212,6 +214,10 @@ class Device(Struct, gc=False):
     """When its present wait for company began."""
     lacks_company: bool = False
     """Whether its latest leg of this round began without."""
+    lacks_rehearsers: bool = False
+    """Whether any of its legs of this round has made do with any quorum."""
+    largest_pass: float = 0.0
+    """The most examples that it could take in one pass of its latest leg, or 0 before its first."""
     is_late: bool = False
     """Whether it has had a latecomer's leg in this round."""
     was_left_out: bool = False
