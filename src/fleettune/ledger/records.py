@@ -148,6 +148,16 @@ class LineCounts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     replaced: int = 0
 
 
+class Feedback(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The verdicts on one task's answers, in one round."""
+
+    task: str
+    up: int = 0
+    corrected: int = 0
+    down: int = 0
+    """With no correction."""
+
+
 class Retrain(Record, frozen=True):
     """The operator's order that devices train again what they saved in that cluster and round."""
 
@@ -208,6 +218,9 @@ class BacklogReport(Record, frozen=True):
     """The first few names that its examples give, and no task has."""
     folder_term: int = 0
     rule_counts: RuleCounts = RuleCounts()
+    unknown_fields: tuple[str, ...] = ()
+    """The first few fields for which its lines wait."""
+    feedback: tuple[Feedback, ...] = ()
 
 
 class TwinCalled(Record, frozen=True):

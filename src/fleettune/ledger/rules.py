@@ -14,6 +14,7 @@ from fleettune.ledger import (
     clusters,
     company,
     enrollment,
+    feedback,
     folder_terms,
     lineage,
     privacy,
@@ -181,6 +182,7 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
         return Rejected(f"round {state.round.number} is {'still open' if state.round.open else 'the latest'}")
     if why := privacy.why_not_open(state):
         return Rejected(why)
+    feedback.keep_tonight(state)
     due_at = record.due_at or state.round.due_at
     state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number, due_at=due_at)
     for device in state.devices.values():

@@ -8,7 +8,17 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from fleettune.ledger.answers import Answers
-from fleettune.ledger.records import Assignment, BacklogReport, Legs, PrivacyWish, Retrain, ServerTerm, Terms, Update
+from fleettune.ledger.records import (
+    Assignment,
+    BacklogReport,
+    Feedback,
+    Legs,
+    PrivacyWish,
+    Retrain,
+    ServerTerm,
+    Terms,
+    Update,
+)
 from fleettune.ledger.release_records import Holding
 from fleettune.ledger.release_state import Versions
 from fleettune.ledger.version import Version
@@ -379,6 +389,8 @@ class State(Struct):
     """Each coordinator's latest, if it asks for anything."""
     skipped_ids: int = 0
     """Of clusters: those that a rebase has dropped, or that the history which a restore undid may have given."""
+    feedback: dict[int, list[Feedback]] = {}
+    """Each cluster's, for the latest rounds before this one that had any."""
 
     def has_replaced(self, coordinator: str, term: ServerTerm) -> bool:
         return term.machine < self.coordinators.get(coordinator, 0)
