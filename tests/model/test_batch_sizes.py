@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fleettune.coordinator.admission.legs import SHORTEST_PASSES, leg_examples
-from fleettune.model.batch import in_batches
+from fleettune.model.batch import Branch, in_batches, size_of
 
 
 def sizes(lengths: list[int], size: float, max_positions: int = 1000) -> list[int]:
@@ -24,3 +24,12 @@ def test_first_legs_take_equally_many_passes_whatever_their_size(size):
 def test_a_pass_that_long_examples_cut_short_makes_no_later_one_exceed_the_ticket(size):
     found = sizes([90] * 5 + [5] * 20, size, max_positions=100)
     assert sum(found) == 25 and max(found) == 3
+
+
+def test_a_batch_is_filled_by_examples_and_by_the_positions_that_their_branches_add():
+    branches = Branch(7, [20, 21, 22], 2, ()), Branch(3, [30, 31], 1, ())
+    examples = [(np.r_[1:9, first : first + 5], 2, (), branches) for first in range(40, 46)]
+    assert [each.layout.examples for each in in_batches(examples, 4, 999)] == [4, 2]
+    batches = list(in_batches(examples, 4, max_positions=3 * size_of(examples[0])))
+    assert [each.layout.examples for each in batches] == [3, 3]
+    assert all(each.layout.is_a_tree and each.layout.tokens == 3 * size_of(examples[0]) for each in batches)

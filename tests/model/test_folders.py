@@ -76,9 +76,9 @@ def test_an_example_is_its_prompt_a_new_line_its_completion_and_the_eos():
     def encode(limit):
         return Encoder(SMALL_MODEL, limit).encode("Where is the box?", "On the van")
 
-    assert encode(len(ids)) == (ids, answer, False, ())
-    assert encode(len(ids) - 1) == (ids[: (half := (len(prompt) - 1) // 2)] + ids[half + 1 :], answer, True, ())
-    assert encode(answer + 1) == (ids[-answer - 1 :], answer, True, ())
+    assert encode(len(ids)) == (ids, answer, False, (), ())
+    assert encode(len(ids) - 1) == (ids[: (half := (len(prompt) - 1) // 2)] + ids[half + 1 :], answer, True, (), ())
+    assert encode(answer + 1) == (ids[-answer - 1 :], answer, True, (), ())
     assert encode(answer) is None
 
 

@@ -11,7 +11,7 @@ import pytest_asyncio
 from fleettune.aggregator.lanes import LAST_LANE
 from fleettune.device.training.leg import Leg
 from fleettune.model.adapter import unpack
-from fleettune.model.batch import Batch
+from fleettune.model.batch import Batch, Branch, sequences_of, size_of
 from fleettune.model.codec import Codec
 from fleettune.split import slot
 from fleettune.store.context import Vitals
@@ -57,6 +57,20 @@ async def test_a_leg_equals_peft_on_one_machine(bench: Bench, skips: int):
     receipt = servers.seal.verify(update.receipt, pb.Receipt, "a")
     assert (receipt.steps, receipt.examples) == (4, 16)
     assert receipt.tokens == sum(len(ids) for examples in passes for ids, _ in examples)
+
+
+async def test_a_leg_trains_each_branch_and_counts_its_example_once(bench: Bench):
+    servers, branches = bench.servers, (Branch(7, [20, 21, 22], 2, ()), Branch(3, [30, 31], 1, ()))
+    examples = [(np.r_[1:9, ids], answer, (), branches) for ids, answer in random_examples(servers.base.config, 4)]
+    leg, owner = bench.leg("branching", rank=servers.recipe.version_rank), bench.owner()
+    async with owner.stepping(leg):
+        update = await asyncio.to_thread(leg.run, iter([Batch.as_tree(examples)]))
+
+    [loss], upper, _ = bench.expected([[each[:2] for example in examples for each in sequences_of(example)]])
+    assert update.loss == pytest.approx(loss, rel=1e-3)
+    assert_close(owner.gradient, upper / 3)  # its length and its weight each go by the root of 4 examples, not 12
+    receipt = servers.seal.verify(update.receipt, pb.Receipt, "branching")
+    assert (receipt.examples, receipt.tokens) == (4, sum(map(size_of, examples)))
 
 
 async def test_a_leg_that_is_cut_off_hands_in_only_the_passes_that_its_receipt_counts(bench: Bench):
@@ -281,6 +295,9 @@ async def test_a_device_cannot_send_more_than_its_ticket_or_anything_not_finite(
     for lengths, shared in ((5, 6), [1, 0]), ((5, 9), [0, 6]), ((5, 6), [0, 5]), ((5, 6), [0]), ((5, 6), [0, 0, 0]):
         (request := forward(leg, lengths=lengths, answers=(2, 2))).shared.extend(shared)
         request.hidden = request.hidden[4 * 128 * sum(shared) :]
+        assert await bench.refusal("b", calls.FORWARD, request) == Reason.MALFORMED
+    for branches in [0], [2], [1, 1]:
+        (request := forward(leg, lengths=(5, 6), answers=(2, 2))).branches.extend(branches)
         assert await bench.refusal("b", calls.FORWARD, request) == Reason.MALFORMED
     assert await bench.refusal("b", calls.FORWARD, forward(leg, fill=np.nan)) == Reason.NOT_FINITE
 

@@ -49,7 +49,7 @@ def model(folder, template: str | None):
 
 
 def ours(folder, record, limit: int = 999) -> tuple[list[int], list[int]]:
-    ids, answer, _, ignored = Encoder(folder, limit).encode_or_explain(example_of(record))
+    ids, answer, _, ignored, _ = Encoder(folder, limit).encode_or_explain(example_of(record))
     return ids, [0] * (len(ids) - answer) + [int(place not in ignored) for place in range(answer)]
 
 

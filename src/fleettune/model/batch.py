@@ -3,32 +3,57 @@
 Examples that begin alike may be packed as a prefix tree, depth first: each then leaves out the positions that it has
 in common with the one before. Those positions' activations are the same in both, and their gradients add up, so
 nothing is approximated.
+
+An example is one sequence of tokens, unless its chat template writes a turn otherwise once others follow it. It then
+has a `Branch` for each such turn, which is trained in the same pass and is no further example.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import chain
+from itertools import chain, pairwise
+from typing import NamedTuple
 
 import numpy as np
 
 from fleettune.model.arrays import Indices
 
-Tokens = tuple[np.ndarray, int] | tuple[np.ndarray, int, Sequence[int]]
-"""An example's token ids, how many of the last are its answer, and any places in the answer that are not scored."""
+MOST_SEQUENCES = 16
+"""Of one example. A GPU gathers the keys of shared text again for each."""
+
+
+class Branch(NamedTuple):
+    """A further sequence of an example, without the ids that it shares with the sequence before it."""
+
+    shared: int
+    own_ids: Sequence[int]
+    answer: int
+    ignored: tuple[int, ...]
+
+
+Tokens = (
+    tuple[np.ndarray, int]
+    | tuple[np.ndarray, int, Sequence[int]]
+    | tuple[np.ndarray, int, Sequence[int], Sequence[Branch]]
+)
+"""An example's ids, how many of the last are its answer, any places in that which are not scored, and any branches.
+
+Only training reads the branches. An example is measured and placed by the sequence that ends in its last answer.
+"""
 
 
 @dataclass(frozen=True)
 class Layout:
     """All that a split server is told about a batch."""
 
-    lengths: tuple[int, ...]  # each example's input positions: all its tokens but the last
+    lengths: tuple[int, ...]  # each sequence's input positions: all its tokens but the last
     answers: tuple[int, ...]  # how many of the last of those predict a completion token or the eos
     shared: tuple[int, ...] = ()  # how many first positions each has in common with the one before; none, if empty
+    branches: tuple[int, ...] = ()  # the indices of the sequences that belong to the same example as the one before
 
     @classmethod
     def joined(cls, layouts: Sequence["Layout"]) -> "Layout":
-        """Several batches, one after another."""
+        """Several batches' sequences, one after another."""
         parts = zip(*((each.lengths, each.answers, each.shared_lengths) for each in layouts), strict=True)
         return cls(*(tuple(chain.from_iterable(part)) for part in parts))
 
@@ -41,7 +66,12 @@ class Layout:
         """Whether what each example shares is there to be shared, and is none of its answer."""
         limits = zip(self.shared_lengths, (0, *self.lengths), self.lengths, self.answers, strict=False)
         fits = all(shared <= min(before, length - answer) for shared, before, length, answer in limits)
-        return fits and len(self.shared_lengths) == len(self.lengths)
+        has_sound_branches = self.branches == tuple(sorted(set(self.branches) & set(range(1, len(self.lengths)))))
+        return fits and has_sound_branches and len(self.shared_lengths) == len(self.lengths)
+
+    @property
+    def examples(self) -> int:
+        return len(self.lengths) - len(self.branches)
 
     @cached_property
     def own_lengths(self) -> tuple[int, ...]:
@@ -57,8 +87,13 @@ class Layout:
         return sum(self.answers)
 
     @property
+    def example_positions(self) -> int:
+        """Text that several examples share counts for each, and text that one example's sequences share counts once."""
+        return sum(self.lengths) - sum(self.shared_lengths[index] for index in self.branches)
+
+    @property
     def tokens(self) -> int:
-        return sum(self.lengths) + len(self.lengths)
+        return self.example_positions + len(self.lengths)
 
     @cached_property
     def answer_rows_A(self) -> Indices:
@@ -76,6 +111,7 @@ class Batch:
 
     @classmethod
     def of(cls, examples: Sequence[Tokens]) -> "Batch":
+        """The examples in their order, without their branches."""
         layout = Layout(tuple(len(each[0]) - 1 for each in examples), tuple(int(each[1]) for each in examples))
         inputs_T = np.concatenate([each[0][:-1] for each in examples], dtype=np.int64)
         labels_A = np.concatenate([each[0][len(each[0]) - int(each[1]) :] for each in examples], dtype=np.int64)
@@ -89,15 +125,39 @@ class Batch:
     @classmethod
     def as_tree(cls, examples: Sequence[Tokens]) -> "Batch":
         """The same examples in another order, with shared text only once. An answer's positions are never left out."""
-        examples = sorted(examples, key=lambda example: example[0].tolist())
-        inputs = [each[0][:-1] for each in examples]
-        shared = [0] + [
-            _common(before, each[0][: -1 - each[1]]) for before, each in zip(inputs, examples[1:], strict=False)
-        ]
-        whole, own = cls.of(examples), [ids[first:] for ids, first in zip(inputs, shared, strict=True)]
-        return replace(
-            whole, layout=replace(whole.layout, shared=tuple(shared)), inputs_T=np.concatenate(own, dtype=np.int64)
-        )
+        sequences, branches = list[Tokens](), list[int]()
+        for example in sorted(examples, key=lambda example: example[0].tolist()):
+            first = len(sequences)
+            sequences += sequences_of(example)
+            branches += range(first + 1, len(sequences))
+        shared = [0, *(shareable(before[0], each[0], each[1]) for before, each in pairwise(sequences))]
+        own = [each[0][first:-1] for each, first in zip(sequences, shared, strict=True)]
+        whole = cls.of(sequences)
+        layout = replace(whole.layout, shared=tuple(shared), branches=tuple(branches))
+        return replace(whole, layout=layout, inputs_T=np.concatenate(own, dtype=np.int64))
+
+
+def sequences_of(example: Tokens) -> list[Tokens]:
+    """The example's own sequence, and then its branches in full."""
+    sequences = [example]
+    for branch in _branches_of(example):
+        ids = np.concatenate([sequences[-1][0][: branch.shared], branch.own_ids])
+        sequences.append((ids, branch.answer, branch.ignored))
+    return sequences
+
+
+def shareable(before: np.ndarray, ids: np.ndarray, answer: int) -> int:
+    """How many first positions a sequence can take from the one before it."""
+    return _common(before[:-1], ids[: -1 - answer])
+
+
+def size_of(example: Tokens) -> int:
+    """Its tokens, with those that its branches add."""
+    return len(example[0]) + sum(len(branch.own_ids) for branch in _branches_of(example))
+
+
+def _branches_of(example: Tokens) -> Sequence[Branch]:
+    return example[3] if len(example) > 3 else ()
 
 
 def in_batches(examples: Iterable[Tokens], size: float, max_positions: int) -> Iterator[Batch]:
@@ -105,11 +165,12 @@ def in_batches(examples: Iterable[Tokens], size: float, max_positions: int) -> I
     batch: list[Tokens] = []
     positions, due = 0, size
     for example in examples:
-        if len(batch) >= max(due - 0.5, 1) or positions + len(example[0]) - 1 > max_positions:
+        own_positions = size_of(example) - 1
+        if len(batch) >= max(due - 0.5, 1) or positions + own_positions > max_positions:
             yield Batch.as_tree(batch)
             batch, positions, due = [], 0, size + min(due - len(batch), 0.5)
         batch.append(example)
-        positions += len(example[0]) - 1
+        positions += own_positions
     if batch:
         yield Batch.as_tree(batch)
 

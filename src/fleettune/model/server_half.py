@@ -197,7 +197,7 @@ class ServerHalf:
         shares = {}
         for index, (each, rows, answers) in enumerate(with_rows(passes)):
             if (given_AD := gradients[index]) is not None:
-                length = weights[index] * pass_length(given_AD, len(each.layout.lengths), self._longest_row)
+                length = weights[index] * pass_length(given_AD, each.layout.examples, self._longest_row)
                 shares[index] = Share(rows, answers, length)
         replies: list[bytes | BadTensor | None] = [None] * len(passes)
         lengths = self._gradient_sum().add(outers, layout.positions, list(shares.values()))

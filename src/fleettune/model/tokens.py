@@ -6,7 +6,10 @@ from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
 from fleettune.errors import UserError
+from fleettune.model.batch import Branch, Tokens
 from fleettune.model.chat import ChatTemplate, LostTurn
 from fleettune.model.config import ModelConfig
 from fleettune.model.shapes import Broken, Example, Message, texts_of, turns_of
@@ -23,10 +26,19 @@ class Encoded(NamedTuple):
     answer: int  # how many of the last ids there are from the first scored one on
     trimmed: bool  # it was cut to the limit
     ignored: tuple[int, ...] = ()  # the places in the answer that are not scored, such as a user's later turns
+    branches: tuple[Branch, ...] = ()  # earlier turns whose prompts the ids do not begin with, the latest first
 
     @property
     def scored(self) -> int:
-        return self.answer - len(self.ignored)
+        return self.answer - len(self.ignored) + sum(each.answer - len(each.ignored) for each in self.branches)
+
+    @property
+    def size(self) -> int:
+        """Its tokens, with those that its branches add."""
+        return len(self.ids) + sum(len(each.own_ids) for each in self.branches)
+
+    def as_tokens(self) -> Tokens:
+        return np.array(self.ids), self.answer, self.ignored, self.branches
 
 
 class Unusable(Exception):

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 
 from google.protobuf.message import Message
 
-from fleettune.model.batch import Layout
+from fleettune.model.batch import MOST_SEQUENCES, Layout
 from fleettune.model.codec import Codec
 from fleettune.model.server_half import Pass
 from fleettune.split.worker.trays import OnArrival
@@ -139,18 +139,18 @@ class Slot:
         done = self._receipts[-1]
         repeats_left = (ticket.epochs - 1) * done.examples - done.repeats
         left = repeats_left if request.is_repeat else ticket.max_examples - done.examples
-        if len(request.lengths) > min(ticket.batch, left):
+        layout = Layout(tuple(request.lengths), tuple(request.answers), tuple(request.shared), tuple(request.branches))
+        if layout.examples > min(ticket.batch, left) or len(layout.lengths) > MOST_SEQUENCES * ticket.batch:
             raise Refused(Reason.OVER_TICKET, "more examples than the ticket allows")
         if not request.lengths or len(request.lengths) != len(request.answers):
             raise Refused(Reason.MALFORMED, "a batch needs one length and one answer length for each example")
-        layout = Layout(tuple(request.lengths), tuple(request.answers), tuple(request.shared))
         if not all(
             1 <= answer <= length < token_limit for length, answer in zip(layout.lengths, layout.answers, strict=True)
         ):
             raise Refused(Reason.MALFORMED, "an example is over the token limit, or its answer does not fit in it")
         if not layout.is_a_tree:
             raise Refused(Reason.MALFORMED, "an example shares more than its prompt, or than the one before it has")
-        if sum(layout.lengths) > ticket.max_positions:
+        if max(layout.example_positions, sum(layout.lengths) / MOST_SEQUENCES) > ticket.max_positions:
             raise Refused(Reason.OVER_TICKET, "more positions than the ticket allows")
         return Pass(layout, request.hidden, request.columns, Codec(ticket.codec), trains_own_layers(ticket, self.steps))
 
@@ -233,9 +233,9 @@ class Slot:
         """A later epoch's pass is a step, and adds no examples or tokens."""
         layout, leg = exchange.work.layout, self.ticket.leg
         if exchange.is_repeat:
-            counted = CountedPass(leg, 0, repeats=len(layout.lengths))
+            counted = CountedPass(leg, 0, repeats=layout.examples)
         else:
-            counted = CountedPass(leg, len(layout.lengths), layout.tokens, layout.answer_positions)
+            counted = CountedPass(leg, layout.examples, layout.tokens, layout.answer_positions)
         receipt = pb.Receipt()
         receipt.CopyFrom(self._receipts[-1])
         receipt.steps += 1

@@ -155,4 +155,4 @@ class ServerStep:
 
     def _weight(self, slot: Slot, exchange: Exchange) -> float:
         """Up to a full batch, a pass pulls in proportion to its examples, so a device gains nothing by small ones."""
-        return slot.ticket.weight * math.sqrt(min(1.0, len(exchange.work.layout.lengths) / self._context.recipe.batch))
+        return slot.ticket.weight * math.sqrt(min(1.0, exchange.work.layout.examples / self._context.recipe.batch))

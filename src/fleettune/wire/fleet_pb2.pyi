@@ -2260,6 +2260,7 @@ class ForwardRequest(_message.Message):
     SHARED_FIELD_NUMBER: _builtins.int
     COLUMNS_FIELD_NUMBER: _builtins.int
     IS_REPEAT_FIELD_NUMBER: _builtins.int
+    BRANCHES_FIELD_NUMBER: _builtins.int
     hidden: _builtins.bytes
     columns: _builtins.bytes
     """at four bits: the mean and the spread by which each column of `hidden` was standardized"""
@@ -2279,6 +2280,10 @@ class ForwardRequest(_message.Message):
     def shared(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
         """how many of the first are the example before's, and left out of `hidden`; or empty"""
 
+    @_builtins.property
+    def branches(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
+        """the indices of those `lengths` that are further sequences of the example before"""
+
     def __init__(
         self,
         *,
@@ -2289,10 +2294,11 @@ class ForwardRequest(_message.Message):
         shared: _abc.Iterable[_builtins.int] | None = ...,
         columns: _builtins.bytes = ...,
         is_repeat: _builtins.bool = ...,
+        branches: _abc.Iterable[_builtins.int] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["answers", b"answers", "columns", b"columns", "hidden", b"hidden", "is_repeat", b"is_repeat", "lengths", b"lengths", "shared", b"shared", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answers", b"answers", "branches", b"branches", "columns", b"columns", "hidden", b"hidden", "is_repeat", b"is_repeat", "lengths", b"lengths", "shared", b"shared", "stamp", b"stamp"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -69,8 +69,7 @@ class Window:
         part = after or Window()
         for index, row in enumerate(self.rows):
             if row in rows:
-                ids, answer, ignored = self.examples[index]
-                encoded = Encoded(ids.tolist(), answer, False, tuple(ignored))
+                encoded = self.examples.encoded(index)
                 part.add(row, encoded, self.examples.digests[index], self.tasks[index], self.examples.sources[index])
         return part
 
@@ -311,7 +310,7 @@ class Backlog:
         """Of those whose text it still has, whatever their state."""
         encoder = self._encoder()
         encoded = (self._encode(text, encoder)[0] for text in self._texts.of(rows))
-        return [(np.array(each.ids), each.answer, each.ignored) for each in encoded if isinstance(each, Encoded)]
+        return [each.as_tokens() for each in encoded if isinstance(each, Encoded)]
 
     def summary(self, position: int) -> pb.Backlog:
         return pb.Backlog(

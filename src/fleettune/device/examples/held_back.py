@@ -27,7 +27,7 @@ def how_many(new_examples: int, most: int, earlier: int = 0) -> int:
 
 
 def hold(db: sqlite3.Connection, night: int, cluster: str, position: int, examples: Iterable[Tokens]) -> None:
-    plain = (json.dumps([np.asarray(part).tolist() for part in example]) for example in examples)
+    plain = (json.dumps([np.asarray(part).tolist() for part in example[:3]]) for example in examples)
     db.executemany("INSERT INTO held_back VALUES (?, ?, ?, ?)", ((night, cluster, position, each) for each in plain))
 
 

@@ -131,6 +131,7 @@ class Leg:
             lengths=layout.lengths,
             answers=layout.answers,
             shared=layout.shared,
+            branches=layout.branches,
             hidden=hidden,
             columns=columns,
             is_repeat=batch.is_repeat,

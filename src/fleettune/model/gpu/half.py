@@ -163,7 +163,7 @@ class GpuHalf(PlainHalf):
         for index, (each, _, answers) in enumerate(with_rows(passes)):
             if (given_AD := gradients[place := checked[index].place]) is not None:
                 gradient_AD[answers] = given_AD
-                wanted_P[index] = weights[place] * pass_length(given_AD, len(each.layout.lengths), self._longest_row)
+                wanted_P[index] = weights[place] * pass_length(given_AD, each.layout.examples, self._longest_row)
         gradient_TD, layers = self._uploaded().backward(graph, self._gpu.tensor(gradient_AD))
         lengths_P = torch.stack([torch.linalg.vector_norm(x, dim=1, dtype=torch.float32) for x in layers]).norm(dim=0)
         scales_P1 = torch.where(lengths_P > SHORTEST, self._gpu.tensor(wanted_P) / lengths_P, 0)[:, None].clone()

@@ -91,7 +91,7 @@ class Counting(Wrapper):
         if is_for_own_work and reply.HasField("finished"):
             self.setting.stop_for()
         elif call is FORWARD and not request.is_repeat:
-            row["trained"] = min(row["examples"], row["trained"] + len(request.lengths))
+            row["trained"] = min(row["examples"], row["trained"] + len(request.lengths) - len(request.branches))
         return reply
 
 
