@@ -2,10 +2,11 @@
 
 from collections.abc import Awaitable, Callable, Container, Iterable
 
+from fleettune.ledger.line_lists import label_number
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
 from fleettune.store.client import Store
-from fleettune.store.labels import EVALUATION, HALF, RESTORING, VERSION, Label
+from fleettune.store.labels import EVALUATION, HALF, LINES, RESTORING, VERSION, Label
 from fleettune.store.versions import lower_key
 
 
@@ -17,18 +18,21 @@ def garbage(state: State, keys: Iterable[str]) -> list[str]:
     live_legs = {*state.legs, *(leg for cluster in state.clusters.values() for leg in cluster.pending)}
     live_keys = needed_blobs(state) | {leg.version.weights for leg in state.legs.values()}
     live_keys |= set(map(lower_key, live_keys))
-    labels = {key: Label.of(key) for key in keys}
+    next_of_lists = {label_number(state, device.lines) for device in state.devices.values()}
+    labels = {key: Label.of(key) for key in keys if key not in live_keys}
 
-    def is_dead(key: str, label: Label) -> bool:
+    def is_dead(label: Label) -> bool:
         if label.kind == EVALUATION:  # no command that began two rounds ago, and no review, can still name it
-            return state.round.open and label.number < state.round.number - 1 and key not in live_keys
+            return state.round.open and label.number < state.round.number - 1
         if label.kind == HALF:
             return label.number <= state.number and label.number not in live_legs
+        if label.kind == LINES:
+            return label.number <= state.number and label.number not in next_of_lists
         if label.kind.startswith(VERSION) and (cluster := state.clusters.get(label.kind.removeprefix(VERSION))):
-            return label.number <= cluster.head.generation and key not in live_keys
+            return label.number <= cluster.head.generation
         return label.kind == RESTORING and label.number < state.sequence
 
-    return [key for key, label in labels.items() if is_dead(key, label)]
+    return [key for key, label in labels.items() if is_dead(label)]
 
 
 async def sweep(store: Store, latest: Callable[[], Awaitable[State]], pins: Container[str] = ()) -> None:

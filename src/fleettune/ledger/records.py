@@ -400,6 +400,27 @@ class Update(Record, frozen=True):
     bookmark: bytes = b""
 
 
+class ListBlob(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    key: str
+    size: int
+
+
+class LineList(Record, frozen=True):
+    """A page of a device's encrypted list is in the store: see `line_lists.py`."""
+
+    device: str
+    era: int
+    position: int
+    after: int
+    """The number of the list that it continues."""
+    label_number: int
+    page: bytes
+    """Its hash, by which a retry is known."""
+    blobs: tuple[ListBlob, ...]
+    """All of the list, with this page."""
+    is_last: bool
+
+
 class LegSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     leg: int
     device: str
@@ -576,7 +597,7 @@ class Restored(Record, frozen=True):
 AnyRecord = (
     Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
     | RollCall | Waiting | TwinCalled | Paused | Coordinating | SetEpochs | NightSettings | PrivacyWish
-    | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
+    | LineList | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
     | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
     | FolderTerm | FolderFenced | SecretRuleKept
 )  # fmt: skip

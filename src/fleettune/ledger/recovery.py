@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from fleettune.ledger import replay, stints
+from fleettune.ledger import line_lists, replay, stints
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.release_records import Rollback
 from fleettune.ledger.state import Cluster, Saved, State, Version
@@ -17,6 +17,8 @@ def needed_blobs(state: State) -> set[str]:
         keys |= {cluster.evaluation_set, *(key for version in cluster.versions for key in version.blobs)}
         keys |= {version.weights for version in cluster.former_releases}
         keys |= {saved.update.factors for saved in cluster.pending.values()}
+    for device in state.devices.values():
+        keys |= line_lists.blobs_of(device)
     return keys - {""}
 
 
@@ -53,6 +55,7 @@ def do_without(state: State, missing: set[str]) -> None:
             older = max(sound, key=lambda each: each.number, default=Version(0, 0))
             stints.begin(state, cluster, older.weights, "the backup that was restored lacked its version")
             cluster.head = replace(older, number=state.number, generation=cluster.head.generation + 1)
+    line_lists.do_without(state, missing)
     updates = [saved for cluster in state.clusters.values() for saved in lost_updates(cluster, missing)]
     for saved in sorted(updates, key=lambda saved: saved.number, reverse=True):
         _give_up(state, saved)

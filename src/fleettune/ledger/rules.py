@@ -16,6 +16,7 @@ from fleettune.ledger import (
     enrollment,
     feedback,
     folder_terms,
+    line_lists,
     lineage,
     privacy,
     recovery,
@@ -119,6 +120,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _rejected_if(company.note_waiting(state, record))
         case r.SetEpochs():
             return _rejected_if(company.set_epochs(state, record))
+        case r.LineList():
+            return _rejected_if(line_lists.store(state, record))
         case r.Update() | r.Refusal():
             return _answer(state, record)
         case r.Takeover():
@@ -318,6 +321,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     device.strikes, device.saved_leg, device.heard_at = 0, leg.number, state.time
     if device.done and device.backlog_report and device.backlog_report.home in state.centres:
         device.cluster = device.backlog_report.home
+    line_lists.note_saved(device, leg, record.work.examples)
     allowance.forgive_lost_legs(device)
     replay.count_saved(device, leg.assignment, record.work.examples)
     return Answer(now.number, carried=now.merging_in != leg.assignment.round)

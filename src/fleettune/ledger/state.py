@@ -13,6 +13,7 @@ from fleettune.ledger.records import (
     BacklogReport,
     Feedback,
     Legs,
+    ListBlob,
     PrivacyWish,
     Retrain,
     ServerTerm,
@@ -180,12 +181,40 @@ class Twin(Struct, frozen=True, array_like=True, gc=False):
     is_refused: bool = False
 
 
+class SavedLeg(Struct, frozen=True, array_like=True, gc=False):
+    """An acknowledged leg that its device's list does not tell of yet."""
+
+    leg: int
+    """Of a replay: the leg that taught its examples."""
+    cluster: str
+    round: int
+    position: int
+    """Its device's, when it began."""
+    examples: int
+    rows: bytes
+    """As in its assignment."""
+
+
+class Lines(Struct, frozen=True, array_like=True, gc=False):
+    """A device's list, and what it has saved since: see `line_lists.py`."""
+
+    number: int = 0
+    """That of the record of its latest page. 0 if it has none."""
+    page: bytes = b""
+    blobs: tuple[ListBlob, ...] = ()
+    draft: tuple[ListBlob, ...] = ()
+    """What `blobs` is to become, while a change of several pages is being stored."""
+    legs: tuple[SavedLeg, ...] = ()
+
+
 class Device(Struct, gc=False):
     revoked: bool = False
     position: int = 0
     """How many of its examples have ever been acknowledged."""
     bookmark: bytes = b""
     """Which examples those are, encrypted so that only the device can read it."""
+    lines: Lines = Lines()
+    """Which examples those are."""
     highest_version: int = 0
     cluster: str | None = None
     backlog_report: BacklogReport | None = None

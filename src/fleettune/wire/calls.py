@@ -72,11 +72,19 @@ EVALUATE = Call("split", "Evaluate", pb.EvaluateRequest, pb.EvaluateReply)
 PREDICT = Call("split", "Predict", pb.PredictRequest, pb.PredictReply)
 RECOUNT = Call("aggregator", "Recount", pb.RecountRequest, pb.RecountReply)
 HAND_IN = Call("aggregator", "HandIn", pb.HandInRequest, pb.HandInReply)
-UPLOADS = FORWARD, BACKWARD, PREDICT, HAND_IN
+STORE_LIST = Call("aggregator", "StoreList", pb.StoreListRequest, pb.StoreListReply)
+FETCH_LIST = Call("aggregator", "FetchList", pb.FetchListRequest, pb.FetchListReply)
+UPLOADS = FORWARD, BACKWARD, PREDICT, HAND_IN, STORE_LIST
 """The calls whose requests may be long in arriving."""
 
 PIECE_BYTES = 256 << 10
 """The most of a download in one reply."""
+PAGE_BYTES = 64 << 10
+"""The most of a device's list in one request."""
+MOST_LIST_BYTES = 16 << 20
+"""The most that the store keeps of one device's list."""
+MOST_UNLISTED_LEGS = 16
+"""The ledger keeps so many saved legs that a device's list does not tell of. The device then adds to its list."""
 CHECK_IN_HOLD_S = 10.0
 """The longest that a coordinator holds a check-in while it looks for a slot."""
 

@@ -1279,6 +1279,8 @@ class HelloReply(_message.Message):
     ERA_FIELD_NUMBER: _builtins.int
     ERA_POSITIONS_FIELD_NUMBER: _builtins.int
     POSITION_FIELD_NUMBER: _builtins.int
+    LIST_NUMBER_FIELD_NUMBER: _builtins.int
+    FILES_FIELD_NUMBER: _builtins.int
     LEFT_OUT_FIELD_NUMBER: _builtins.int
     RETRAINS_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
@@ -1316,6 +1318,10 @@ class HelloReply(_message.Message):
     """rises with a restore or a rebase, after which a cluster's name or release may be another"""
     position: _builtins.int
     """and now. A disk that is behind it is empty, old or cloned"""
+    list_number: _builtins.int
+    """that of its list's latest page. A disk that has another must fetch the list"""
+    files: _builtins.str
+    """how the fleet's applications write their followed files, if the operator has said"""
     held_back: _builtins.int
     """the most of tonight's new examples to keep out of training"""
     cluster: _builtins.str
@@ -1390,6 +1396,8 @@ class HelloReply(_message.Message):
         era: _builtins.int = ...,
         era_positions: _abc.Mapping[_builtins.int, _builtins.int] | None = ...,
         position: _builtins.int = ...,
+        list_number: _builtins.int = ...,
+        files: _builtins.str = ...,
         left_out: _abc.Iterable[Global___Legs] | None = ...,
         retrains: _abc.Iterable[Global___Retrain] | None = ...,
         held_back: _builtins.int = ...,
@@ -1412,7 +1420,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "has_centres", b"has_centres", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "has_centres", b"has_centres", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "list_number", b"list_number", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -2570,3 +2578,193 @@ class HandInReply(_message.Message):
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___HandInReply: _TypeAlias = HandInReply  # noqa: Y015
+
+@_typing.final
+class StoreListRequest(_message.Message):
+    """One page of a change to the device's list. The change counts once its last page is stored."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    ERA_FIELD_NUMBER: _builtins.int
+    POSITION_FIELD_NUMBER: _builtins.int
+    AFTER_FIELD_NUMBER: _builtins.int
+    PAGE_FIELD_NUMBER: _builtins.int
+    IS_FIRST_FIELD_NUMBER: _builtins.int
+    IS_LAST_FIELD_NUMBER: _builtins.int
+    IS_WHOLE_FIELD_NUMBER: _builtins.int
+    era: _builtins.int
+    position: _builtins.int
+    """the list tells of every example that is saved up to here"""
+    after: _builtins.int
+    """the number of the page before"""
+    page: _builtins.bytes
+    """encrypted with a key that no server has. At most 64 KB"""
+    is_first: _builtins.bool
+    is_last: _builtins.bool
+    is_whole: _builtins.bool
+    """the change replaces the list. Otherwise it is added"""
+    def __init__(
+        self,
+        *,
+        era: _builtins.int = ...,
+        position: _builtins.int = ...,
+        after: _builtins.int = ...,
+        page: _builtins.bytes = ...,
+        is_first: _builtins.bool = ...,
+        is_last: _builtins.bool = ...,
+        is_whole: _builtins.bool = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["after", b"after", "era", b"era", "is_first", b"is_first", "is_last", b"is_last", "is_whole", b"is_whole", "page", b"page", "position", b"position"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___StoreListRequest: _TypeAlias = StoreListRequest  # noqa: Y015
+
+@_typing.final
+class StoreListReply(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    NUMBER_FIELD_NUMBER: _builtins.int
+    number: _builtins.int
+    """the page's. 0 if the era, the position or the page before is not the ledger's"""
+    def __init__(
+        self,
+        *,
+        number: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["number", b"number"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___StoreListReply: _TypeAlias = StoreListReply  # noqa: Y015
+
+@_typing.final
+class FetchListRequest(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    KNOWN_FIELD_NUMBER: _builtins.int
+    BLOB_FIELD_NUMBER: _builtins.int
+    known: _builtins.int
+    """if the list still has this number, no pages are sent"""
+    blob: _builtins.int
+    """which of its blobs to send"""
+    def __init__(
+        self,
+        *,
+        known: _builtins.int = ...,
+        blob: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["blob", b"blob", "known", b"known"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___FetchListRequest: _TypeAlias = FetchListRequest  # noqa: Y015
+
+@_typing.final
+class ListPages(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    PAGES_FIELD_NUMBER: _builtins.int
+    @_builtins.property
+    def pages(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]: ...
+    def __init__(
+        self,
+        *,
+        pages: _abc.Iterable[_builtins.bytes] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["pages", b"pages"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___ListPages: _TypeAlias = ListPages  # noqa: Y015
+
+@_typing.final
+class SavedLeg(_message.Message):
+    """An acknowledged leg that the list does not tell of yet."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    LEG_FIELD_NUMBER: _builtins.int
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    ROUND_FIELD_NUMBER: _builtins.int
+    POSITION_FIELD_NUMBER: _builtins.int
+    EXAMPLES_FIELD_NUMBER: _builtins.int
+    ROWS_FIELD_NUMBER: _builtins.int
+    leg: _builtins.int
+    cluster: _builtins.str
+    round: _builtins.int
+    position: _builtins.int
+    """the device's, when it began"""
+    examples: _builtins.int
+    """so many of its first rows are saved"""
+    rows: _builtins.bytes
+    """as in the check-in that began it"""
+    def __init__(
+        self,
+        *,
+        leg: _builtins.int = ...,
+        cluster: _builtins.str = ...,
+        round: _builtins.int = ...,
+        position: _builtins.int = ...,
+        examples: _builtins.int = ...,
+        rows: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "examples", b"examples", "leg", b"leg", "position", b"position", "round", b"round", "rows", b"rows"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___SavedLeg: _TypeAlias = SavedLeg  # noqa: Y015
+
+@_typing.final
+class FetchListReply(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    ERA_FIELD_NUMBER: _builtins.int
+    POSITION_FIELD_NUMBER: _builtins.int
+    NUMBER_FIELD_NUMBER: _builtins.int
+    BLOBS_FIELD_NUMBER: _builtins.int
+    PAGES_FIELD_NUMBER: _builtins.int
+    LEGS_FIELD_NUMBER: _builtins.int
+    EARLIER_FIELD_NUMBER: _builtins.int
+    era: _builtins.int
+    position: _builtins.int
+    number: _builtins.int
+    """of the list's latest page; 0 if there is no list"""
+    blobs: _builtins.int
+    """how many the list has"""
+    @_builtins.property
+    def pages(self) -> Global___ListPages: ...
+    @_builtins.property
+    def legs(self) -> _containers.RepeatedCompositeFieldContainer[Global___SavedLeg]: ...
+    @_builtins.property
+    def earlier(self) -> _containers.RepeatedCompositeFieldContainer[Global___Taught]:
+        """cut-off legs before its latest, each with its cluster"""
+
+    def __init__(
+        self,
+        *,
+        era: _builtins.int = ...,
+        position: _builtins.int = ...,
+        number: _builtins.int = ...,
+        blobs: _builtins.int = ...,
+        pages: Global___ListPages | None = ...,
+        legs: _abc.Iterable[Global___SavedLeg] | None = ...,
+        earlier: _abc.Iterable[Global___Taught] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _typing.Literal["pages", b"pages"]  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["blobs", b"blobs", "earlier", b"earlier", "era", b"era", "legs", b"legs", "number", b"number", "pages", b"pages", "position", b"position"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___FetchListReply: _TypeAlias = FetchListReply  # noqa: Y015
