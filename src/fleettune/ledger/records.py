@@ -146,6 +146,8 @@ class LineCounts(msgspec.Struct, frozen=True, array_like=True, gc=False):
     vanished: int = 0
     unknown_task: int = 0
     replaced: int = 0
+    unknown_field: int = 0
+    thumbs_down: int = 0
 
 
 class Feedback(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -335,7 +335,8 @@ class Device(Struct, gc=False):
 
     @property
     def _left_out(self) -> int:
-        return seen.lines.unsure + seen.lines.unknown_task if (seen := self.backlog_report) else 0
+        seen = self.backlog_report
+        return 0 if seen is None else seen.lines.unsure + seen.lines.unknown_task + seen.lines.unknown_field
 
     @property
     def done(self) -> bool:
@@ -352,7 +353,9 @@ class Device(Struct, gc=False):
     def found_nothing_usable(self) -> bool:
         """Whether it could use none of its new data, or has never had any. Having nothing new does not count."""
         seen = self.backlog_report
-        if seen is None or seen.lines.usable or seen.lines.unknown_task or seen.pause or seen.excuse:
+        if seen is None or seen.pause or seen.excuse:
+            return False
+        if seen.lines.usable or seen.lines.unknown_task or seen.lines.unknown_field or seen.lines.thumbs_down:
             return False
         return bool(seen.lines.broken + seen.lines.skipped + seen.lines.unread) or not seen.total
 

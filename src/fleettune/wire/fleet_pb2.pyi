@@ -1298,6 +1298,7 @@ class HelloReply(_message.Message):
     LOCATION_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
     IS_PRIVATE_FIELD_NUMBER: _builtins.int
+    IGNORE_FIELDS_FIELD_NUMBER: _builtins.int
     HAS_CENTRES_FIELD_NUMBER: _builtins.int
     OLD_SKETCHES_FIELD_NUMBER: _builtins.int
     protocol: _builtins.int
@@ -1381,6 +1382,10 @@ class HelloReply(_message.Message):
     def labels(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
         """the operator's name for each of `released`, or an empty one"""
 
+    @_builtins.property
+    def ignore_fields(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the fields of a line that every device passes over"""
+
     def __init__(
         self,
         *,
@@ -1415,12 +1420,13 @@ class HelloReply(_message.Message):
         location: _builtins.int = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
         is_private: _builtins.bool = ...,
+        ignore_fields: _abc.Iterable[_builtins.str] | None = ...,
         has_centres: _builtins.bool = ...,
         old_sketches: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "has_centres", b"has_centres", "held_back", b"held_back", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "list_number", b"list_number", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "list_number", b"list_number", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1445,6 +1451,8 @@ class CheckInRequest(_message.Message):
     MEASURES_FIELD_NUMBER: _builtins.int
     LINES_FIELD_NUMBER: _builtins.int
     UNKNOWN_TASKS_FIELD_NUMBER: _builtins.int
+    UNKNOWN_FIELDS_FIELD_NUMBER: _builtins.int
+    FEEDBACK_FIELD_NUMBER: _builtins.int
     GROUPING_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
     HOME_FIELD_NUMBER: _builtins.int
@@ -1524,6 +1532,12 @@ class CheckInRequest(_message.Message):
         """some of the names for which `lines.unknown_task` wait"""
 
     @_builtins.property
+    def unknown_fields(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """and of the fields for which `lines.unknown_field` do"""
+
+    @_builtins.property
+    def feedback(self) -> _containers.RepeatedCompositeFieldContainer[Global___Feedback]: ...
+    @_builtins.property
     def sighting(self) -> Global___Sighting:
         """among those centres"""
 
@@ -1563,6 +1577,8 @@ class CheckInRequest(_message.Message):
         measures: _builtins.bool = ...,
         lines: Global___LineCounts | None = ...,
         unknown_tasks: _abc.Iterable[_builtins.str] | None = ...,
+        unknown_fields: _abc.Iterable[_builtins.str] | None = ...,
+        feedback: _abc.Iterable[Global___Feedback] | None = ...,
         grouping: _builtins.int | None = ...,
         cluster: _builtins.str = ...,
         home: _builtins.str = ...,
@@ -1585,7 +1601,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "feedback", b"feedback", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_fields", b"unknown_fields", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -1733,6 +1749,38 @@ class CandidatesReply(_message.Message):
 Global___CandidatesReply: _TypeAlias = CandidatesReply  # noqa: Y015
 
 @_typing.final
+class Feedback(_message.Message):
+    """The verdicts of a task's lines that a device first read in this round."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    TASK_FIELD_NUMBER: _builtins.int
+    UP_FIELD_NUMBER: _builtins.int
+    CORRECTED_FIELD_NUMBER: _builtins.int
+    DOWN_FIELD_NUMBER: _builtins.int
+    task: _builtins.str
+    """its name or its cluster's. Empty if the device cannot tell"""
+    up: _builtins.int
+    corrected: _builtins.int
+    down: _builtins.int
+    """with no correction"""
+    def __init__(
+        self,
+        *,
+        task: _builtins.str = ...,
+        up: _builtins.int = ...,
+        corrected: _builtins.int = ...,
+        down: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["corrected", b"corrected", "down", b"down", "task", b"task", "up", b"up"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Feedback: _TypeAlias = Feedback  # noqa: Y015
+
+@_typing.final
 class LineCounts(_message.Message):
     """What a device made of its new examples."""
 
@@ -1750,6 +1798,8 @@ class LineCounts(_message.Message):
     ERASED_FIELD_NUMBER: _builtins.int
     REPLACED_FIELD_NUMBER: _builtins.int
     UNKNOWN_TASK_FIELD_NUMBER: _builtins.int
+    UNKNOWN_FIELD_FIELD_NUMBER: _builtins.int
+    THUMBS_DOWN_FIELD_NUMBER: _builtins.int
     VANISHED_FIELD_NUMBER: _builtins.int
     usable: _builtins.int
     broken: _builtins.int
@@ -1774,6 +1824,10 @@ class LineCounts(_message.Message):
     """usable, with made-up text in place of what a rule took for a secret"""
     unknown_task: _builtins.int
     """left waiting, since no task has the name that they give. Not among the usable"""
+    unknown_field: _builtins.int
+    """left waiting, since they have a field that is not accounted for"""
+    thumbs_down: _builtins.int
+    """left out as feedback, since they reject their answer and give no other"""
     vanished: _builtins.int
     """read and not trained, and their file has since been overwritten or is not there"""
     def __init__(
@@ -1791,11 +1845,13 @@ class LineCounts(_message.Message):
         erased: _builtins.int = ...,
         replaced: _builtins.int = ...,
         unknown_task: _builtins.int = ...,
+        unknown_field: _builtins.int = ...,
+        thumbs_down: _builtins.int = ...,
         vanished: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "erased", b"erased", "held_back", b"held_back", "missing", b"missing", "replaced", b"replaced", "rewritten", b"rewritten", "skipped", b"skipped", "trimmed", b"trimmed", "unknown_task", b"unknown_task", "unread", b"unread", "unsure", b"unsure", "usable", b"usable", "vanished", b"vanished"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["broken", b"broken", "erased", b"erased", "held_back", b"held_back", "missing", b"missing", "replaced", b"replaced", "rewritten", b"rewritten", "skipped", b"skipped", "thumbs_down", b"thumbs_down", "trimmed", b"trimmed", "unknown_field", b"unknown_field", "unknown_task", b"unknown_task", "unread", b"unread", "unsure", b"unsure", "usable", b"usable", "vanished", b"vanished"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
