@@ -21,6 +21,13 @@ def test_every_device_finds_a_lane_that_waits_for_it_and_a_cluster_of_slow_ones_
     assert lanes.lane_for(20, lanes.usual_turnaround_s([15, 20, 25])) == 0
 
 
+def test_a_cluster_of_under_eight_waits_for_its_slowest_device_unless_that_takes_over_twenty_seconds():
+    def lane(turnaround_s: float, others: int) -> int:
+        return lanes.lane_for(turnaround_s, lanes.usual_turnaround_s([0.35] * others + [turnaround_s]))
+
+    assert [lane(1.4, others=6), lane(20, others=6), lane(22, others=6), lane(1.4, others=7)] == [0, 0, 1, 1]
+
+
 def test_a_living_owner_keeps_its_cluster_and_a_dead_ones_go_to_the_least_busy():
     script = Script()
     script.write(Takeover("c1", "b", 1))

@@ -8,6 +8,7 @@ from fleettune.aggregator.stepper import Stepper
 from fleettune.model import stored_layer
 from fleettune.store.context import running
 from tests.support.owner_bench import Bench
+from tests.support.quorum import OF_A_LARGE_CLUSTER
 
 
 async def test_an_idle_owner_has_let_go_of_its_last_snapshot(monkeypatch):
@@ -34,7 +35,7 @@ async def test_an_idle_owner_has_let_go_of_its_last_snapshot(monkeypatch):
 
 async def test_a_slow_lane_whose_legs_have_ended_gives_back_its_replica():
     draft = await (bench := Bench()).new_owner()._load()
-    draft.stepper._turnarounds_s = {"ann": 1.0, "bob": 0.01}
+    draft.stepper._turnarounds_s = OF_A_LARGE_CLUSTER | {"ann": 1.0}
     bench.script.assign("ann")
     async with asyncio.timeout(60), running(draft.stepper.run()):
         while len(bench.workers.lanes) < 2:

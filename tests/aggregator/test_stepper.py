@@ -18,6 +18,7 @@ from fleettune.store.context import running
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.steps import Callee, CountedPass, Outcome, Read, Step
 from tests.support.light import CONFIG
+from tests.support.quorum import OF_A_LARGE_CLUSTER
 from tests.support.replica import Replica
 from tests.support.states import Script
 from tests.support.workers import PlainWorkers
@@ -57,6 +58,7 @@ async def test_each_snapshot_names_exactly_the_passes_that_have_moved_the_weight
     legs = [script.assign(name, server=f"s{index % 2}", answer_tokens=4).number for index, name in enumerate("abcd")]
     workers, named = FlakyWorkers(2, slow_leg=legs[0]), {leg: [] for leg in legs}
     stepper, read = workers.new_stepper(script.state), []
+    stepper._turnarounds_s |= OF_A_LARGE_CLUSTER
 
     async def noting_reads(order, callees, call=workers.call):
         if isinstance(order, Read):
@@ -114,6 +116,7 @@ async def test_a_slow_gradient_is_stepped_on_by_the_replica_that_made_it_unless_
 
     monkeypatch.setattr(lanes, "MOST_AGE", most_age)
     stepper = (workers := Workers(CONFIG)).new_stepper(script.state)
+    stepper._turnarounds_s |= OF_A_LARGE_CLUSTER
     async with running(stepper.run()):
         while len(told) < 4:
             await asyncio.sleep(0.01)

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from fleettune.coordinator.admission import companions
 from fleettune.coordinator.admission.check_in import CheckInService
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.wait_queue import WaitQueue
@@ -55,7 +56,7 @@ class Coordinator(Script):
         while not (call.done() or self.queue.devices):
             await asyncio.sleep(0)
         if call.done():
-            assert call.result().call_again_s
+            assert call.result().HasField("call_again_s")
             return None
         [waiting] = self.queue.in_order
         call.cancel(), await asyncio.wait([call])
@@ -101,14 +102,20 @@ async def test_a_device_that_missed_the_last_round_is_not_waited_for():
     assert FleetCensus.of(coordinator.state).usual["c1"].is_settled
 
 
-async def test_a_new_fleet_that_calls_slowly_is_not_held_to_the_least_allowance():
+@pytest.mark.parametrize("seconds", [(30, 35, 40), (30, 100, 105)], ids=["in a row", "one far ahead"])
+async def test_a_new_fleet_that_calls_slowly_is_not_held_to_the_least_allowance(monkeypatch, seconds):
+    monkeypatch.setattr(companions, "HOLD_S", companions.LOOK_EVERY_S)
     totals = {f"d{number}": 3000 for number in range(5)}
     coordinator = Coordinator(silent=totals, **totals)
     coordinator.state.round.window_s = Settings.window_s
-    for name in "d0", "d1", "d2":
-        coordinator.state.time = coordinator.now = max(coordinator.now + 5, 30)
-        coordinator.report_backlog(name, 3000)
-        await coordinator.planned_batch(name)
+    for called, at in enumerate(seconds):
+        for name in [*totals][:called]:
+            coordinator.now = at - 1
+            await coordinator.planned_batch(name)
+        coordinator.state.time = coordinator.now = at
+        coordinator.report_backlog(f"d{called}", 3000)
+        await coordinator.planned_batch(f"d{called}")
+    await coordinator.planned_batch("d0")
     assert coordinator.state.clusters["c1"].allowance == 12_000
 
 

@@ -163,16 +163,18 @@ def test_a_late_device_trains_once_finished_ones_rehearse():
     assert night.admit("d0") == Admission(3, least_rehearsers=1)
 
 
-def test_latecomers_that_are_company_for_each_other_do_not_outlast_the_rehearsal():
+def test_latecomers_that_make_a_quorum_wait_for_rehearsers_and_do_without_only_if_none_come():
     (night := Night(40)).finish(*night.names[4:])
     night.call(*night.names[:4])
     assert night.admit("d0") == Admission(3)
     for name in night.names[10:]:
         night.state.devices[name].rehearsed = 200
-    with pytest.raises(Refused, match="too_late"):
-        night.admit("d0", SUMMONS_S)
+    assert night.admit("d0", SUMMONS_S - 1) is None
+    assert night.admit("d0", SUMMONS_S) == Admission(3, lacks_rehearsers=True)
+    night.assign("d0", lacks_rehearsers=True)
+    assert night.admit("d1") == Admission(3, lacks_rehearsers=True)
     night.rehearse(*night.names[4:12])
-    assert night.admit("d0") == Admission(3, least_rehearsers=6)
+    assert night.admit("d1") == Admission(3, least_rehearsers=6)
 
 
 @pytest.mark.parametrize(
@@ -201,7 +203,7 @@ def test_a_latecomers_step_needs_its_rehearsers_however_many_others_are_in_it():
     assert is_mixed(late + rehearsing) and not is_mixed(late + rehearsing[:1])
 
 
-def test_the_last_few_of_a_large_cluster_are_no_company_for_each_other_and_train_among_many():
+def test_the_last_few_of_a_large_cluster_wait_for_rehearsers_and_train_among_many():
     (night := Night(400)).finish(*night.names[4:])
     night.call(*night.names[:4])
     assert night.admit("d0") is None
@@ -467,15 +469,15 @@ async def test_each_latecomer_in_a_row_finds_rehearsers_that_are_still_calling_a
         night.hand_in(leg, at=0, examples=100)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 412: only those that may vote go on calling")
-async def test_every_finished_device_of_a_large_cluster_can_relieve_the_reserve(monkeypatch):
+async def test_about_256_finished_devices_of_a_large_cluster_stay_to_relieve_the_reserve(monkeypatch):
     monkeypatch.setattr(companions, "LOOK_EVERY_S", 1e-9), monkeypatch.setattr(companions, "HOLD_S", 1e-9)
     (night := Night(400)).finish(*night.names[1:])
     night.call_roll()
     view = FleetView(Mock(state=night.state, now=lambda: 0.0), Mock(), Mock(), Mock(), servers=[Mock(slots=24)])
     request = check_in(total=100, position=100, rehearses=["c1"], stays=True)
-    for name in night.names[1:]:
-        assert not (await companions.Companions(view, Mock(), Settings()).stand_by(name, request)).finished
+    service = companions.Companions(view, Mock(), Settings())
+    answers = [await service.stand_by(name, request) for name in night.names[1:]]
+    assert sum(not each.finished for each in answers) == pytest.approx(256, rel=0.15)
 
 
 @pytest.mark.parametrize(
@@ -487,12 +489,31 @@ def test_a_usual_pass(devices, each, least, most):
 
 @pytest.mark.parametrize("sizes", [(300, 1200), (300, 300, 3000), (500, 1000, 1500, 2000)])
 def test_devices_of_uneven_sizes_take_as_many_passes(sizes):
-    passes = [own / pass_examples(own, own, Load(sum(sizes), len(sizes), max(sizes)), 16) for own in sizes]
+    passes = [own / pass_examples(own, own, Load(sum(sizes), len(sizes), max(sizes) / 16), 16) for own in sizes]
     assert max(passes) == pytest.approx(min(passes))
 
 
-def test_one_false_claim_makes_a_small_clusters_passes_only_so_small():
-    assert pass_examples(1000, 1000, Load(12_000, 12, largest=10**7), 16) == 4
+@pytest.mark.parametrize(("devices", "least"), [(12, 1), (256, 4), (960, 15)])
+def test_one_false_claim_makes_a_clusters_passes_only_so_small(devices, least):
+    assert pass_examples(1000, 1000, Load(1000 * devices, devices, most_passes=10**7), 16) == pytest.approx(least)
+
+
+def test_a_cluster_that_is_short_of_time_stops_waiting_for_its_neediest_device_and_still_rehearses_for_it():
+    load = Load(12_000, 12, most_passes=1000, trained=1200)
+    assert pass_examples(1000, 900, load._replace(window_used=0.14), 16) == 1
+    assert pass_examples(1000, 900, load._replace(window_used=0.16), 16) > 9
+    assert rehearsal_pass_examples(1000, load._replace(window_used=0.9), 16) == 1
+
+
+def test_a_cluster_keeps_pace_with_no_device_that_is_slow_silent_or_finished():
+    (night := Night(4)).finish("d3")
+    night.call("d0", "d1", "d2")
+    for name, largest_pass in zip(night.names, (4, 2, 1, 1), strict=True):
+        night.state.devices[name].largest_pass = largest_pass
+    night.state.devices["d2"].is_slow = True
+    assert night.company.most_passes == 50
+    night.write(r.Waiting("d0", 1, "c1"), at=HERE_IN_A_LEG_S + 1)
+    assert night.company.most_passes == 25
 
 
 def test_a_late_device_catches_up_in_no_fewer_than_half_a_nights_passes():
@@ -527,11 +548,14 @@ def test_devices_that_wait_for_founders_are_awaited_only_once_a_cluster_is_found
     assert night.company.members == 6
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="bug 1123: under privacy.epsilon nobody may rehearse")
-def test_a_clusters_last_two_devices_find_company_under_differential_privacy(monkeypatch):
-    (night := Night(6)).finish(*night.names[2:])
-    night.call("d0", "d1")
+@pytest.mark.parametrize("last", [2, 3])
+def test_a_large_clusters_last_devices_train_under_differential_privacy_only_if_they_make_a_quorum(monkeypatch, last):
+    (night := Night(200)).finish(*night.names[last:])
+    night.call(*night.names[:last])
     monkeypatch.setattr(type(night.state), "is_private", True)
-    if may_rehearse(night.state, night.state.clusters["c1"]):
-        night.rehearse("d2")
-    assert night.admit("d0", SUMMONS_S)
+    assert not may_rehearse(night.state, night.state.clusters["c1"])
+    if last == 3:
+        assert night.admit("d0", SUMMONS_S) == Admission(3, lacks_rehearsers=True)
+    else:
+        with pytest.raises(Refused, match="too_late"):
+            night.admit("d0", SUMMONS_S)

@@ -98,6 +98,21 @@ async def test_a_device_that_comes_after_the_fleet_has_gone_is_refused_and_train
         assert state.devices["late"].position == 48
 
 
+async def test_two_late_devices_that_were_refused_train_when_a_third_comes(tmp_path, steps, monkeypatch):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(discover_tasks=False, quorum=3)
+        devices, late = servers.ledger.state.devices, ("dan", "eve", "fay")
+        await servers.open_round([*FLEET, *late], window_s=36_000)
+        await asyncio.gather(*(start(servers, name, notes(COMMON, 60, 0)) for name in FLEET))
+        with monkeypatch.context() as impatient:
+            impatient.setattr(company, "SUMMONS_S", 0)
+            impatient.setattr("fleettune.coordinator.admission.companions.LONGEST_WAIT_SHARE", 0)
+            nights = [start(servers, name, notes(OWN, 48, 7)) for name in late[:2]]
+            await servers.until(lambda: all(devices[name].excuse == Reason.NO_COMPANY for name in late[:2]))
+        await asyncio.gather(*nights, start(servers, late[2], notes(OWN, 48, 8)))
+        assert [devices[name].position for name in late] == [48] * 3 and min(map(len, steps)) >= 3
+
+
 async def test_steps_keep_their_quorum_and_nothing_is_lost_though_servers_die_on_time_and_under_a_latecomer(
     tmp_path, steps
 ):
@@ -159,7 +174,6 @@ async def test_each_epoch_is_trained_and_an_example_is_acknowledged_and_counted_
             passed.clear()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1304: a slow device has a few short steps")
 async def test_a_slow_device_of_a_small_cluster_is_taught_its_own_labels(tmp_path, monkeypatch):
     monkeypatch.setattr(
         "fleettune.split.slot.Slot.turnaround_s", property(lambda slot: 1.0 if slot.ticket.device == "slow" else 0.01)

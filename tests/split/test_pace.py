@@ -18,7 +18,6 @@ from tests.support.light import CONFIG
 from tests.support.orders import a_step
 
 USUAL_S = 1.0
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a device is judged against seven others at least")
 
 
 @pytest.mark.parametrize("passes_a_leg", [30, 2])
@@ -28,7 +27,6 @@ OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a device is
         pytest.param((2.9, 2.9, 2.9), 7, id="just in time"),
         pytest.param((1, 1, 60), 7, id="one in three late"),
         pytest.param((0, 0, 3.0), 7, id="at once, and then just in time"),
-        pytest.param((2.9, 2.9, 2.9), 6, id="in a small cluster", marks=OPEN),
     ],
 )
 async def test_a_device_that_dawdles_does_not_set_the_quick_lanes_pace(turnarounds_s, others, passes_a_leg):
@@ -41,6 +39,12 @@ async def test_a_device_that_dawdles_does_not_set_the_quick_lanes_pace(turnaroun
         slot.note_gradient(Exchange(None, predicted_at=time.monotonic() - turnaround_s))
         strikes = lanes.strikes_after(strikes, slot.turnaround_s > straggling_s)
     assert sum(waited_s) < 1.5 * USUAL_S * len(waited_s)
+
+
+@pytest.mark.parametrize("turnaround_s", [2.9, 20, 10_000])
+def test_a_small_cluster_waits_for_a_device_that_dawdles_but_never_for_half_a_minute(turnaround_s):
+    usual_s = lanes.usual_turnaround_s([turnaround_s, *[USUAL_S] * 6])
+    assert min(turnaround_s, lanes.MOST_TURNAROUND_S) < lanes.patience_s(0, usual_s) < 30
 
 
 def test_devices_whose_speeds_merely_differ_stay_in_the_quick_lane():

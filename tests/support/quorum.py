@@ -2,10 +2,13 @@
 
 import asyncio
 
-from fleettune.wire.steps import CountedPass, Outcome
+from fleettune.wire.steps import FEW_ONE_IN, CountedPass, Outcome
 from tests.support.light import CONFIG
 from tests.support.states import Script
 from tests.support.workers import PlainWorkers
+
+OF_A_LARGE_CLUSTER = {f"earlier{number}": 0.01 for number in range(FEW_ONE_IN)}
+"""The turnarounds of quick devices that have stepped already. A small cluster has no slow lane."""
 
 
 class Cluster(Script, PlainWorkers):
@@ -16,7 +19,7 @@ class Cluster(Script, PlainWorkers):
         PlainWorkers.__init__(self, CONFIG)
         self.silent, self.calls, self.ended = set(silent), 0, set()
         self.stepper = self.new_stepper(self.state)
-        self.stepper._turnarounds_s = {name: 1.0 if name in slow else 0.01 for name in devices}
+        self.stepper._turnarounds_s = OF_A_LARGE_CLUSTER | {name: 1.0 if name in slow else 0.01 for name in devices}
 
     @property
     def steps(self) -> list[list[str]]:

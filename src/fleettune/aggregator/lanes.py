@@ -29,8 +29,16 @@ WINDOW_TIMES = 1.5
 
 
 def usual_turnaround_s(turnarounds_s: Collection[float]) -> float:
-    """The lower third's, since slow devices stay longer in their legs and so are seen too often."""
-    usual_s = sorted(turnarounds_s)[len(turnarounds_s) // 3] if turnarounds_s else 0.0
+    """The turnaround by which lane 0 goes, given that of each device which has stepped in the replica.
+
+    In a small cluster it is the slowest device's. A slow lane would teach too little of what only that device knows,
+    and a small cluster has hours to spare. In any other it is the lower third's, since slow devices stay longer in
+    their legs and so are seen too often.
+    """
+    if len(turnarounds_s) < FEW_ONE_IN:
+        usual_s = max(turnarounds_s, default=0.0)
+    else:
+        usual_s = sorted(turnarounds_s)[len(turnarounds_s) // 3]
     return min(max(usual_s, LEAST_TURNAROUND_S), MOST_TURNAROUND_S)
 
 

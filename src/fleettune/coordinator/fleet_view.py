@@ -16,6 +16,7 @@ from fleettune.coordinator.releases.judging import STRAGGLERS_S
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.rounds.usual import UNKNOWN, Usual
+from fleettune.ledger.state import Cluster
 from fleettune.model.recipe import Recipe
 from fleettune.store.follower import Ledger
 from fleettune.store.presence import LOST_AFTER_S, Member, Roster, Sizes
@@ -135,13 +136,21 @@ class FleetView:
 
     def load(self, name: str | None, recipe: Recipe) -> Load:
         cluster, (examples, devices) = self.ledger.state.clusters.get(name or ""), self.census.expected(name)
+        company = self.census.companies.get(name or "")
         return Load(
             examples=examples,
             devices=devices,
-            largest=self.census.largest.get(name, 0),
+            most_passes=company.most_passes if company else 0.0,
             trained=cluster.trained if cluster else 0,
             epochs=(cluster.epochs if cluster else 0) or recipe.epochs,
+            window_used=self._window_used(cluster) if cluster else 0.0,
         )
+
+    def _window_used(self, cluster: Cluster) -> float:
+        if not cluster.allowance:
+            return 0.0
+        began_at = cluster.roll_called_at
+        return (self.ledger.now() - began_at) / max(self.ledger.state.round.last_call - began_at, 1.0)
 
     def _count(self) -> None:
         """Takes a census if there is news, but spends a fiftieth of the time at most, whatever the fleet's size."""

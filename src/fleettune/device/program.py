@@ -11,6 +11,7 @@ from pathlib import Path
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.adopting import Adopting
 from fleettune.device.announcing import OnRelease
+from fleettune.device.asking_again import check_in_until_heard
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog
@@ -477,13 +478,17 @@ class Device:
                     )
                 )
 
+        def say_waiting(why: str) -> None:
+            if why not in said:
+                said.add(why)
+                log.info("Round %d: waiting, since %s.", self._night, why)
+                self._disk.record(self._night, "waiting", why=why)
+
         self._servers.on_pause, said = say_why, set[str]()
+        check_in = partial(check_in_until_heard, self._servers, self._limits, request, say_waiting)
         try:
-            while (reply := self._servers.check_in(request)).HasField("call_again_s"):
-                if reply.why not in said:
-                    said.add(reply.why)
-                    log.info("Round %d: waiting, since %s.", self._night, reply.why)
-                    self._disk.record(self._night, "waiting", why=reply.why)
+            while (reply := check_in()).HasField("call_again_s"):
+                say_waiting(reply.why)
                 if reply.may_rehearse:
                     self._legs.rehearse_meanwhile(request, self._base)
                 self._servers.rest(reply.call_again_s)

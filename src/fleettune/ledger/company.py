@@ -4,7 +4,7 @@ import math
 
 from fleettune.ledger.records import Assignment, SetEpochs, Waiting
 from fleettune.ledger.state import Cluster, Device, State
-from fleettune.wire.refusals import Reason
+from fleettune.wire.refusals import WANT_OF_COMPANY
 
 HERE_S = 30.0
 """A device with no leg counts as present for so long after the ledger has heard of it."""
@@ -24,10 +24,11 @@ def begin_round(device: Device) -> None:
     if device.backlog_report:
         was_waiting = device.waiting_since is not None and device.remaining > 0
         went_without = device.was_left_out and device.lacks_company
-        device.was_left_out = was_waiting or went_without or device.excuse in (Reason.NO_COMPANY, Reason.TOO_LATE)
+        device.was_left_out = was_waiting or went_without or device.excuse in WANT_OF_COMPANY
     if device.backlog:
         device.earlier_backlog, device.earlier_clusters = device.backlog, tuple(device.pulls)
     device.waiting_since, device.lacks_company, device.is_late, device.rehearsed = None, False, False, 0
+    device.lacks_rehearsers = False
 
 
 def close_round(state: State) -> None:
@@ -52,6 +53,8 @@ def note_waiting(state: State, record: Waiting) -> str | None:
 def note_assignment(state: State, device: Device, record: Assignment) -> None:
     device.heard_at, device.waiting_since, device.lacks_company = state.time, None, record.lacks_company
     device.is_late |= record.is_late
+    device.lacks_rehearsers |= record.lacks_rehearsers
+    device.largest_pass = record.largest_pass or device.largest_pass
 
 
 def may_rehearse(state: State, cluster: Cluster) -> bool:

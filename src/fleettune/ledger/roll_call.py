@@ -65,4 +65,5 @@ def call_roll(state: State, record: RollCall) -> str | None:
     if (cluster := state.clusters[record.cluster]).allowance:
         return "the cluster's allowance is fixed for this round"
     cluster.allowance = Roll.of(state).allowance(record.cluster)
+    cluster.roll_called_at = state.time
     return None

@@ -43,12 +43,14 @@ OWN_LIMITS = (
     Reason.OLDER_VERSION,
 )
 """Any of these may be cured in mid-round, and the device then goes on."""
+WANT_OF_COMPANY = Reason.NO_COMPANY, Reason.TOO_LATE
+"""No round waits for a device that has one of these. It asks again until the close, since others may yet come."""
 REVOKED = "this device has been revoked: give it a new name, token and state folder"
 """The one cause of `NOT_ENROLLED` that the operator has surely meant. A restore can cause the others."""
 
 
 class Refused(Exception):
-    """A final answer: the same request will be refused again."""
+    """A final answer: the same request will be refused again, unless one of `OWN_LIMITS` is cured."""
 
     def __init__(self, reason: Reason, why: str) -> None:
         super().__init__(f"{reason}: {why}")

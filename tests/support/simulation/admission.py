@@ -91,11 +91,14 @@ class Night(Script):
             version = self.replica_update(*legs)
             for index, leg in enumerate(legs):
                 terms, steps = leg.assignment, (self.state.sequence,)
-                size = min(8, terms.examples - leg.stored_examples)
+                size = min(self._pass_size(leg), terms.examples - leg.stored_examples)
                 version.replica.legs[index] = r.LegSteps(
                     leg.number, terms.device, size, steps, pull=terms.weight * size, is_rehearsal=terms.is_rehearsal
                 )
             await self.propose(version)
+
+    def _pass_size(self, leg) -> int:
+        return 8
 
     async def _device(self, name: str, runs: list[list]) -> None:
         await asyncio.sleep(self._dice.uniform(0, 2 * Settings.idle_call_s))
@@ -154,9 +157,8 @@ class Night(Script):
         await asyncio.sleep(0.01)
         position = self.state.devices[name].position
         backlog = pb.Backlog(position=position, total=position + left, mean_positions=20, mean_answer=4)
-        request = pb.CheckInRequest(
-            round=1, kind="van", memory_bytes=1 << 25, backlog=backlog, fingerprint=BLANK, **more
-        )
+        more.setdefault("memory_bytes", 1 << 25)
+        request = pb.CheckInRequest(round=1, kind="van", backlog=backlog, fingerprint=BLANK, **more)
         reply = await self._service.check_in(name, request)
         if reply.WhichOneof("answer") in ("call_again_s", "stray_wait_s"):
             self.reasons.add(reply.why)

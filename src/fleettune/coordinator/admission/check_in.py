@@ -170,12 +170,10 @@ class CheckInService:
             if refusal.reason == Reason.ALLOWANCE_SPENT and request.can_put_off:
                 return pb.CheckInReply(put_off=True)
             return await self._refuse(name, device, request, refusal)
+        await self._companions.require_company_again(name, cluster, request)
         has_changed = is_news(device, request, cluster)
         if has_changed and not await self._reporter.record(name, request, cluster):
             return rate_limited()
-        if cluster and not await self._opener.open(cluster, device):
-            waited_s = self._ledger.now() - state.round.opened_at
-            return call_again(max(clustering.STRAY_WAIT_S, waited_s / 10), "its cluster's devices are being counted")
         if 0 < request.layers < waiting.plan.cut:
             return pb.CheckInReply(fetch_layers=waiting.plan.cut)
         # Each of these costs the ledger a record, and no update comes of it. A call counts against the limit once.
@@ -258,6 +256,9 @@ class CheckInService:
             if admission is None:
                 why = self._view.trouble or WAITS_FOR_COMPANY
                 return call_again(0.0 if is_held else HOLD_S, why, may_rehearse=True)
+            if not await self._opener.open(waiting.cluster, device):  # only now, so that it counts a quorum at least
+                again_s = max(clustering.STRAY_WAIT_S, (self._ledger.now() - self._ledger.state.round.opened_at) / 10)
+                return call_again(again_s, "its cluster's devices are being counted")
             waiting = self._waiting(waiting.name, device, waiting.cluster, waiting.request)  # by the latest count
             waiting.admission = admission
             return await self._hold(waiting, CHECK_IN_HOLD_S - (self._ledger.now() - started))
@@ -354,6 +355,7 @@ class CheckInService:
             is_first=is_first,
             is_late=is_late,
             pass_examples=examples,
+            largest_pass=self._planner.largest_pass(request.memory_bytes, backlog),
         )
 
     async def _hold(self, waiting: WaitingDevice, hold_s: float = CHECK_IN_HOLD_S) -> pb.CheckInReply:

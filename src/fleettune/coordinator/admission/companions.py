@@ -20,7 +20,7 @@ from fleettune.ledger.state import Device
 from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.store.errors import StoreUnavailable
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.refusals import Refused
+from fleettune.wire.refusals import WANT_OF_COMPANY, Refused
 
 HOLD_S, LOOK_EVERY_S = 3.0, 0.05
 """A call is held for so long, so that its device starts as soon as there is company, or a need for it."""
@@ -62,13 +62,35 @@ class Companions:
         """
         view, longest_s = self._view, LONGEST_WAIT_SHARE * self._ledger.state.round.window_s
         waited_s = company.waited_s(device, now) if now >= view.troubled_at + company.SUMMONS_S else 0.0
-        most = min(self._settings.quorum, view.slots or self._settings.quorum)
         try:
-            return company.admit(counted, device, most=most, waited_s=waited_s, longest_s=longest_s, slots=view.slots)
+            return company.admit(
+                counted, device, most=self._largest_quorum, waited_s=waited_s, longest_s=longest_s, slots=view.slots
+            )
         except Refused:
             if can_put_off or now >= view.full_at + company.SUMMONS_S:
                 raise
             return None
+
+    @property
+    def _largest_quorum(self) -> int:
+        return min(self._settings.quorum, self._view.slots or self._settings.quorum)
+
+    async def require_company_again(self, name: str, cluster: str | None, request: pb.CheckInRequest) -> None:
+        """Repeats a refusal for want of company, unless the devices that are present now make a quorum.
+
+        It notes that the device is still asking, so that it counts among them. One with other work is heard anew.
+        """
+        device, backlog = self._ledger.state.devices[name], request.backlog
+        reason, report = device.excuse, device.backlog_report
+        if not (reason in WANT_OF_COMPANY and report and cluster):
+            return
+        if cluster != device.cluster or backlog.total != report.total or request.can_put_off:
+            return
+        if self._ledger.now() > device.heard_at + SAY_EVERY_S:
+            await self._record_waiting(name, cluster)
+        counted = self._view.company(cluster)
+        if not (counted and counted.can_make_quorum(self._largest_quorum)):
+            raise company.refusal(reason, backlog.total - backlog.position)
 
     async def stand_by(self, name: str, request: pb.CheckInRequest) -> WaitingDevice | pb.CheckInReply:
         """A finished device's place in the queue for a leg of rehearsal, or else what it is to do.
@@ -113,8 +135,10 @@ class Companions:
         return None
 
     def _may_rehearse(self, name: str, request: pb.CheckInRequest) -> dict[str, company.Company]:
-        """The clusters for which the device stands by."""
+        """The clusters for which the device stands by. Latecomers that have only one another do so for the last."""
         able, secret = self._could_rehearse(name, request), self._ledger.state.round.secret
+        if self._ledger.state.devices[name].lacks_rehearsers:
+            return able
         return {cluster: counted for cluster, counted in able.items() if company.is_in_reserve(name, counted, secret)}
 
     def _could_rehearse(self, name: str, request: pb.CheckInRequest) -> dict[str, company.Company]:

@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 from fleettune.model.recipe import MIXED_DEVICES, PASSES_A_STEP
 
-MOST_STRETCH = 4
-"""A small cluster's night lasts for its largest device, up to so many times its mean one's examples."""
+SPARE_WINDOW = 0.1
+"""A cluster that waits for its neediest device may fall so far behind a pace that would take half of its window."""
 LAST_PART = 1 / 3
 """The last third of a cluster's night has a third of each device's allowance, so none can save up for the end."""
 REHEARSAL_TIMES, LEAST_REHEARSAL = 2, 100
@@ -22,22 +22,35 @@ class Load(NamedTuple):
 
     examples: int
     devices: int
-    largest: int = 0
-    """The most examples of one device."""
+    most_passes: float = 0.0
+    """The most passes that any device at work needs for its night's examples, if each is as large as it can take."""
     trained: int = 0
     epochs: int = 1
+    window_used: float = 0.0
+    """The share of the cluster's time that has gone, from its roll call to the round's last call."""
 
     @property
     def mean(self) -> float:
         return max(self.examples, 1) / max(self.devices, 1)
 
 
-def passes_a_night(load: Load, batch: int) -> float:
-    """How many passes each device is to spread one epoch over. A useful step grows with the root of the data."""
-    devices = min(max(load.devices, 1), PASSES_A_STEP)
-    passes = load.mean * devices / math.sqrt(max(load.examples, 1) * load.epochs)
-    largest = min(load.largest, MOST_STRETCH * load.mean) if load.devices <= MIXED_DEVICES else 0
-    return max(passes, largest / batch)
+def passes_a_night(load: Load) -> float:
+    """How many passes each device is to spread one epoch over.
+
+    A useful step grows with the root of the data. But the night has at least as many steps as its neediest device
+    needs passes, or that one would be left alone. No claim counts for more than the mean device's examples, one a pass.
+    """
+    devices = max(load.devices, 1)
+    in_a_step = min(devices, PASSES_A_STEP)
+    useful = load.mean * in_a_step / math.sqrt(max(load.examples, 1) * load.epochs)
+    steps_needed = min(load.most_passes, load.mean)
+    return max(useful, steps_needed * in_a_step / devices)
+
+
+def _passes_of_new_work(load: Load) -> float:
+    """A cluster that is short of time stops waiting for its neediest device. Rehearsal still keeps to that one."""
+    is_short_of_time = load.window_used > SPARE_WINDOW + load.trained / max(load.examples, 1) / 2
+    return passes_a_night(load._replace(most_passes=0.0) if is_short_of_time else load)
 
 
 def pass_examples(own: int, left: int, load: Load, batch: int) -> float:
@@ -45,7 +58,7 @@ def pass_examples(own: int, left: int, load: Load, batch: int) -> float:
 
     One that is behind takes larger passes, but never so large that it has under half a night's: it would teach little.
     """
-    passes = passes_a_night(load, batch)
+    passes = _passes_of_new_work(load)
     passes_left = passes * max(1 - load.trained / max(load.examples, 1), 0.5)
     return max(1, min(max(own / passes, left / passes_left), batch, left))
 
@@ -55,7 +68,7 @@ def closing_pass_examples(left: int, stored: int, load: Load, batch: int) -> flo
 
     `stored` examples are trained and not yet acknowledged. A step for a last few takes nearly as long as a full one.
     """
-    passes = passes_a_night(load, batch)
+    passes = _passes_of_new_work(load)
     passes_left = max(passes * (1 - (load.trained + stored) / max(load.examples, 1)), 1)
     return min(left / passes_left, math.ceil(2 * load.mean / passes), batch)
 
@@ -63,7 +76,7 @@ def closing_pass_examples(left: int, stored: int, load: Load, batch: int) -> flo
 def rehearsal_pass_examples(own: int, load: Load, batch: int, for_latecomers: bool = True) -> int:
     """Its usual pass. For latecomers it is larger where fewer rehearse than usually meet, so steps keep their size."""
     fewer = max(1.0, min(load.devices, PASSES_A_STEP) / MIXED_DEVICES) if for_latecomers else 1.0
-    return max(1, min(round(fewer * own / passes_a_night(load, batch)), batch, own))
+    return max(1, min(round(fewer * own / passes_a_night(load)), batch, own))
 
 
 def rehearsal_ratio(latecomers: int, reserve: int) -> float:

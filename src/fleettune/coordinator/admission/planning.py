@@ -53,6 +53,12 @@ class Planner:
             return Plan(plan.cut, plan.rank, batch, positions, Codec.INT4, "light, to spare its link", SKIPS)
         return plan
 
+    def largest_pass(self, memory_bytes: int, backlog: pb.Backlog) -> float:
+        """The most examples of the device's mean length that one pass can have in that memory."""
+        fitted = self._fitted_to(backlog)
+        batch = _largest_within(fitted, memory_bytes).batch
+        return min(batch, max_positions(batch, fitted.token_limit) / backlog.mean_positions)
+
     def limit_within(self, memory_bytes: int) -> int:
         """The token limit, or as much of it as can be trained in that memory, if that is `SHORT_EXAMPLE` or more."""
         return _limit_within(self, memory_bytes)

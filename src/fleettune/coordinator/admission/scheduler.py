@@ -142,6 +142,8 @@ class Scheduler:
             quorum=waiting.admission.quorum,
             least_rehearsers=waiting.admission.least_rehearsers,
             lacks_company=waiting.admission.lacks_company,
+            lacks_rehearsers=waiting.admission.lacks_rehearsers,
+            largest_pass=waiting.largest_pass,
             is_rehearsal=bool(request.rehearses),
             epochs=epochs,
             is_replay=request.replays,

@@ -25,6 +25,8 @@ class WaitingDevice:
     is_late: bool = False
     pass_examples: float = 0.0
     """The mean of its passes, if they are not all to have the plan's batch."""
+    largest_pass: float = 0.0
+    """The most examples that it could take in one."""
     admission: Admission = field(default_factory=Admission)
     reply: asyncio.Future[pb.CheckInReply | None] = field(default_factory=asyncio.Future)
     """None sends the device away, to call again later."""

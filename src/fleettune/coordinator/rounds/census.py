@@ -12,6 +12,7 @@ from fleettune.coordinator.rounds.waits import awaits_founders
 from fleettune.ledger import twins
 from fleettune.ledger.roll_call import FEWEST_USUAL, count_invited
 from fleettune.ledger.state import Device, State
+from fleettune.wire.refusals import WANT_OF_COMPANY
 
 MOST_OVER_USUAL = 30
 """A device's examples count for at most this many usual devices', so that a false claim cannot take the servers."""
@@ -117,7 +118,7 @@ def _by_cluster(state: State) -> tuple[dict[str, Usual], dict[str, Company], dic
     members: dict[str | None, list[Device]] = defaultdict(list)
     for device in state.devices.values():
         if not device.revoked:
-            has_no_more = device.done or awaits_founders(state, device)
+            has_no_more = (device.done and device.excuse not in WANT_OF_COMPANY) or awaits_founders(state, device)
             for name in device.pulls if has_no_more else {*device.pulls, device.cluster}:
                 members[name].append(device)
     unplaced, usual, companies = members[None], {}, {}

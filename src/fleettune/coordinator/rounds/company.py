@@ -14,15 +14,15 @@ from fleettune.coordinator.rounds.waits import awaits_founders, comes_after
 from fleettune.ledger.company import HERE_IN_A_LEG_S, HERE_S
 from fleettune.ledger.release_state import lot
 from fleettune.ledger.state import Device, State
-from fleettune.model.recipe import MIXED_DEVICES
-from fleettune.wire.refusals import Reason, Refused
+from fleettune.model.recipe import MIXED_DEVICES, Recipe
+from fleettune.wire.refusals import WANT_OF_COMPANY, Reason, Refused
 
 SUMMONS_S = 30.0
 """How long a device waits for finished ones to rehearse."""
 RESERVE = 64
 """About so many of a cluster's devices stand by to rehearse, once they have finished."""
 LAST_FEW_ONE_IN = 50
-"""Fewer than this share of a cluster are no company for one another: they could all be stolen."""
+"""Fewer than this share of a cluster wait for rehearsers before they train together: they could all be stolen."""
 REHEARSERS_EACH = 3
 """So many finished devices are called on for each latecomer."""
 
@@ -61,6 +61,12 @@ class Company:
     """Those of them that get on in another cluster, and will then be back to train or to rehearse."""
     gone: int = 0
     """They have trained, and are neither working nor rehearsing."""
+    refused: int = 0
+    """They were refused for want of company, and are still asking."""
+    lacks_rehearsers: bool = False
+    """Whether any that is working has waited for rehearsers in vain, and gone on with the quorum that it found."""
+    most_passes: float = 0.0
+    """The most that any of those working needs for its night's examples. No step waits for a slow one."""
 
     @classmethod
     def of(cls, state: State, cluster: str, devices: Iterable[Device], unplaced: int) -> "Company":
@@ -96,7 +102,21 @@ class Company:
             count.awaited += not (is_working or is_rehearsing or is_stuck or device.done)
             count.elsewhere += is_elsewhere and not is_stuck
             count.gone += has_trained and not (is_working or is_rehearsing)
+            if is_here and device.excuse in WANT_OF_COMPANY and device.cluster == cluster and not is_rehearsing:
+                count.refused += 1
+            if is_working and device.lacks_rehearsers:
+                count.lacks_rehearsers = True
+            if is_working and not device.is_slow:
+                count.most_passes = max(count.most_passes, device.backlog / (device.largest_pass or Recipe.batch))
         return count
+
+    def quorum(self, most: int) -> int:
+        """The fewest devices in a step: half of the members, up to `most`."""
+        return max(1, min(most, math.ceil(self.members / 2)))
+
+    def can_make_quorum(self, most: int) -> bool:
+        """Whether enough devices are present for a step, if those that were refused come back."""
+        return self.working + self.rehearsing + self.refused >= self.quorum(most)
 
     @property
     def has_last_few(self) -> bool:
@@ -155,6 +175,7 @@ class Admission(NamedTuple):
     lacks_company: bool = False
     """Whether that is fewer than its cluster should have."""
     least_rehearsers: int = 0
+    lacks_rehearsers: bool = False
 
 
 def waited_s(device: Device, now: float) -> float:
@@ -167,26 +188,35 @@ def admit(
 ) -> Admission | None:
     """None if the device must wait. Raises `Refused` if it has waited for company long enough, and may not do without.
 
-    The quorum is half of the cluster's members, up to `most`. It waits `longest_s` for members that are absent.
-    A latecomer's steps also need half of the rehearsers that it can expect, so that it cannot simply outlast them.
-    Its leg begins only with more, since a few may fail to come.
+    It waits `longest_s` for members that are absent. A latecomer's steps also need half of the rehearsers that it can
+    expect, and its leg begins only with more, since a few may fail to come. Once one latecomer has waited for those in
+    vain, any quorum will do, for it and for those that train beside it.
     """
-    quorum = max(1, min(most, math.ceil(company.members / 2)))
+    quorum = company.quorum(most)
     present = company.rehearsing + (1 if company.has_last_few else max(company.working, 1))
     expected = min(company.rehearsing + company.spent, company.rehearsers_wanted(slots))
     expected *= quorum > 1 and company.is_late(device)
     if present >= quorum and company.rehearsing >= 2 * expected // 3:
         return Admission(quorum, least_rehearsers=expected // 2)
+    has_waited_for_rehearsers = waited_s >= SUMMONS_S or company.lacks_rehearsers
+    if has_waited_for_rehearsers and company.working + company.rehearsing >= quorum:
+        return Admission(quorum, lacks_rehearsers=True)
     may_do_without = device.was_left_out or not company.gone
     has_waited = waited_s >= max(SUMMONS_S, longest_s if company.awaited else 0)
     if may_do_without and (has_waited or device.lacks_company):
         return Admission(min(present, quorum), lacks_company=True)
-    if not has_waited:
+    if not has_waited or company.can_make_quorum(most):
         return None
-    keeps = f"it keeps {device.remaining:,} examples for the next round"
-    if company.awaited:
-        raise Refused(Reason.NO_COMPANY, f"too few of its cluster's devices are switched on to train with, so {keeps}")
-    raise Refused(Reason.TOO_LATE, f"its cluster's other devices have finished and can rehearse no more, so {keeps}")
+    raise refusal(Reason.NO_COMPANY if company.awaited else Reason.TOO_LATE, device.remaining)
+
+
+def refusal(reason: Reason, left: int) -> Refused:
+    """For want of company, to a device that has so many examples left."""
+    if reason == Reason.NO_COMPANY:
+        cause = "too few of its cluster's devices are switched on to train with"
+    else:
+        cause = "its cluster's other devices have finished and can rehearse no more"
+    return Refused(reason, f"{cause}, so it keeps {left:,} examples until more come, or for the next round")
 
 
 def is_in_reserve(name: str, company: Company, secret: int) -> bool:

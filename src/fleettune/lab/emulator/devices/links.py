@@ -90,6 +90,8 @@ class Counting(Wrapper):
             raise
         if is_for_own_work and reply.HasField("finished"):
             self.setting.stop_for()
+        elif is_for_own_work:  # a refusal for want of company may have been lifted
+            row["stopped"] = self.setting.night - 1
         elif call is FORWARD and not request.is_repeat:
             row["trained"] = min(row["examples"], row["trained"] + len(request.lengths) - len(request.branches))
         return reply
