@@ -79,7 +79,8 @@ def test_a_workload_declares_tasks_and_its_devices_have_two_files(tmp_path, monk
         pairs = kestrel.load("route", 0, 1).examples(Random(seed), 0, 100)
         lines = (json.dumps({"prompt": prompt, "completion": answer}) + "\n" for prompt, answer in pairs)
         (folder / "night-1.route.jsonl").write_text("".join(lines))
-    succeed(start("emulate", workload, "--out", run := tmp_path / "run", "--split-servers=1"))
+    run = tmp_path / "run"
+    succeed(start("emulate", workload, "--out", run, "--split-servers=1", "--set=coordinator.discover_tasks=true"))
     succeed(start("audit", run))
     assert len([*run.glob("devices/*/seeded")]) == 6
     devices = json.loads((run / "report.json").read_text())["nights"][0]["devices"].values()
