@@ -206,7 +206,7 @@ async def test_a_rebase_trains_a_night_that_came_back_while_its_device_was_off(t
             await asyncio.sleep(0.1)
         await servers.ledger.propose(records.Rollback("c1", second))
         rebased = deepcopy(state)
-    if why_not := rebase(rebased, records.Rebase(records.Terms("another model", 32))):
+    if why_not := rebase(rebased, records.Rebase(records.Terms("another model", 32), from_round=1)):
         pytest.fail(why_not)
     device._disk.train_in(rebased.era, {}, left_out=rebased.left_out)
     with device._disk.database.reading() as db:

@@ -213,7 +213,7 @@ def test_a_rebase_trains_no_example_again_on_a_wiped_device_unless_it_is_told_to
         site.edit("\n# held_back =", "\nheld_back = 0")  # as release 0.2.0 wrote it
         assert "remove held_back = 0" in site.run("rebase", "second", "--end-privacy", code=1)
         site.edit("\nheld_back = 0", "\n# held_back =")
-        site.run("rebase", "second", "--end-privacy")
+        site.run("rebase", "second", "--end-privacy", "--from-round", 1)
         site.edit("\n# held_back =", "\nheld_back = 0")
         assert examples_of_a_night() == 2 * EXAMPLES + 7
 
@@ -227,7 +227,7 @@ def test_a_rebase_turns_it_on_and_examples_then_go_only_to_the_task_that_they_na
         assert "not in force" in site.run("open", code=1)
         site.stop("up")
         site.up("--only", "store")
-        site.run("rebase", "backup")
+        site.run("rebase", "backup", "--from-round", 1)
         site.stop("up")
         site.up()
         assert site.json("open", "--wait")["examples"] == EXAMPLES

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 
 from fleettune.errors import UserError
 from fleettune.ledger.rebasing import rebase
-from fleettune.ledger.records import Rebase
+from fleettune.ledger.records import Rebase, Terms
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.release_state import Stint
 from fleettune.ledger.review import Review
-from fleettune.ledger.state import Cluster, State, Version
+from fleettune.ledger.state import Cluster, Device, State, Version
 from fleettune.store import backup
 from fleettune.upgrade import from_rules_4, from_rules_5, from_rules_6
 from fleettune.upgrade.backups import in_this_format
@@ -138,8 +138,11 @@ def test_nights_that_were_set_aside_stay_left_out_though_the_old_rules_had_dropp
     assert [(each.start, each.stop) for each in left_out] == [(0, 10), (20, 30), (30, 40), (60, 70)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1242: the old ledger has no trace of that night")
-def test_a_night_that_was_held_before_the_last_reviews_stays_left_out():
+def test_a_rebase_does_not_train_a_held_night_of_which_the_old_ledger_has_no_trace():
     reviews = [Review("c1", n, 10 * n, f"w{n}", "held" if n == 2 else "released", "") for n in range(1, 41)]
     old = State(clusters={"c1": Cluster(Version(400, 40), reviews=reviews[-30:], stints=[Stint(391, 40)])})
-    assert [(each.start, each.stop) for each in from_rules_5.convert(old).left_out] == [(10, 20)]
+    old.devices["van"] = Device(position=4000, bookmark=b"forty nights")
+    state = from_rules_5.convert(old)
+    assert not rebase(state, Rebase(Terms("another model", 32)))
+    van = state.devices["van"]
+    assert (van.position, van.bookmark, van.era_positions) == (4000, b"forty nights", {0: 4000})

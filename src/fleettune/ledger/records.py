@@ -37,13 +37,20 @@ class Terms(Record, frozen=True):
 
 
 class Rebase(Record, frozen=True):
-    """The operator's change of the terms. Unless it only raises the rank, the adapters go with the old ones."""
+    """The operator's change of the terms. Unless it only raises the rank or moves the cut, the adapters go."""
 
     terms: Terms
-    leaves_out_outdated: bool = False
-    """Whether devices park the examples from before each task's last change of answers."""
-    other_tasks: tuple[str, ...] = ()
-    """The clusters that were retired into another, and did not do that one's task."""
+    from_round: int = 0
+    """Devices train again what they saved in this round or later. With 0, they train only new examples."""
+
+
+class AdapterLink(Record, frozen=True):
+    """Points a device's `adapter` at this cluster's: see `adapter_links.py`."""
+
+    device: str
+    cluster: str
+    replaces: int
+    """The number of the latest such record that the device knows of, or 0."""
 
 
 class NightSettings(Record, frozen=True):
@@ -223,6 +230,8 @@ class BacklogReport(Record, frozen=True):
     unknown_fields: tuple[str, ...] = ()
     """The first few fields for which its lines wait."""
     feedback: tuple[Feedback, ...] = ()
+    memory_bytes: int = 0
+    """What its training may use, or 0 if it has not said."""
 
 
 class TwinCalled(Record, frozen=True):
@@ -600,7 +609,7 @@ AnyRecord = (
     Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
     | RollCall | Waiting | TwinCalled | Paused | Coordinating | SetEpochs | NightSettings | PrivacyWish
     | LineList | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
-    | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
+    | AdapterLink | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
     | FolderTerm | FolderFenced | SecretRuleKept
 )  # fmt: skip
 

@@ -109,6 +109,8 @@ class Versions(Struct):
     """Those to which that command moves devices from other clusters, until the next review."""
     is_late: bool = False
     """Whether its first night came after another cluster's release, and the operator has not released it since."""
+    is_released_by_hand: bool = False
+    """Whether the operator has ever run `release` on it, which confirms that it is a task."""
     evaluation_set: str = ""
     """A blob of the operator's examples, if there is one."""
     label: str = ""

@@ -38,6 +38,7 @@ def apply(state: State, record: r.AboutReleases) -> str | None:
         case r.Release():
             if not (why_not := _release_by_hand(state, cluster, record)):
                 cluster.is_late, cluster.commanded_in = False, state.number
+                cluster.is_released_by_hand = True
             return why_not
         case r.Rollback():
             return _roll_back(state, cluster, record)

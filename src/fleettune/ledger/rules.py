@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from fleettune.ledger import (
+    adapter_links,
     allowance,
     clusters,
     company,
@@ -70,6 +71,8 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _rejected_if(None if state.terms == record else "the cluster has other terms")
         case r.Rebase():
             return _rejected_if(rebase(state, record))
+        case r.AdapterLink():
+            return _rejected_if(adapter_links.link(state, record))
         case r.Invite():
             return _rejected_if(enrollment.invite(state, record))
         case r.Withdraw():
@@ -232,6 +235,7 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
     twins.note_report(state, device, record)
     device.backlog_report, device.backlog = record, max(device.backlog, record.total - device.position)
     company.hear(state, device, record.cluster)
+    device.memory_bytes = record.memory_bytes or device.memory_bytes
     if not record.pause:
         device.why_paused = ""
     if record.mean_answer >= 1:

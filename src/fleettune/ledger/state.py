@@ -304,6 +304,12 @@ class Device(Struct, gc=False):
     """The latest round in which a folder said that it was fenced, unless one has taken a name of its own since."""
     serial: str = ""
     """The hash of its `--name`."""
+    linked_cluster: str = ""
+    """The cluster at whose adapter its `adapter` link points."""
+    linked_in: int = 0
+    """The number of the record that put it there, or 0 if only an earlier release's report did."""
+    memory_bytes: int = 0
+    """What its training may use, when it last said."""
 
     def is_shut_out(self, key: str) -> bool:
         return self.revoked or key in self.keys[:-1]
@@ -423,6 +429,8 @@ class State(Struct):
     """Of clusters: those that a rebase has dropped, or that the history which a restore undid may have given."""
     feedback: dict[int, list[Feedback]] = {}
     """Each cluster's, for the latest rounds before this one that had any."""
+    from_round: int = 0
+    """As the latest rebase that had examples trained again gave it. Those of earlier rounds stay untrained."""
 
     def has_replaced(self, coordinator: str, term: ServerTerm) -> bool:
         return term.machine < self.coordinators.get(coordinator, 0)

@@ -15,6 +15,7 @@ from fleettune.ops.operator.rebasing import _is_backed_up
 from fleettune.ops.operator.recovery import _replay
 from fleettune.store import backup
 from tests.support.other_model import other_model
+from tests.support.servers import sums
 from tests.support.set_aside import Fleet
 from tests.support.site import running_site, until
 
@@ -42,7 +43,7 @@ def test_devices_stay_enrolled_and_train_their_examples_again_on_the_new_model(t
         site.up("--only", "store")
         assert "has this model already" in site.run("rebase", "before", code=1)
         site.edit("# model =", f'model = "{model}"')
-        assert "1 devices stay enrolled" in site.run("rebase", "before")
+        assert "1 devices stay enrolled" in site.run("rebase", "before", "--from-round", 1)
         keys = session.on_store(tmp_path / "cluster.toml", lambda _, store: store.blobs.keys())
         assert not [key for key in keys if key.startswith("version-")]
         site.stop("up")
@@ -91,6 +92,52 @@ def test_a_higher_rank_goes_on_from_the_adapter_and_from_the_devices_place(tmp_p
         assert json.loads((tmp_path / "van/.fleettune/adapter/adapter_config.json").read_text())["r"] == 4
         assert sum(line["examples"] for line in site.history("van", "sent")) <= 240
         assert not site.history("van", "refused", "abandoned")
+        shutil.copytree(tmp_path / "van/.fleettune", tmp_path / "devices/van")
+        site.run("audit", "--devices", "devices", "--servers", "servers")
+
+
+def test_a_plain_rebase_trains_only_the_new_examples(tmp_path):
+    with running_site(tmp_path, "coordinator.held_back=0") as site:
+        site.write("van/monday.jsonl", EXAMPLES)
+        site.device("van")
+        site.run("open", "--wait")
+        site.stop("up")
+        site.up("--only", "store")
+        site.edit("# model =", f'model = "{other_model(tmp_path / "other")}"')
+        assert "Only new examples are trained" in site.run("rebase", "before")
+        site.stop("up")
+        site.up()
+        site.write("van/tuesday.jsonl", sums(24, seed=1000))
+        assert site.json("open", "--wait")["examples"] == 24
+        shutil.copytree(tmp_path / "van/.fleettune", tmp_path / "devices/van")
+        site.run("audit", "--devices", "devices", "--servers", "servers")
+
+
+def test_another_cut_goes_on_from_the_adapter_and_leaves_the_devices_own_in_place(tmp_path):
+    def night(number):
+        site.write(f"van/{number}.jsonl", sums(200 if number == 1 else 20, seed=number))
+        site.run("open", "--wait")
+        site.run("export", "c1", f"night-{number}", "--version", site.json("versions")[-1]["version"])
+        adapter = import_peft(tmp_path / f"night-{number}", BaseModel(SMALL_MODEL).config)
+        return [b_RO.T @ a_RI for (_, projection), (a_RI, b_RO) in adapter.items() if projection == "down"]
+
+    with running_site(tmp_path, "coordinator.held_back=8", "recipe.cut=1") as site:
+        (tmp_path / "van").mkdir()
+        site.device("van")
+        learnt = night(1)
+        until((link := tmp_path / "van/.fleettune/adapter").exists)
+        for number, (old, new) in enumerate([(1, 2), (2, 1)], start=2):
+            site.stop("up")
+            site.edit(f"cut = {old}", f"cut = {new}")
+            site.up("--only", "store")
+            assert "every adapter is kept" in site.run("rebase", f"before-{number}")
+            site.stop("up")
+            site.up()
+            for product, before in zip(night(number), learnt, strict=True):
+                assert np.linalg.norm(product - before) < np.linalg.norm(before)
+        assert link.exists() and "withdrawn" not in site.log("van")
+        assert [line["cut"] for line in site.history("van", "handed") if "cut" in line][-2:] == [2, 1]
+        assert sum(line["examples"] for line in site.history("van", "sent")) <= 240
         shutil.copytree(tmp_path / "van/.fleettune", tmp_path / "devices/van")
         site.run("audit", "--devices", "devices", "--servers", "servers")
 

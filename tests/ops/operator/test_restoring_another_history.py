@@ -20,7 +20,7 @@ def rebase(site, backup: str) -> None:
     site.stop("up")
     site.up("--only", "store")
     site.edit("version_rank = 32", "version_rank = 24")
-    site.run("rebase", backup)
+    site.run("rebase", backup, "--from-round", 1)
     site.stop("up")
     site.up()
 

@@ -1,29 +1,30 @@
-"""`fleettune rebase`: moves a deployment to the base model that its file now names."""
+"""`fleettune rebase`: moves a deployment to the base model, rank, cut or guarantee that its file now names."""
 
-from collections.abc import Collection
 from contextlib import aclosing
-from copy import copy
 from pathlib import Path
 
-from msgspec.structs import replace
-
+from fleettune.coordinator.admission.planning import LEAST_RANK
 from fleettune.errors import UserError
 from fleettune.ledger import records
-from fleettune.ledger.rebasing import only_raises_rank, outdated_legs, rebase
+from fleettune.ledger.rebasing import keeps_adapters, why_not_rebase, why_not_train_again
 from fleettune.ledger.recovery import needed_blobs
 from fleettune.ledger.state import State
 from fleettune.model import hub
 from fleettune.model.base import BaseModel, check_whole
+from fleettune.model.config import ModelConfig
+from fleettune.model.footprint import device_bytes
 from fleettune.model.parts import identity_of
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.recovery import back_up, running_servers
 from fleettune.ops.operator.session import enact
-from fleettune.ops.operator.versions import resolve
+from fleettune.ops.status.adoption import Some
+from fleettune.ops.status.words import plural
 from fleettune.store import backup
 from fleettune.store.client import Store
 from fleettune.store.context import is_amid_rebase
 from fleettune.store.follower import Ledger
 from fleettune.store.labels import REBASING, RESTORING, SNAPSHOT, Label
+from fleettune.wire.tensors import SHORT_EXAMPLE, max_positions
 
 _ADVICE = "let a round finish on the old model, as with `fleettune open --wait`, and then set `model` in the file"
 
@@ -33,91 +34,90 @@ async def change_model(
     store: Store,
     ledger: Ledger,
     backup_folder: Path,
+    *,
     ends_privacy: bool = False,
-    earlier_answers: str | None = None,
-    same_tasks: Collection[str] = (),
-    other_tasks: Collection[str] = (),
+    from_round: int = 0,
+    allows_unfit: bool = False,
 ) -> str:
-    """Returns what it did. The backup comes first, since the old adapters are then deleted."""
+    """Takes a backup, changes the terms, and returns what it did. Raises `UserError` before it has done anything."""
     check_whole(deployment.model_folder)
     if not deployment.model.is_absolute() and str(deployment.model) != (name := hub.name_of(deployment.model_folder)):
         raise UserError(f'Give the model its commit, so that every machine gets the same: write model = "{name}".')
-    base, recipe = BaseModel(deployment.model_folder), deployment.recipe
+    base, recipe, state = BaseModel(deployment.model_folder), deployment.recipe, ledger.state
     recipe.check_fits(base.config)
     terms = records.Terms(identity_of(base), recipe.version_rank, recipe.cut, *deployment.privacy.guarantee or ())
-    record = records.Rebase(terms, leaves_out_outdated=earlier_answers == "leave-out")
+    record = records.Rebase(terms, from_round)
     if running := await running_servers(store):
         raise UserError(f"{running[0]} is running: stop every server, and run `fleettune up --only store`.")
-    if record.terms == ledger.state.terms:
-        if not await is_amid_rebase(store, ledger.state):
+    if terms == state.terms:
+        if not await is_amid_rebase(store, state):
             raise UserError(
                 "The deployment has this model already, and nothing of another is left: run `fleettune up`."
             )
-        await _delete_old_blobs(store, ledger.state)
+        await _delete_old_blobs(store, state)
         return "The interrupted rebase is finished. To go back, restore the backup that it made."
-    if why := rebase(copy(ledger.state), record):
+    if why := why_not_rebase(state, record):
         raise UserError(f"Nothing was done, since {why}: {_ADVICE}.")
-    if ledger.state.is_private and not (record.terms.epsilon or ends_privacy):
+    if why := why_not_train_again(state, record):
+        raise UserError(f"Nothing was done, since {why}: leave out --from-round, or give another.")
+    if state.is_private and not terms.epsilon:
+        _check_end_of_privacy(deployment, ends_privacy)
+    notices = _check_devices_fit(state, base.config, terms, allows_unfit)
+    if not await _is_backed_up(store, state, backup_folder):
+        notices += (await back_up(store, backup_folder)).what_is_missing()
+    return "\n".join([await _change(store, ledger, record, backup_folder), *notices])
+
+
+def _check_end_of_privacy(deployment: Deployment, ends_privacy: bool) -> None:
+    if not ends_privacy:
         raise UserError(
-            "The file has no privacy.epsilon, so devices would train the examples that it has protected again, "
-            "without noise: set it, or give --end-privacy."
+            "The file has no privacy.epsilon, so devices would train without noise, also on any examples that it has "
+            "protected and that they train again: set it, or give --end-privacy."
         )
-    if ledger.state.is_private and not (record.terms.epsilon or deployment.coordinator.held_back):
+    if not deployment.coordinator.held_back:
         raise UserError(
             "Nothing would measure a night: remove held_back = 0 and batch = 1 from the file, since only "
             "privacy.epsilon needed them. If you do want no votes, write held_back = 0 again after the rebase."
         )
-    if not earlier_answers and (changed := outdated_legs(ledger.state, terms, other_tasks=ledger.state.clusters)):
-        titles = ", ".join(ledger.state.title(each.cluster) for each in changed)
+
+
+def _check_devices_fit(state: State, config: ModelConfig, terms: records.Terms, allows_unfit: bool) -> list[str]:
+    """Refuses terms under which some device could not train even one short example. Returns what else to say of it."""
+    rank = min(LEAST_RANK, terms.version_rank)
+    needed = device_bytes(config, terms.cut, rank, terms.version_rank, max_positions(1, SHORT_EXAMPLE))
+    memories = {name: device.memory_bytes for name, device in state.devices.items() if not device.revoked}
+    unfit = Some.of(name for name, memory in memories.items() if 0 < memory < needed)
+    unknown = Some.of(name for name, memory in memories.items() if not memory)
+    need = f"At cut {terms.cut}, a device needs {needed / 1e6:,.0f} MB to train"
+    too_small = f"{need}, which is more than {plural(unfit.devices, 'device')} last had: {unfit}."
+    if unfit.devices and not allows_unfit:
         raise UserError(
-            f"Nothing was done, since you have overruled the devices' votes on a night of {titles}. If the "
-            "right answers had changed, add `--earlier-answers leave-out`, or the old and the new would be trained "
-            "together. If they had not, add `--earlier-answers train`."
+            f"Nothing was done. {too_small} Choose a lower cut or a smaller model, give them more memory and run a "
+            "round, or add --allow-unfit to go on without their training."
         )
-    if record.leaves_out_outdated:
-        record = replace(record, other_tasks=_told_apart(ledger.state, terms, same_tasks, other_tasks))
-    lacks = []
-    if not await _is_backed_up(store, ledger.state, backup_folder):
-        lacks = (await back_up(store, backup_folder)).what_is_missing()
-    return "\n".join([await _change(store, ledger, record, backup_folder), *lacks])
-
-
-def _told_apart(state: State, terms: records.Terms, same: Collection[str], other: Collection[str]) -> tuple[str, ...]:
-    """The ids of the `other` tasks. `retire --into` joins twins and unlike work alike, so only the operator knows."""
-    same, other = ({resolve(state, each) for each in names} for names in (same, other))
-    for name in sorted(same | other):
-        if not state.clusters[name].into:
-            raise UserError(f"{state.title(name)} was not retired into another cluster: leave it out of the command.")
-        if name in same and name in other:
-            raise UserError(f"Give {state.title(name)} to --same-task or to --other-task, not to both.")
-    for legs in outdated_legs(state, terms, other):
-        if (into := state.clusters[legs.cluster].into) and legs.cluster not in same | other:
-            title = state.title(legs.cluster)
-            raise UserError(
-                f"Nothing was done, since {title} was retired into {state.title(into)}. If they did one task, so that "
-                f"the earlier answers of both are out of date, add `--same-task {title}`. If not, add `--other-task "
-                f"{title}`."
-            )
-    return tuple(sorted(other))
+    notices = [too_small] if unfit.devices else []
+    if unknown.devices:
+        notices.append(f"{need}. These have not yet said how much they have: {unknown}.")
+    return notices
 
 
 async def _change(store: Store, ledger: Ledger, record: records.Rebase, backup_folder: Path) -> str:
-    was_private = ledger.state.is_private
-    if only_raises_rank(ledger.state.terms, record.terms):
+    terms, was_private, way_back = record.terms, ledger.state.is_private, f"To go back, restore {backup_folder}."
+    if keeps_adapters(ledger.state.terms, terms):
         await enact(ledger, record, _ADVICE)
-        rank = record.terms.version_rank
-        return f"The rank is now {rank}, and every adapter is kept. To go back, restore {backup_folder}."
+        return f"The rank is now {terms.version_rank} and the cut {terms.cut}, and every adapter is kept. {way_back}"
     await store.blobs.put(str(Label(REBASING, ledger.state.number)), b"")
     await enact(ledger, record, _ADVICE)
     await _delete_old_blobs(store, ledger.state)
-    devices = sum(not device.revoked for device in ledger.state.devices.values())
-    again = "Devices train again those that they still have."
-    if record.leaves_out_outdated:
-        again += " They park any from before a change of answers."
-    if was_private and record.terms.epsilon:
+    if record.from_round:
+        again = f"Devices train again those of round {record.from_round} and later that they still have."
+    elif was_private and terms.epsilon:
         again = "They are not trained again, since privacy.epsilon allows an example to be trained only once."
+    else:
+        again = "Only new examples are trained. To train these too, go back, and rebase with --from-round."
+    devices = sum(not device.revoked for device in ledger.state.devices.values())
     return (
-        f"The model is changed, and {devices} devices stay enrolled. To go back, restore {backup_folder}.\n"
+        f"The model is changed, and {devices} devices stay enrolled. {way_back}\n"
         f"{ledger.state.answers.examples_before_rebase:,} saved examples are set aside with the old adapters. {again}"
     )
 

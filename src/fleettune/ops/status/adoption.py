@@ -1,6 +1,6 @@
 """What devices have made of their clusters' releases, by their own reports."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from statistics import fmean
 
 from msgspec import Struct
@@ -18,6 +18,11 @@ class Some(Struct):
     devices: int
     names: list[str]
     """The first few."""
+
+    @classmethod
+    def of(cls, names: Iterable[str]) -> "Some":
+        in_order = sorted(names)
+        return cls(len(in_order), in_order[:NAMED])
 
     def __str__(self) -> str:
         others = self.devices - len(self.names)
@@ -73,10 +78,10 @@ def _adoption(state: State, name: str, version: Version, share: float) -> Adopti
         taken=sum(each.sha256 == version.sha256 for each in holdings.values()),
         measured=len(measured),
         loss=_mean(measured) if measured else None,
-        worse_on=_some([each for each, own in kept.items() if own.is_worse]),
-        unmeasured_on=_some([each for each, own in kept.items() if not own.examples]),
-        answered_badly=_some([each for each, own in findings.items() if own.is_answered_badly]),
-        linked_elsewhere=_some([each for each in guests if _uses_another_task(state, each, name)]),
+        worse_on=Some.of(each for each, own in kept.items() if own.is_worse),
+        unmeasured_on=Some.of(each for each, own in kept.items() if not own.examples),
+        answered_badly=Some.of(each for each, own in findings.items() if own.is_answered_badly),
+        linked_elsewhere=Some.of(each for each in guests if _uses_another_task(state, each, name)),
     )
 
 
@@ -88,10 +93,6 @@ def _uses_another_task(state: State, device: str, cluster: str) -> bool:
 def _mean(measured: Sequence[Holding]) -> Loss:
     examples = sum(each.examples for each in measured)
     return Loss(examples, fmean(each.loss for each in measured), fmean(each.former_loss for each in measured))
-
-
-def _some(names: list[str]) -> Some:
-    return Some(len(names), sorted(names)[:NAMED])
 
 
 def in_words(adoption: Adoption, is_trial: bool) -> str:

@@ -62,29 +62,17 @@ def restore(folder: Path, deployment_file: Path, gives_up: bool, as_json: bool) 
 @deployment_option
 @click.option("--end-privacy", is_flag=True, help="Unset privacy.epsilon. Examples that devices keep lose its cover.")
 @click.option(
-    "--earlier-answers",
-    type=click.Choice(["leave-out", "train"]),
-    help="If you have released a held night: whether the task's examples from before it are out of date.",
+    "--from-round",
+    type=click.IntRange(min=1),
+    metavar="N",
+    help="Train again the examples that were saved in round N or later. Without it, only new ones are trained.",
 )
-@click.option(
-    "--same-task",
-    metavar="TASK",
-    multiple=True,
-    help="With leave-out: a retired cluster that did the same task as the one that it was retired into.",
-)
-@click.option("--other-task", metavar="TASK", multiple=True, help="With leave-out: one that did another.")
-def rebase(
-    folder: Path,
-    deployment_file: Path,
-    end_privacy: bool,
-    earlier_answers: str | None,
-    same_task: tuple[str, ...],
-    other_task: tuple[str, ...],
-) -> None:
-    """Move to the base model, rank or privacy.epsilon that the deployment file now names. Devices stay enrolled.
+@click.option("--allow-unfit", is_flag=True, help="Go on though some devices have too little memory to train.")
+def rebase(folder: Path, deployment_file: Path, end_privacy: bool, from_round: int | None, allow_unfit: bool) -> None:
+    """Move to the base model, rank, cut or privacy.epsilon that the deployment file now names. Devices stay enrolled.
 
-    It first takes a backup into a new FOLDER. If only recipe.version_rank has risen, the adapters are kept. Otherwise
-    they start from nothing. Stop every server, and run `fleettune up --only store` first.
+    It first takes a backup into a new FOLDER. A higher recipe.version_rank or another recipe.cut keeps the adapters.
+    After any other change they start from nothing. Stop every server, and run `fleettune up --only store` first.
     """
     from fleettune.ops.operator import rebasing, session
 
@@ -92,9 +80,8 @@ def rebase(
         rebasing.change_model,
         backup_folder=folder,
         ends_privacy=end_privacy,
-        earlier_answers=earlier_answers,
-        same_tasks=same_task,
-        other_tasks=other_task,
+        from_round=from_round or 0,
+        allows_unfit=allow_unfit,
     )
     click.echo(session.on_ledger(deployment_file, change))
     click.echo(
