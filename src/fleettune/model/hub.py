@@ -2,6 +2,8 @@
 
 import logging
 import re
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -44,7 +46,7 @@ def name_of(folder: Path) -> str | None:
 
 
 def _snapshot(repository: str, revision: str | None, files: list[str]) -> Path:
-    from huggingface_hub import constants, snapshot_download
+    from huggingface_hub import constants, get_session, snapshot_download
     from huggingface_hub.utils.tqdm import tqdm
 
     class Bar(tqdm):
@@ -52,15 +54,27 @@ def _snapshot(repository: str, revision: str | None, files: list[str]) -> Path:
             """Shows only on a terminal, and only once there is something to wait for."""
             super().__init__(*arguments, **options | {"delay": 1, "disable": None})
 
-    for library in "httpx", "httpx2":
-        logging.getLogger(library).setLevel(logging.WARNING)  # or each request is in the servers' logs
+    logging.getLogger("httpx2").setLevel(logging.WARNING)  # or each request is in the servers' logs
     # The client prefers this variable to its `etag_timeout` argument, and from release 1 overflows on a huge one.
     constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, _LONGEST_TIMEOUT_S)
+    if _limit_waits not in get_session().event_hooks["request"]:
+        get_session().event_hooks["request"].append(_limit_waits)
+    fetch = partial(snapshot_download, repository, revision=revision, allow_patterns=files, tqdm_class=Bar)
     try:
-        return Path(snapshot_download(repository, revision=revision, allow_patterns=files, tqdm_class=Bar))
-    except Exception as error:  # each release of the client passes on the errors of another HTTP library
+        return Path(fetch())
+    except Exception as error:  # the client passes on its HTTP library's errors, such as a proxy's refusal
+        with suppress(FileNotFoundError):
+            return Path(fetch(local_files_only=True))
         why, at = str(error).strip().partition("\n")[0], f" at the revision {revision}" * bool(revision)
         raise UserError(
             f"There is no folder {repository}, and the Hugging Face Hub gave no model of that name{at}. Check the "
             f"spelling and the network, and set HF_TOKEN for a gated or private model. Its client said: {why}"
         ) from None
+
+
+def _limit_waits(request: Any) -> None:
+    """Gives the Hub's timeout for metadata to the requests that its client sends with none."""
+    from huggingface_hub.constants import HF_HUB_ETAG_TIMEOUT
+
+    limits = request.extensions["timeout"]
+    request.extensions["timeout"] = {stage: seconds or HF_HUB_ETAG_TIMEOUT for stage, seconds in limits.items()}

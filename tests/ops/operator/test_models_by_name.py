@@ -1,6 +1,10 @@
 """A model's name on the Hub works wherever its folder does."""
 
+import os
 import re
+import socket
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
@@ -42,6 +46,30 @@ def test_an_unknown_revision_is_named(site):
 @pytest.mark.parametrize("command", ["init --model=", "init --set=model=", "check data --model=", "plan --model="])
 def test_a_missing_folder_that_begins_with_a_dot_is_not_fetched_from_the_hub(site, command):
     assert str(site.folder / "acme/small") in site.run(*f"{command}./acme/small".split(), code=1)
+
+
+@pytest.fixture(params=["silent mirror", "refusing proxy"])
+def unhelpful_network(request, site, monkeypatch):
+    for name in [each for each in os.environ if each.lower().endswith("_proxy")] + ["HF_HUB_OFFLINE"]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("HF_HUB_ETAG_TIMEOUT", "1")
+    with socket.create_server(("127.0.0.1", 0)) as mirror:
+        monkeypatch.setenv("HF_ENDPOINT", f"https://127.0.0.1:{mirror.getsockname()[1]}")
+        with ThreadingHTTPServer(("127.0.0.1", 0), BaseHTTPRequestHandler) as proxy:  # it answers 501 to everything
+            threading.Thread(target=proxy.serve_forever, daemon=True).start()
+            if request.param == "refusing proxy":
+                monkeypatch.setenv("https_proxy", f"http://127.0.0.1:{proxy.server_port}")
+            yield
+            proxy.shutdown()
+
+
+def test_a_cached_model_needs_no_answer_from_the_hub(site, unhelpful_network):
+    site.run("init", "--model=acme/small")
+    assert str(site.deployment.model) == f"acme/small@{FIRST}"
+
+
+def test_a_model_that_is_not_cached_is_refused_when_the_hub_gives_no_answer(site, unhelpful_network):
+    assert "Check the spelling and the network" in site.run("init", "--model=acme/other", code=1)
 
 
 def test_a_path_is_not_taken_for_a_name(tmp_path):

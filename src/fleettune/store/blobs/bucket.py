@@ -1,8 +1,9 @@
 """Blobs as objects in an S3 bucket. Credentials come from one file, and are looked for nowhere else."""
 
+import asyncio
 import tomllib
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -14,11 +15,14 @@ from obstore.store import S3Store
 
 from fleettune.errors import UserError
 from fleettune.store.blobs.calls import PIECE_BYTES
+from fleettune.store.blobs.quorum import PATIENCE_S
 
 if TYPE_CHECKING:
     from obstore.store import S3Credential
 
 _PART_BYTES = 16 << 20
+_NAMES_A_PAGE = 1000
+_DELETES_AT_ONCE = 64
 _REREAD_CREDENTIALS = timedelta(minutes=6)  # the client asks again five minutes before they expire
 _Word = Annotated[str, msgspec.Meta(pattern=r"\A[ -~]*\Z")]
 """It goes into a header, and the client panics at a line break there."""
@@ -56,6 +60,7 @@ class Bucket:
                 region=region,
                 virtual_hosted_style_request=False,  # whatever the environment says: the endpoint has no bucket in it
                 skip_signature=False,
+                disable_bulk_delete=True,  # some providers lack it, and a blob's one DELETE costs less than its PUT
                 aws_endpoint_url_s3=endpoint or f"https://s3.{region}.amazonaws.com",
                 credential_provider=credentials,
                 client_options={"allow_http": endpoint.startswith("http://"), "timeout": timedelta(hours=1)},
@@ -82,13 +87,25 @@ class Bucket:
         return found.meta["size"], pieces()
 
     async def sizes(self, start: str) -> dict[str, int]:
-        with _as_os_error():
-            listed = await self._store.list(start.partition("/")[0] or None).collect_async()
-        return {each["path"]: each["size"] for each in listed if each["path"].startswith(start)}
+        """Lists a page at a time. It takes as long as it needs while pages come."""
+        pages = self._store.list(start.partition("/")[0] or None, chunk_size=_NAMES_A_PAGE)
+        sizes: dict[str, int] = {}
+        while True:
+            async with _answered():
+                page = await anext(pages, None)
+            if page is None:
+                return sizes
+            sizes |= {each["path"]: each["size"] for each in page if each["path"].startswith(start)}
 
     async def delete(self, names: Iterable[str]) -> None:
-        with _as_os_error():
-            await self._store.delete_async(list(names))
+        doomed = list(names)
+        for at in range(0, len(doomed), _DELETES_AT_ONCE):
+            async with _answered():
+                await asyncio.gather(*map(self._delete_one, doomed[at : at + _DELETES_AT_ONCE]))
+
+    async def _delete_one(self, name: str) -> None:
+        with suppress(FileNotFoundError):
+            await self._store.delete_async(name)
 
 
 def _read_credentials(path: Path) -> _Credentials:
@@ -108,3 +125,14 @@ def _as_os_error() -> Iterator[None]:
         yield
     except BaseError as error:
         raise OSError(f"the bucket says: {str(error).splitlines()[0][:400]}") from None
+
+
+@asynccontextmanager
+async def _answered() -> AsyncIterator[None]:
+    """Raises `OSError` if the bucket refuses a request, or leaves it unanswered."""
+    try:
+        async with asyncio.timeout(PATIENCE_S):
+            with _as_os_error():
+                yield
+    except TimeoutError:
+        raise OSError(f"the bucket has not answered for {PATIENCE_S:.0f} s") from None

@@ -36,6 +36,7 @@ class ClaimedBucket:
         self.is_held = False
         self.refusal = ""
         """Why it only reads, if it does."""
+        self._delete_failure = ""
         self._bucket, self._node, self._peers = bucket, node, peers
         self._words_file, self._renewing = node.data_folder / "claim", asyncio.Lock()
 
@@ -51,7 +52,17 @@ class ClaimedBucket:
 
     async def delete(self, names: Iterable[str]) -> None:
         await self._check()
-        await self._bucket.delete(names)
+        try:
+            await self._bucket.delete(names)
+        except OSError as error:
+            self._delete_failure = f"it cannot delete from {self._node.blobs}, which will fill up ({error})"
+            raise
+        self._delete_failure = ""
+
+    async def trouble(self) -> str:
+        """Says why it cannot write or delete, if so. Raises `OSError` unless the bucket answers a short listing."""
+        await self._bucket.sizes("claims/")
+        return self.refusal or self._delete_failure
 
     async def standing(self) -> Status:
         """OK if it has its claim, and MISSING if its disk has never had one."""
@@ -64,6 +75,8 @@ class ClaimedBucket:
         while True:
             with suppress(OSError):  # the node's health shows a bucket or a disk that fails
                 await self._renew()
+                if self._delete_failure:  # callers have turned to another node, so only this shows that it is mended
+                    await self.delete(["claims/nothing"])
             await asyncio.sleep(RENEW_S if self.is_held else _RETRY_S)
 
     async def _check(self) -> None:

@@ -36,7 +36,7 @@ _SNAPSHOTS_SHARE = 0.25
 """Snapshots may take this much of the blobs' quota, however much the other blobs have taken."""
 _BEAT_S, _HEALTH_S, _RECOUNT_S = 0.4, 2.0, 5.0
 _IDLE_S = 600.0
-"""For a caller's next call, for its reading one piece, and for hashing a blob."""
+"""For a caller's next call, for its reading one piece, for hashing a blob, and for many calls to a bucket."""
 _SLOWEST_BYTES_PER_S = 1e6
 """A disk or a bucket that is slower than this, after `PATIENCE_S`, is taken to have hung."""
 _UNSURE = "it has not heard both of its peers since it started"
@@ -60,8 +60,13 @@ class Shelf(Protocol):
 
 @dataclass
 class _Usage:
-    counted_at: float
-    bytes: int
+    counted_at: float = -math.inf
+    bytes: int = 0
+    counting: asyncio.Task[None] | None = None
+
+    @property
+    def is_stale(self) -> bool:
+        return time.monotonic() > self.counted_at + _RECOUNT_S
 
 
 class BlobNode:
@@ -109,7 +114,8 @@ class BlobNode:
         writer: asyncio.StreamWriter,
         allow: Callable[[float], None],
     ) -> None:
-        work_s = _IDLE_S if request.verb == "check" else PATIENCE_S + request.size / _SLOWEST_BYTES_PER_S
+        is_long = request.verb == "check" or (self._bucket and request.verb in ("list", "delete"))
+        work_s = _IDLE_S if is_long else PATIENCE_S + request.size / _SLOWEST_BYTES_PER_S
 
         async def arriving() -> AsyncIterator[bytes]:
             allow(calls.SILENCE_S)
@@ -204,12 +210,12 @@ class BlobNode:
         return Reply()
 
     async def _health(self, start: str) -> Reply:
+        if self._bucket:
+            return Reply(text=await self._bucket.trouble(), quota=self._quota, used=self._usage_of(start).bytes)
         if replica := self._replica:
             replica.check_can_read(start)
         sizes = await self._shelf.sizes(start)
         trouble = "" if not replica else _UNSURE if not replica.is_sure else _BEHIND if replica.is_behind else ""
-        if self._bucket:
-            trouble = self._bucket.refusal
         if self._folder and await self._folder.is_full():  # it may be on another disk than the node's own folder
             trouble = f"{IS_FULL}: free space under {self._folder.root}" + (trouble and f" ({trouble})")
         return Reply(text=trouble, quota=self._quota, used=sum(size for size in sizes.values() if size != OWED))
@@ -227,8 +233,8 @@ class BlobNode:
         self._puts += 1
         self._arriving[store] += size
         try:
-            usage = self._usage.setdefault(store, _Usage(-math.inf, 0))
-            if usage.bytes + self._arriving[store] > quota or time.monotonic() > usage.counted_at + _RECOUNT_S:
+            usage = self._usage_of(f"{store}/")
+            if usage.bytes + self._arriving[store] > quota or (usage.is_stale and not self._bucket):
                 sizes = await self._shelf.sizes(f"{store}/")
                 usage.bytes = sum(each for other, each in sizes.items() if each != OWED and other != name)
                 usage.counted_at = time.monotonic()
@@ -241,6 +247,29 @@ class BlobNode:
         finally:
             self._puts -= 1
             self._arriving[store] -= size
+
+    def _usage_of(self, start: str) -> _Usage:
+        """Returns the latest count of the names that begin so.
+
+        A bucket lists a thousand names a call, so it is counted in the background, and nobody waits for that.
+        """
+        usage = self._usage.setdefault(start, _Usage())
+        if self._bucket and usage.is_stale and not usage.counting:
+            usage.counting = asyncio.create_task(self._recount(start, usage, usage.bytes))
+        return usage
+
+    async def _recount(self, start: str, usage: _Usage, bytes_before: int) -> None:
+        """What is put meanwhile may be counted twice, which only makes a put near the quota count again."""
+        counted_at = usage.counted_at
+        try:
+            listed = sum((await self._shelf.sizes(start)).values())
+        except OSError as error:
+            logger.warning("The blobs in %s were not counted: %s", self._place, error)
+        else:
+            if usage.counted_at == counted_at:  # or a put has counted since
+                usage.bytes += listed - bytes_before
+        usage.counted_at = time.monotonic()
+        usage.counting = None
 
 
 @asynccontextmanager
