@@ -33,7 +33,7 @@ def read_spans(folder: Path, opened_at: float, seconds: float) -> dict[str, list
     """Those that overlap the night, by the time since it opened."""
     spans = defaultdict(list)
     for path in folder.iterdir():
-        for name, start, *spent in map(str.split, path.read_text().splitlines()):
+        for name, _, start, *spent in map(str.split, path.read_text().splitlines()):
             span = Span(float(start) - opened_at, *map(float, spent), int(path.name))
             if -span.seconds < span.start < seconds:
                 spans[name].append(span)

@@ -1,4 +1,7 @@
-"""Records when chosen functions run, in every process that has this folder on its path. `timeline.py` reads that."""
+"""Records when chosen functions run, in every process that has this folder on its path.
+
+`timeline.py` and `machine_time.py` read that.
+"""
 
 import functools
 import inspect
@@ -20,7 +23,16 @@ TRACED = {
     "fleettune.aggregator.owner": "Owner._load Owner._publish Owner._assemble Owner._write Owner._stack",
     "fleettune.device.training.leg": "Leg.open Leg.step Leg.close Leg.update",
     "fleettune.device.servers": "Servers.check_in Servers.hand_in",
+    "fleettune.wire.link": "GrpcLink.call",
+    "fleettune.lab.emulator.devices.links": "Slow.call",
 }
+DETAILS = {
+    "Engine.forward": lambda engine, job, *_: job,
+    "Engine.backward": lambda engine, job, *_: job,
+    "GrpcLink.call": lambda link, address, call, *_: call.name,
+    "Slow.call": lambda link, address, call, *_: call.name,
+}
+"""What tells one call of a function from another, given its arguments."""
 
 
 @functools.cache
@@ -33,9 +45,10 @@ def clocks() -> tuple[float, ...]:
     return time.time(), used.ru_utime, used.ru_stime
 
 
-def note(name: str, before: tuple[float, ...]) -> None:
+def note(name: str, before: tuple[float, ...], given: tuple) -> None:
     spent = (f"{now - then:.5f}" for now, then in zip(clocks(), before, strict=True))
-    os.write(trace_of(os.getpid()), f"{name} {before[0]:.5f} {' '.join(spent)}\n".encode())
+    detail = DETAILS[name](*given) if name in DETAILS else "-"
+    os.write(trace_of(os.getpid()), f"{name} {detail} {before[0]:.5f} {' '.join(spent)}\n".encode())
 
 
 def traced(name: str, function: Callable) -> Callable:
@@ -44,14 +57,14 @@ def traced(name: str, function: Callable) -> Callable:
         try:
             return function(*given, **named)
         finally:
-            note(name, before)
+            note(name, before, given)
 
     async def awaited(*given: object, **named: object) -> object:
         before = clocks()
         try:
             return await function(*given, **named)
         finally:
-            note(name, before)
+            note(name, before, given)
 
     return functools.wraps(function)(awaited if inspect.iscoroutinefunction(function) else plain)
 
