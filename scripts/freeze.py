@@ -23,6 +23,8 @@ def freeze(release: str, commit: str) -> Path:
         wanted = [each for each in tar if each.name.endswith(".py") and not each.name.startswith(LEFT_OUT)]
         files = {each.name: tar.extractfile(each).read() for each in wanted}
     files["reader.py"] = (ROOT / "scripts" / "frozen" / "reader.py").read_bytes()
+    if "fleettune/orphans.py" in files:  # it is run by its path, which Python takes for a folder inside an archive
+        files["fleettune/orphans.py/__main__.py"] = files["fleettune/orphans.py"]
     with zipfile.ZipFile(path := ROOT / "src" / "fleettune" / "upgrade" / f"{release}.zip", "w") as archive:
         for name, content in sorted(files.items()):
             archive.writestr(zipfile.ZipInfo(name), content, zipfile.ZIP_DEFLATED, 9)

@@ -61,7 +61,7 @@ class Release:
 _ALL = (
     Release("0.1.0", 4, 1, from_rules_4.convert, "6f1c9c693f180d883bb9743d175986bf9828a895f7fa0aad8356fd2751b76788"),
     Release("0.2.0", 5, 2, from_rules_5.convert, "4656acbbca034a05d4c93a8ca9ddc5b7438d64e19545b4de4f1d8fdb807fd397"),
-    Release("0.3.0", 6, 3, from_rules_6.convert, "00ba6d651f96de79f2920a376f24053aa7f6c692e948086527de06005a8546ad"),
+    Release("0.3.0", 6, 3, from_rules_6.convert, "f3c8facf9448c4b3602e190ac1723863c3e25ee2ec99a9307276395942bb6ff4"),
 )
 RELEASES = {each.name: each for each in _ALL}
 
