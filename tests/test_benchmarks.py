@@ -29,6 +29,14 @@ async def run(*_, whole=run, **__):
     results[:] = results or [await whole(4, "train", bargers=4, legs=1, has=1)]
     return results[0]
 """
+A_WATCHED_NIGHT = """
+import sys
+from benchmarks.nights import fleettune
+from benchmarks.speed import machine_time
+workload, run = map(Path, sys.argv[-3:-1])
+command = fleettune("emulate", workload, f"--out={run}", "--no-capture", "--split-servers=1")
+machine_time.main([str(run.parent / "times"), *command], standalone_mode=False)
+"""
 
 
 class Tiny(NamedTuple):
@@ -92,6 +100,7 @@ TINY = {
     "speed.fleet_size": Tiny("--devices=4", "EXAMPLES = 12"),
     "speed.gpu": Tiny("{model} --device=cpu --step=4 --examples=2 --steps=1", "PEFT_BATCH = 4"),
     "speed.host": Tiny("{model} --devices=4 --device-processes=1 --clusters=1 --examples=1 --seconds=1"),
+    "speed.phases": Tiny("{inputs}/workload {out}/run all={out}/times/seconds.npz", A_WATCHED_NIGHT),
     "speed.replayed_night": Tiny(
         "{model} {out} --engines=cores --split=1 --tasks=1 --devices=4 --real=1 --processes=1 "
         "--examples=32 --turnaround=0"
@@ -125,6 +134,7 @@ ONLY_IMPORTED = {
     "robustness.stalls": "its faults take minutes, and tests/promises runs the same rig",
     "speed.flower_baseline": "it needs an environment of its own",
     "speed.libraries": "it needs the libraries that were turned down",
+    "speed.machine_time": "the tiny night of phases runs it",
     "speed.real_size": "it is about a model of 2.5 GB",
     "speed.replaying": "replayed_night runs it",
     "store.power_cuts": "it mounts file systems, as root",

@@ -96,7 +96,8 @@ def main(folder: Path, command: tuple[str, ...]) -> None:
     code = watch(command, folder) if command else 0
     reduce(folder)
     print(folder / "seconds.npz")
-    sys.exit(code)
+    if code:
+        sys.exit(code)
 
 
 if __name__ == "__main__":
