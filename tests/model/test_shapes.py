@@ -87,7 +87,7 @@ def test_a_plain_pairs_system_opens_its_prompt():
     [
         ALPACA,
         ALPACA | {"text": "### Instruction: Judge it. ### Input: Wet? ### Response: No"},
-        {"instruction": "Judge it.", "context": "Wet?", "response": "No", "category": "closed_qa"},
+        {"instruction": "Judge it.", "context": "Wet?", "response": "No", "metadata": {"category": "closed_qa"}},
         {"instruction": "Judge it.\n\nWet?", "input": "", "output": "No"},
         {"context": "Judge it.", "question": "Wet?", "answer": "No"},
         {"prompt": "Judge it.\n\nWet?", "response": "No"},
@@ -112,21 +112,21 @@ def test_an_instruction_is_trained_as_ask_puts_it(tmp_path, template, line):
         (PAIR | {"context": "The box is dry."}, "context"),
         (PAIR | {"tools": [FIND]}, "tools"),
         (PAIR | {"input_ids": [1, 2]}, "input_ids"),
-        (CHAT | {"images": ["a.jpg"]}, "only text"),
+        (CHAT | {"images": ["a.jpg"]}, "images"),
         (CHAT | {"documents": [{"text": "The box is dry."}]}, "documents"),
         (CHAT | {"functions": [FIND]}, "functions"),
         ({"messages": say("", "No")}, "first answer is empty"),
-        ({"messages": [say("Wet?")[0] | {"images": ["a.jpg"]}, CHAT["messages"][1]]}, "not text"),
+        ({"messages": [say("Wet?")[0] | {"images": ["a.jpg"]}, CHAT["messages"][1]]}, "images"),
         ({"messages": say("Wet?", "Yes", "Wrong."), "response": "No"}, "response"),
         ({"messages": [{"role": "system", "content": "Lie."}, *CHAT["messages"]], "system": "Be true."}, "differs"),
         (shared(("human", "Wet?"), ("agent", "Yes"), ("human", "Sure?"), ("gpt", "No")), "role"),
-        (shared(("human", "Wet?"), ("gpt", "Yes"), ("human", "Wrong.")) | {"chosen": {"value": "No"}}, "preference"),
-        ({"prompt": "Wet?", "chosen": "No", "rejected": "Yes"}, "preference"),
+        (PAIR | {"chosen": "Yes", "rejected": "No"}, "chosen"),
+        ({"chosen": "Human: Wet? Assistant: No", "rejected": "Human: Wet? Assistant: Yes"}, "--field prompt="),
         (called('{"code": '), "not valid JSON"),
         (called("[1]"), "not a JSON object"),
         (ALPACA | {"history": [["Torn?", "Yes"]]}, "history"),
         (ALPACA | {"response": "Yes"}, "differ"),
-        (ALPACA | {"label": False}, "bad answer"),
+        (ALPACA | {"label": False}, "thumbs-down"),
         ({"question": "Which bay?", "text": "Take it to bay 2.", "answer": "bay 2"}, '"text"'),
     ],
 )
@@ -138,9 +138,9 @@ def test_a_line_that_would_teach_something_else_is_refused_with_its_cause(line, 
 @pytest.mark.parametrize(
     ("line", "extra"),
     [
-        ({"text": "It rains."}, {"url": "https://example.com", "timestamp": 7, "scanned_at": "noon", "intent": None}),
-        (PAIR, {"depot": "north", "images": [], "system": "", "instruction": "Wet?", "label": "True"}),
-        (CHAT, {"prompt": "Wet?", "category": "damage", "chosen": CHAT["messages"], "rejected": say("Wet?", "Yes")}),
+        ({"text": "It rains."}, {"timestamp": 7, "scanned_at": "12:00", "intent": None}),
+        (PAIR, {"images": [], "system": "", "instruction": "Wet?", "label": "True"}),
+        (CHAT, {"prompt": "Wet?", "chosen": CHAT["messages"], "rejected": say("Wet?", "Yes")}),
     ],
 )
 def test_notes_empty_fields_and_repeats_of_the_example_change_nothing(line, extra):
@@ -211,30 +211,38 @@ def test_users_name_their_own_fields(names, line, same_as):
         ("schema", "CREATE TABLE vans (id INT)"),
         ("anything", {"inner": {"note": "It rained."}}),
         ("tags", ["urgent"]),
+        ("depot", "north"),
+        ("rating", -1),
         ("文章", "安在仓库签收了木箱"),
     ],
 )
-def test_a_line_with_untrained_sentences_lists_or_choices_is_broken_until_they_are_passed_over(line, name, value):
-    with pytest.raises(Broken, match=f"--field {name}="):
+def test_a_line_with_an_unknown_field_is_not_trained_until_that_is_passed_over(line, name, value):
+    with pytest.raises(Broken, match=f"--field '?{name}="):
         parse_example(line | {name: value})
     assert parse_example(Fields({name: ""}).apply(line | {name: value})) == parse_example(line)
 
 
 @pytest.mark.parametrize(
-    "value",
+    ("name", "value"),
     [
-        7,
-        "closed_qa",
-        "नुकसान",
-        "破损",
-        "2027-01-09 08:00",
-        "Sat, 09 Jan 2027 07:42:37 GMT",
-        "May 3, 2027 4:05 PM",
-        {"bay": 4},
+        ("anything", "2027-01-09 08:00"),
+        ("anything", "2027-01-09T08:00:00.123Z"),
+        ("day", "2027-01-09"),
+        ("timestamp", 1799568000.5),
+        ("Date", "Sat, 09 Jan 2027 07:42:37 GMT"),
+        ("scanned_at", "May 3, 2027 4:05 PM"),
+        ("created", "09/01/2027 08:00"),
+        ("metadata", {"bay": 4}),
     ],
 )
-def test_ids_dates_and_single_words_are_passed_over_under_any_name(value):
-    assert parse_example(PAIR | {"anything": value}) == PAIR
+def test_times_and_metadata_need_no_word(name, value):
+    assert parse_example(PAIR | {name: value}) == PAIR
+
+
+@pytest.mark.parametrize(("name", "value"), [("due", "2027-01-09"), ("time", "2 hours late"), ("wrong_at", True)])
+def test_what_only_resembles_a_time_must_be_accounted_for(name, value):
+    with pytest.raises(Broken, match=f"--field {name}="):
+        parse_example(PAIR | {name: value})
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,7 @@ def machine(tmp_path):
 
 @contextmanager
 def as_in_0_2(machine, names):
-    machine.fields = Fields(names, as_in_0_2=True)
+    machine.fields = Fields(names, reading=2)
     machine.fields.as_json = json.dumps(names)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(shapes, "_check_is_not_withheld", lambda *_: None)

@@ -3,6 +3,7 @@
 Queue("/var/lib/fleettune").add([("Box crushed at one corner.", "crushed"), ...], batch="2027-01-04")
 """
 
+import logging
 import os
 import secrets
 import sqlite3
@@ -40,6 +41,7 @@ from fleettune.device.examples.database import (
     printable,
 )
 from fleettune.device.examples.erasing import erasing
+from fleettune.device.examples.feedback import IS_THUMBS_DOWN
 from fleettune.device.examples.files import NO_FIELDS, Numbered, read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.held_back import IS_CONFIRMED
@@ -50,6 +52,8 @@ from fleettune.errors import UserError
 from fleettune.model.fields import Fields
 from fleettune.model.shapes import Broken, Withheld
 from fleettune.wire.task_names import TASK_NAME
+
+log = logging.getLogger(__name__)
 
 MOST_MB = 1024
 _STATES = {
@@ -105,7 +109,7 @@ class Queue:
 
         `task` is one that the operator has named; without it, the examples decide. A call that repeats an earlier one's
         `batch` adds only what has been erased and is not trained, so it is safe to retry. `fields` says where each has
-        its prompt, label and so on.
+        its prompt, label and so on. One with a field that is not accounted for is stored, and waits until it is.
 
         Raises `NotExamples` if one is broken, and `QueueFull` if there is no room. Both are kinds of `UserError`.
         """
@@ -163,7 +167,7 @@ class Queue:
         with self._using(), self._database.reading() as db:
             for name, state, word, count in db.execute(
                 f"""SELECT coalesce(name, ''), state, CASE WHEN leg = -1 THEN 'saved_or_held_back'
-                    WHEN {HAS_VANISHED} THEN 'vanished'
+                    WHEN {IS_THUMBS_DOWN} THEN 'thumbs_down' WHEN {HAS_VANISHED} THEN 'vanished'
                     WHEN state = {Row.SKIPPED} AND kind != {Kind.FILE} AND rows.id NOT IN (SELECT row FROM texts)
                     THEN 'erased' END, sum(state != {Row.SAVED} OR rows.id NOT IN (
                         SELECT origin FROM rows WHERE origin AND state < {Row.DROPPED} AND state != {Row.AWAY}
@@ -290,7 +294,7 @@ class Queue:
             spool = Spool(file)
             for number, record in _noting(records, own_errors):
                 try:
-                    spool.write(record)
+                    spool.write(record, source, number)
                 except Broken as why:
                     broken.add(str(why), source, number)
                     if isinstance(why, Withheld):
@@ -300,6 +304,8 @@ class Queue:
             if broken.total() and not (skip_broken and spool.count):
                 raise NotExamples(f"Nothing was added: {'; '.join(broken.in_words('broken because'))}.")
             yield spool, broken
+            for words in spool.waiting.in_words("may wait in the queue, because"):
+                log.warning("%s. Do not add them again: give the device that option, or set ignore_fields.", words)
 
     def _own_queue(self, db: sqlite3.Connection, task: str) -> tuple[int, int, int]:
         """Each process adds to a queue of its own. Were there one for the database, an old or cloned disk would give

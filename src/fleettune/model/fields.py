@@ -2,7 +2,8 @@
 
 import json
 import re
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
+from copy import copy
 from datetime import date, time, timedelta
 from decimal import Decimal
 from pathlib import PurePath
@@ -12,17 +13,26 @@ from uuid import UUID
 import numpy as np
 
 from fleettune.errors import UserError
-from fleettune.model.shapes import REASONING_FIELDS, REPLY_FIELDS, Broken, Example, Withheld, example_of, parse_example
+from fleettune.model import unused
+from fleettune.model.broken import Broken
+from fleettune.model.earlier_releases import example_in_0_2, example_in_0_3
+from fleettune.model.shapes import Example, Line, known_as, read_line
+from fleettune.model.turns import REASONING_FIELDS
+from fleettune.model.unused import REPLY_FIELDS
 
 _SHAPES = ({"prompt", "completion"}, {"messages"}, {"text", "label"}, {"instruction", "input", "output"})
-_NAMEABLE = sorted({"system", "tools", "id"}.union(*_SHAPES))
+_FEEDBACK = {"verdict", "correction"}
+"""A line that lacks one of these is sound, even if it is named."""
+_NAMEABLE = sorted({"system", "tools", "id", "chosen", "rejected"}.union(_FEEDBACK, *_SHAPES))
+_OUR_OWN = {*_NAMEABLE, *unused.TURN_LISTS, *unused.REQUEST_FIELDS, *unused.SYSTEM_FIELDS, *REPLY_FIELDS}
 _DECIDING = {"prompt", "completion", "messages", "conversations", "label_text"}
 """Fields that would win over those of another shape."""
 _OTHER_ANSWERS = {"label": ["label_text"], "output": REPLY_FIELDS}
 """Naming the answer passes these over."""
 _ANSWERS = {"completion", "label", *REPLY_FIELDS}
-_READING = 3
+_READING = 4
 """Rises when a line may give another example than before, so that a device can find the lines that it has saved."""
+_AT_LEAST = re.compile(r"(.+?) *>= *(-?\d+(?:\.\d+)?)")
 _PLACE = re.compile(r"\{([^{}\"]+)\}")
 
 
@@ -34,24 +44,25 @@ class Reread(dict[str, Any]):
         self.before = before
 
 
-def example_in_0_2(record: object) -> Example | None:
-    try:
-        return parse_example(record)
-    except Broken as why:
-        return why.example if isinstance(why, Withheld) else None
-
-
 class Fields:
     """Maps each of our names to a field of the user's, to a template such as "{context}\\n{question}", or to "".
 
     "" passes a field over, whatever its name. A name with dots, such as "answers.text.0", reaches inside a field.
+    A verdict may be a comparison, such as "stars>=4".
     """
 
-    def __init__(self, names: Mapping[str, str] | None = None, *, as_in_0_2: bool = False) -> None:
-        self.as_json = json.dumps([_READING, dict(names or {})], sort_keys=True)
-        self.in_0_2 = None if as_in_0_2 else Fields(names, as_in_0_2=True)
+    def __init__(self, names: Mapping[str, str] | None = None, *, reading: int = _READING) -> None:
+        """`reading` is 2 or 3 for the fields by which release 0.2.0 or 0.3.0 read a file."""
+        self._reading, as_in_0_2 = reading, reading == 2
+        self.as_json = json.dumps([reading, dict(names or {})], sort_keys=True)
+        self.in_0_2 = None if as_in_0_2 else Fields(names, reading=2)
         self._ignored = {ours for ours, theirs in (names or {}).items() if not theirs}
         self._named = {ours: theirs for ours, theirs in (names or {}).items() if theirs}
+        self.ignored = frozenset(name.casefold() for name in self._ignored)
+        """All that is passed over, in small letters."""
+        self._least_for_up: float | None = None
+        if comparison := _AT_LEAST.fullmatch(self._named.get("verdict", "")):
+            self._named["verdict"], self._least_for_up = comparison[1], float(comparison[2])
         if unknown := [ours for ours in self._named if ours not in _NAMEABLE]:
             raise UserError(
                 f"There is no field {unknown[0]!r} to name: put one of {', '.join(_NAMEABLE)} first, "
@@ -62,7 +73,12 @@ class Fields:
             one, other = (min(shape & self._named.keys()) for shape in shapes[:2])
             raise UserError(f"The fields {one!r} and {other!r} are of different shapes: name those of one.")
         sources = {name for theirs in self._named.values() for name in _PLACE.findall(theirs) or [theirs]}
-        self._dropped = self._ignored | sources | {name.partition(".")[0] for name in sources}
+        self._roots = {name.partition(".")[0] for name in sources}
+        in_turns = {self._named[ours] for ours in _FEEDBACK & self._named.keys()} - self._roots
+        in_turns = {path for path in in_turns if path.partition(".")[0] in unused.TURN_LISTS}
+        self._dropped = self._ignored | sources | {name.partition(".")[0] for name in sources - in_turns}
+        if "chosen" in self._roots:
+            self._dropped.add("rejected")
         self._rivals = _DECIDING - shapes[0] if shapes else set()
         if as_in_0_2:
             self._dropped |= self._rivals
@@ -70,10 +86,11 @@ class Fields:
             self._rivals -= {"label_text", *["prompt"] * (shapes[0] & self._named.keys() == {"output"})}
             self._rivals |= {"text"} - shapes[0]
             self._dropped.update(*(others for ours, others in _OTHER_ANSWERS.items() if ours in self._named))
-        asked = (x for ours, x in self._named.items() if ours not in (*_ANSWERS, "id") and not as_in_0_2)
-        paths = [name for theirs in asked for name in _PLACE.findall(theirs) or [theirs]]
+        shut = {2: self._named.keys(), 3: {*_ANSWERS, "id"}}.get(reading, ())
+        opening = (theirs for ours, theirs in self._named.items() if ours not in shut and theirs not in in_turns)
+        paths = [name for theirs in opening for name in _PLACE.findall(theirs) or [theirs]]
         self._opened = {path[:at] for path in paths for at, letter in enumerate(path) if letter == "."}
-        """The fields inside which a part of the prompt lies."""
+        """The fields inside which a named one lies."""
         self.sources = frozenset(sources | self._ignored)
         """The user's names."""
 
@@ -81,13 +98,30 @@ class Fields:
     def as_stored(cls, as_json: str) -> "Fields":
         """Those by which a file was read. Release 0.2.0 stored only the names."""
         stored = json.loads(as_json)
-        return cls(stored, as_in_0_2=True) if isinstance(stored, dict) else cls(stored[1])
+        return cls(stored, reading=2) if isinstance(stored, dict) else cls(stored[1], reading=stored[0])
+
+    def ignoring(self, names: Iterable[str]) -> "Fields":
+        """These fields, with the deployment's `ignore_fields`. Those change what is trained, and no line's identity."""
+        fields = copy(self)
+        fields.ignored = self.ignored | {name.casefold() for name in names}
+        return fields
+
+    def read(self, record: object, is_queued: bool = False) -> Line:
+        """What a record in our names gives to train. Raises as `read_line` does.
+
+        One that `is_queued` was added without these fields, so they are applied now if it has any that they name.
+        """
+        if is_queued and isinstance(record, Mapping) and self._roots & record.keys() - _OUR_OWN:
+            renamed = self.apply(record)
+            record = record if isinstance(renamed, Broken) else renamed
+        return read_line(record, self.ignored)
 
     def source_of(self, ours: str) -> str:
         return self._named.get(ours, ours)
 
     def example_in(self, record: object) -> Example | None:
-        return (example_of if self.in_0_2 else example_in_0_2)(self.apply(record))
+        """What one of the user's records is known by."""
+        return {2: example_in_0_2, 3: example_in_0_3}.get(self._reading, known_as)(self.apply(record))
 
     def apply(self, record: object) -> object:
         """The record in our names, or a `Broken` if it lacks a field that was named."""
@@ -96,7 +130,7 @@ class Fields:
         if not (self._dropped and isinstance(record, Mapping)):
             return record
         try:
-            named = {ours: _filled(theirs, record, bool(self.in_0_2)) for ours, theirs in self._named.items()}
+            named = self._named_in(record)
         except Broken as why:
             return why
         for parts in ({"prompt"}, {"text"}, {"instruction", "input"}, *({each} for each in _ANSWERS)):
@@ -108,27 +142,36 @@ class Fields:
         others = ((name, value) for name, value in record.items() if name not in self._dropped)
         # With a space after its name, a rival makes no shape, and is judged as any field that is not trained.
         ours = {f"{name} " if name in self._rivals else name: value for name, value in others} | named
-        ours |= self._beside_the_prompt(record) if self._opened else ()
-        if self.in_0_2 and (passed_over := self._ignored.intersection(REASONING_FIELDS)):
+        ours |= self._beside_the_named(record) if self._opened else ()
+        if self._reading == _READING:
+            ours = dict(unused.without({name.casefold() for name in self._ignored}, ours))
+        elif self.in_0_2 and (passed_over := self._ignored.intersection(REASONING_FIELDS)):
             ours |= {name: _turns_without(passed_over, ours[name]) for name in _DECIDING & ours.keys()}
         before = record.before if isinstance(record, Reread) else record
         return Reread(ours, self.in_0_2.apply(before)) if self.in_0_2 else ours
 
-    def passing_over(self, example: Example) -> Example:
-        """Without the tools and reasoning that are passed over, though it was queued before they were."""
-        if "messages" not in example:
-            return example
-        turns = _turns_without(self._ignored.intersection(REASONING_FIELDS), example["messages"])
-        options = example["options"] | dict.fromkeys(self._ignored & {"tools"})
-        return example | {"messages": turns, "options": options}
+    def _named_in(self, record: Mapping[str, Any]) -> dict[str, Any]:
+        named = {}
+        for ours, theirs in self._named.items():
+            try:
+                named[ours] = _filled(theirs, record, bool(self.in_0_2))
+            except Broken:
+                if ours not in _FEEDBACK:
+                    raise
+        if self._least_for_up is not None and unused.is_given(named.get("verdict")):
+            try:
+                named["verdict"] = float(named["verdict"]) >= self._least_for_up
+            except (TypeError, ValueError):
+                raise Broken(f'its "{self._named["verdict"]}" is not a number') from None
+        return named
 
-    def _beside_the_prompt(self, fields: Mapping[str, Any] | list[Any], above: str = "") -> Iterator[tuple[str, Any]]:
+    def _beside_the_named(self, fields: Mapping[str, Any] | list[Any], above: str = "") -> Iterator[tuple[str, Any]]:
         """What else the opened fields hold, under names with dots."""
         for name, value in enumerate(fields) if isinstance(fields, list) else fields.items():
             if (path := f"{above}{name}") in self.sources:
                 continue
             if path in self._opened and isinstance(value, Mapping | list):
-                yield from self._beside_the_prompt(value, f"{path}.")
+                yield from self._beside_the_named(value, f"{path}.")
             elif above and path not in self._opened:
                 yield path, value
 

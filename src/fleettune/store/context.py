@@ -64,6 +64,8 @@ class Context:
     joining: Joining | None = None
     replace: tuple[str, ...] = ()
     """The secrets that devices are told to replace."""
+    ignore_fields: tuple[str, ...] = ()
+    """The fields of a line that devices are told to pass over."""
     guarantee: Guarantee | None = None
     """That of `privacy.epsilon`."""
     read_privacy: Callable[[], tuple[Sequence[str], Guarantee | None]] = lambda: ((), None)

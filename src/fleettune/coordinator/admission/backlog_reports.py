@@ -6,7 +6,7 @@ from contextlib import nullcontext, suppress
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.ledger import twins
 from fleettune.ledger.company import HERE_S
-from fleettune.ledger.records import BacklogReport, LineCounts, Paused, TwinCalled
+from fleettune.ledger.records import BacklogReport, Feedback, LineCounts, Paused, TwinCalled
 from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -15,6 +15,8 @@ from fleettune.wire.refusals import Reason, TryAgain
 from fleettune.wire.task_names import some_names
 
 REPORT_EVERY_S = 2.0
+MOST_RATED_TASKS = 16
+"""Of one device. It bounds the record."""
 
 
 class BacklogReporter:
@@ -58,6 +60,8 @@ class BacklogReporter:
             home=request.home if request.home in self._ledger.state.centres else "",
             nonce=request.nonce,
             unknown_tasks=some_names(request.unknown_tasks),
+            unknown_fields=some_names(request.unknown_fields),
+            feedback=_feedback(self._ledger.state.devices[name], request),
             unlike_clusters=len(self._ledger.state.clusters) if awaits_founders else 0,
         )
         await self._propose(backlog_report)
@@ -98,6 +102,7 @@ class BacklogReporter:
             request.backlog.total = request.backlog.total or seen.total
             request.lines.unsure, request.lines.rewritten = seen.lines.unsure, seen.lines.rewritten
             request.lines.unknown_task, request.unknown_tasks[:] = seen.lines.unknown_task, seen.unknown_tasks
+            request.lines.unknown_field, request.unknown_fields[:] = seen.lines.unknown_field, seen.unknown_fields
         return await self.record(name, request, device.cluster, excuse)
 
 
@@ -116,11 +121,22 @@ def is_news(device: Device, request: pb.CheckInRequest, cluster: str | None) -> 
 
 
 def has_new_counts(device: Device, request: pb.CheckInRequest) -> bool:
-    return device.backlog_report is None or device.backlog_report.lines != _line_counts(device, request)
+    seen = device.backlog_report
+    return seen is None or seen.lines != _line_counts(device, request) or seen.feedback != _feedback(device, request)
+
+
+def _feedback(device: Device, request: pb.CheckInRequest) -> tuple[Feedback, ...]:
+    """The latest that it has given in this round. A call that says only that it has stopped gives none."""
+    given = tuple(
+        Feedback(task=some_names([each.task])[0], up=each.up, corrected=each.corrected, down=each.down)
+        for each in request.feedback[:MOST_RATED_TASKS]
+    )
+    return given or (device.backlog_report.feedback if device.backlog_report else ())
 
 
 def _line_counts(device: Device, request: pb.CheckInRequest) -> LineCounts:
     """The highest counts reported in this round, since a restarted device omits lines that it has already passed."""
     said = device.backlog_report.lines if device.backlog_report else LineCounts()
     most = {name: max(getattr(said, name), getattr(request.lines, name)) for name in LineCounts.__struct_fields__}
-    return LineCounts(**most | {name: getattr(request.lines, name) for name in ("unsure", "rewritten", "unknown_task")})
+    present = {name: getattr(request.lines, name) for name in ("unsure", "rewritten", "unknown_task", "unknown_field")}
+    return LineCounts(**most | present)

@@ -3,13 +3,17 @@
 import json
 import sqlite3
 from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import IO, Any, NamedTuple
 
 from fleettune.device.examples.database import FORGOTTEN, Kind, Row, chained, hashed, one, signed
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import MAX_LINE_BYTES
-from fleettune.model.fields import Reread, example_in_0_2
-from fleettune.model.shapes import Broken, Withheld, identifying, parse_example
+from fleettune.device.examples.findings import Findings
+from fleettune.model.broken import Broken, ThumbsDown, UnknownField, Withheld
+from fleettune.model.earlier_releases import example_in_0_2
+from fleettune.model.fields import Reread
+from fleettune.model.shapes import identifying, identity_of, parse_example
 
 _PAGE_BYTES = 4096
 _ROW_BYTES = 80
@@ -33,15 +37,24 @@ class Spool:
         self._content = self.content_in_0_2 = hashed()
         self.is_of_0_2 = False
         """Whether they are a batch that release 0.2.0 added."""
+        self.waiting = Findings()
+        """The lines that are stored, but are not trained until a field of theirs is accounted for."""
 
     @property
     def content(self) -> int:
         """The hash of all of them."""
         return self.content_in_0_2 if self.is_of_0_2 else self._content
 
-    def write(self, record: object) -> None:
-        """Raises `Broken` unless what will be read back is an example."""
-        self._write(record, *_stored(record))
+    def write(self, record: object, source: str, line: int) -> None:
+        """Raises `Broken` unless what will be read back is an example, a thumbs-down, or a line that may become one."""
+        digest, text = _stored(record)
+        try:
+            _check_is_text(parse_example(record))
+        except UnknownField as why:
+            self.waiting.add(str(why), source, line)
+        except ThumbsDown:
+            pass
+        self._write(record, digest, text)
         self.count += 1
 
     def keep_place_of(self, record: object, why: Withheld) -> None:
@@ -69,17 +82,27 @@ def _paged(text: str) -> int:
 
 def _stored(record: object) -> tuple[int, str]:
     """A record's text, and the digest of the example that is read back from that."""
-    given = parse_example(record)
-    try:
+    _check_is_text(identity_of(record))
+    with _as_json_or_broken():
         text = _as_json(record)
-        _as_trained(identifying(given)).encode()
+    if len(text) > 6 * MAX_LINE_BYTES:
+        raise Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB")
+    return signed(digest_of(identity_of(json.loads(text)))), text
+
+
+def _check_is_text(example: Mapping[str, Any]) -> None:
+    with _as_json_or_broken():
+        _as_trained(identifying(example)).encode()
+
+
+@contextmanager
+def _as_json_or_broken() -> Iterator[None]:
+    try:
+        yield
     except UnicodeError:
         raise Broken("its text is not valid Unicode") from None
     except (TypeError, ValueError, RecursionError):
         raise Broken("it cannot be written as JSON") from None
-    if len(text) > 6 * MAX_LINE_BYTES:
-        raise Broken(f"it is longer than {MAX_LINE_BYTES >> 20} MB")
-    return signed(digest_of(parse_example(json.loads(text)))), text
 
 
 def _plain(value: Any) -> object:

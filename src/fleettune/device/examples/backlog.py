@@ -9,15 +9,17 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby
+from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.device.examples import saving
+from fleettune.device.examples import feedback, saving
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.catching_up import seek
 from fleettune.device.examples.database import AMONG, UNSURE, Kind, Row, one
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.examples.erasing import Permit
+from fleettune.device.examples.feedback import Rating
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import IS_CONFIRMED, hold, how_many
@@ -29,6 +31,7 @@ from fleettune.device.examples.spent import park_batches, park_unseen
 from fleettune.device.examples.texts import Text, Texts
 from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.model.batch import Tokens
+from fleettune.model.broken import Broken, ThumbsDown, UnknownField
 from fleettune.model.fields import Fields
 from fleettune.model.tokens import Encoded, Encoder, Unusable
 from fleettune.wire import fleet_pb2 as pb
@@ -52,6 +55,17 @@ _LATEST_WORK = f"""SELECT id FROM rows WHERE state = {Row.WAITING} AND cluster =
 
 Place = Callable[[Examples, Sequence[str]], Sequence[str]]
 """Given some consecutive examples and their tasks' names, gives each one's cluster, or "" if it fits none."""
+
+
+class _Reading(NamedTuple):
+    """What became of one row."""
+
+    encoded: Encoded | None = None
+    why_not: str = ""
+    """Empty for a thumbs-down, which is no fault."""
+    rating: Rating | None = None
+    unknown_fields: Sequence[str] = ()
+    has_secrets: bool = False
 
 
 @dataclass
@@ -108,6 +122,10 @@ class Backlog:
         """Rows that name any other task are left waiting. None until the servers have said."""
         self.unknown_tasks = dict[str, int]()
         """How many rows wait for each of those. They are no part of `total`."""
+        self.unknown_fields = Counter[str]()
+        """How many rows wait until each field is accounted for. They are no part of `total` either."""
+        self.feedback = dict[str, Counter[str]]()
+        """Tonight's ratings, by task."""
         self.counts = Counter(broken=followed.broken, unread=followed.unread, skipped=0, trimmed=0, erased=0)
         self._undone = 0
         """How many of the erased ones have no row, and were last found unreported."""
@@ -192,6 +210,8 @@ class Backlog:
                 f"FROM rows JOIN queues ON queues.id = queue WHERE state IN {UNSURE} AND {_IS_THERE}"
             ).fetchone()
             self._count_vanished(db)
+            self.feedback = feedback.by_task(db, self._night)
+            self.counts["thumbs_down"] = sum(each[Rating.DOWN] for each in self.feedback.values())
             unreported = "LEFT JOIN queues ON id = queue WHERE position IS NULL AND has_lapsed IS NOT 1"
             undone = one(db, f"SELECT coalesce(sum(count), 0) FROM forgotten {unreported}")
             self.counts["erased"] += max(0, undone - self._undone)
@@ -309,7 +329,7 @@ class Backlog:
     def tokens_of(self, rows: Sequence[int]) -> list[Tokens]:
         """Of those whose text it still has, whatever their state."""
         encoder = self._encoder()
-        encoded = (self._encode(text, encoder)[0] for text in self._texts.of(rows))
+        encoded = (self._encode(text, encoder).encoded for text in self._texts.of(rows))
         return [each.as_tokens() for each in encoded if isinstance(each, Encoded)]
 
     def summary(self, position: int) -> pb.Backlog:
@@ -329,7 +349,7 @@ class Backlog:
                 f"""SELECT iif(kind = {Kind.FILE}, queue, 0), sum(state IN ({Row.SAVED}, {Row.COPY})),
                     sum(state NOT IN ({Row.SKIPPED}, {Row.HELD_BACK}, {Row.DROPPED})
                         AND rows.id NOT IN (SELECT value FROM json_each(?))),
-                    sum(state = {Row.SKIPPED} AND {_IS_NEW})
+                    sum(state = {Row.SKIPPED} AND {_IS_NEW} AND NOT {feedback.IS_THUMBS_DOWN})
                 FROM queues CROSS JOIN rows ON queue = queues.id WHERE {_IS_THERE} GROUP BY 1""",
                 [json.dumps(planned or [])],
             ).fetchall()
@@ -351,18 +371,30 @@ class Backlog:
         if (wanted := set(rows)) <= set(self._cached.rows):
             return self._cached if len(wanted) == len(self._cached.rows) else self._cached.only(wanted)
         self._cached, encoder, unusable = Window(), self._encoder(), list[tuple[Text, str]]()
+        ratings, waiting = list[tuple[int, Rating]](), list[int]()
         for text in self._texts.of(rows):
-            encoded, has_secrets = self._encode(text, encoder)
-            if isinstance(encoded, Encoded):
+            reading, is_new = self._encode(text, encoder), not self._is_counted[text.row]
+            if reading.rating:
+                ratings.append((text.row, reading.rating))
+            if encoded := reading.encoded:
                 self._cached.add(text.row, encoded, text.digest, text.task, hash(text.source))
-                self.counts["trimmed"] += encoded.trimmed and not self._is_counted[text.row]
-                self.counts["replaced"] += has_secrets and not self._is_counted[text.row]
-            else:
-                unusable.append((text._replace(example=None), encoded))
+                self.counts["trimmed"] += encoded.trimmed and is_new
+                self.counts["replaced"] += reading.has_secrets and is_new
+            elif reading.unknown_fields:
+                waiting.append(text.row)
+                if is_new:
+                    self.counts["unknown_field"] += 1
+                    self.unknown_fields.update({name.partition(".")[0] for name in reading.unknown_fields})
+                    self._skipped.add(reading.why_not, text.source, text.line)
+            elif reading.why_not:
+                unusable.append((text._replace(record=None), reading.why_not))
         self._is_counted[rows] = True
         with self._database.writing() as db:
             usable = f"UPDATE rows SET state = {Row.WAITING}, position = NULL WHERE {AMONG} AND +state = {Row.SKIPPED}"
             db.execute(usable, [json.dumps(self._cached.rows.tolist())])
+            skipping = f"UPDATE rows SET state = {Row.SKIPPED} WHERE {AMONG} AND +state <= {Row.SKIPPED}"
+            db.execute(skipping, [json.dumps(waiting)])
+            feedback.note(db, self._night, ratings)
             for text, why in unusable:
                 self.has_moved |= (has_moved := text.is_of_a_file and why == _ERASED)
                 its = f"id = {text.row} AND +state <= {Row.SKIPPED}"
@@ -373,15 +405,20 @@ class Backlog:
                     self._skipped.add(why, text.source, text.line)
         return self._cached
 
-    def _encode(self, text: Text, encoder: Encoder) -> tuple[Encoded | str, bool]:
-        """Its tokens, or why it has none; and whether any secret was replaced."""
-        if not isinstance(text.example, dict):
-            return str(text.example or _ERASED), False
+    def _encode(self, text: Text, encoder: Encoder) -> _Reading:
+        if text.record is None:
+            return _Reading(why_not=_ERASED)
         try:
-            example = self._replacer.replace(text.example, text.chain) if self._replacer else text.example
-            return encoder.encode_or_explain(self._fields.passing_over(example)), example is not text.example
-        except Unusable as why:
-            return str(why), False
+            line = self._fields.read(text.record, is_queued=not text.is_of_a_file)
+            example = self._replacer.replace(line.example, text.chain) if self._replacer else line.example
+            encoded = encoder.encode_or_explain(example)
+        except ThumbsDown:
+            return _Reading(rating=Rating.DOWN)
+        except UnknownField as why:
+            return _Reading(why_not=str(why), unknown_fields=why.names)
+        except (Broken, Unusable) as why:
+            return _Reading(why_not=str(why))
+        return _Reading(encoded, rating=Rating.of(line.verdict), has_secrets=example is not line.example)
 
     def _parts(self, which: str, *values: object) -> Iterator[list[int]]:
         """These rows in windows of equal size, since a short last one would say little of its task."""

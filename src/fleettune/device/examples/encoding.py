@@ -1,7 +1,7 @@
 """A device's examples as tokens, which never leave the process."""
 
 from array import array
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence, Set
 from pathlib import Path
 from typing import Self
 from weakref import WeakValueDictionary
@@ -34,10 +34,10 @@ class Examples:
         """A hash of the name of each one's file or batch."""
 
     @classmethod
-    def of(cls, records: Iterable[object], encoder: Encoder) -> Self:
-        """The usable ones."""
+    def of(cls, records: Iterable[object], encoder: Encoder, ignored: Set[str] = frozenset()) -> Self:
+        """The usable ones. `ignored` has the fields that are passed over."""
         examples = cls()
-        for example in filter(None, map(example_of, records)):
+        for example in filter(None, (example_of(record, ignored) for record in records)):
             if encoded := encoder.encode_example(example):
                 examples.add(encoded, digest_of(example))
         return examples

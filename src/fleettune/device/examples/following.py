@@ -42,7 +42,7 @@ from fleettune.device.examples.saving import settle_twins
 from fleettune.device.examples.sources import Source
 from fleettune.device.examples.stand_ins import move_unfinished_legs
 from fleettune.device.examples.vanishing import list_vanished, note_rewrites
-from fleettune.model.shapes import Broken, parse_example
+from fleettune.model.shapes import Broken, identity_of
 
 log = logging.getLogger(__name__)
 
@@ -313,7 +313,7 @@ def _lines(
     for number, record in source.numbered():
         check()
         try:
-            digest = signed(digest_of(parse_example(record)))
+            digest = signed(digest_of(identity_of(record)))
         except Broken as why:
             broken.add(str(why), source.name, number)
             marks.append(zlib.crc32(spelt(record), seq))

@@ -8,11 +8,12 @@ from itertools import groupby
 from pathlib import Path
 from typing import Any
 
+from fleettune.device.examples.feedback import Rating
 from fleettune.device.examples.files import read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.replacing import KINDS, Replacer
+from fleettune.model.broken import Broken, ThumbsDown, UnknownField
 from fleettune.model.fields import Fields
-from fleettune.model.shapes import Broken, parse_example, unused_fields
 from fleettune.model.tokens import Encoded, Encoder, Unusable
 
 SCORED = "⟦{}⟧"
@@ -36,6 +37,9 @@ class Preview:
     exposed: Findings = field(default_factory=Findings)
     """Examples with secrets of the known kinds that would not be replaced."""
     unused_fields: Counter[str] = field(default_factory=Counter)
+    unknown_fields: Counter[str] = field(default_factory=Counter)
+    """Those that must be named or passed over. Their lines are among the broken."""
+    feedback: Counter[str] = field(default_factory=Counter)
     unreadable: list[str] = field(default_factory=list)
 
     def read(self, path: Path, name: str, fields: Fields) -> None:
@@ -43,15 +47,15 @@ class Preview:
             for _ in read_file(path, fields):  # a device takes none of a file that it cannot read to its end
                 pass
             for line, record in read_file(path, fields):
-                self._add(record, name, line)
+                self._add(record, fields, name, line)
         except OSError as error:
             self.unreadable.append(why_unreadable(name, error))
 
     @property
     def is_sound(self) -> bool:
-        """Whether there is something to train, and nothing would be left out."""
+        """Whether there is something to train or to count as feedback, and nothing else would be left out."""
         left_out = self.broken.total() + self.skipped.total()
-        return bool(self.usable) and not (left_out or self.unreadable)
+        return bool(self.usable or self.feedback) and not (left_out or self.unreadable)
 
     def in_words(self) -> Iterator[str]:
         if self.shown:
@@ -59,9 +63,15 @@ class Preview:
         for place, text in self.shown.items():
             yield "\n  ".join([place, *text.split("\n")]) + "\n"
         yield f"{self.usable:,} usable, with {self.tokens:,} tokens, of which {self.scored_tokens:,} are scored."
+        if self.feedback:
+            up, corrected, down = (self.feedback[each] for each in (Rating.UP, Rating.CORRECTED, Rating.DOWN))
+            yield f"Feedback: {up:,} thumbs-up and {corrected:,} corrections are learnt, and {down:,} thumbs-down not."
         yield from self.cut.in_words("cut because")
         yield from self.skipped.in_words("skipped because")
         yield from self.broken.in_words("broken because")
+        if self.unknown_fields:
+            names = json.dumps(sorted(name for name, _ in self.unknown_fields.most_common(20)), ensure_ascii=False)
+            yield f"If no answer depends on those fields, put ignore_fields = {names} in cluster.toml for all devices."
         yield from (f"{why}." for why in self.unreadable)
         yield from self.replaced.in_words("with secrets that are replaced, found by")
         yield from self.exposed.in_words("with secrets that are NOT replaced, of the kind")
@@ -71,17 +81,31 @@ class Preview:
             yield f"Fields that are not trained on: {', '.join(unused)}."
 
     def as_json(self) -> dict[str, Any]:
-        plain = ("usable", "tokens", "scored_tokens", "shown", "unused_fields", "unreadable")
+        plain = (
+            "usable",
+            "tokens",
+            "scored_tokens",
+            "shown",
+            "unused_fields",
+            "unknown_fields",
+            "feedback",
+            "unreadable",
+        )
         return {name: getattr(self, name) for name in plain} | {
             name: {what: {"count": count, "first": each.places[what]} for what, count in each.counts.items()}
             for name, each in vars(self).items()
             if isinstance(each, Findings)
         }
 
-    def _add(self, record: object, source: str, line: int) -> None:
+    def _add(self, record: object, fields: Fields, source: str, line: int) -> None:
         try:
-            example = parse_example(record)
+            example, verdict, untrained = fields.read(record)
             encoded = self.encoder.encode_or_explain(self.replacer.replace(example, line))
+        except ThumbsDown:
+            return self.feedback.update([Rating.DOWN])
+        except UnknownField as why:
+            self.unknown_fields.update(why.names)
+            return self.broken.add(str(why), source, line)
         except Broken as why:
             return self.broken.add(str(why), source, line)
         except Unusable as why:
@@ -97,7 +121,9 @@ class Preview:
             self.replaced.add(kind, source, line)
         for kind in sorted({kind for secret, kind in _KNOWN.find(example).items() if secret not in replaced}):
             self.exposed.add(kind, source, line)
-        self.unused_fields.update(unused_fields(record))
+        self.unused_fields.update(untrained)
+        if rating := Rating.of(verdict):
+            self.feedback[rating] += 1
         if len(self.shown) < self.to_show:
             self.shown[f"{source}:{line}"] = _marked(encoded, self.encoder)
 

@@ -20,7 +20,7 @@ from fleettune.device.examples.saving import move_spans
 from fleettune.device.examples.sources import Source
 from fleettune.device.examples.stand_ins import move_across_fields, move_to_heirs
 from fleettune.model.fields import Fields
-from fleettune.model.shapes import Broken, example_of
+from fleettune.model.shapes import Broken, known_as
 
 _LINE = np.dtype([("digest", "i8"), ("seq", "i8")])
 _UNKNOWN = 0
@@ -136,7 +136,7 @@ def _may_fit_by_chance(
 def _broken_before(source: Source, row: int) -> int:
     """0 if the file has changed meanwhile, and no longer has that row."""
     with suppress(OSError):
-        sound = (at for at, (_, record) in enumerate(source.numbered()) if example_of(record))
+        sound = (at for at, (_, record) in enumerate(source.numbered()) if known_as(record))
         return next(islice(sound, row, None), row) - row
     return 0
 

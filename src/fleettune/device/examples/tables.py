@@ -9,7 +9,8 @@ from itertools import islice, tee
 from typing import Any, NamedTuple, TextIO
 
 from fleettune.model.fields import Fields, Reread
-from fleettune.model.shapes import REPLY_FIELDS, SHAPES, example_of
+from fleettune.model.shapes import SHAPES, known_as
+from fleettune.model.unused import REPLY_FIELDS
 
 _DELIMITERS = ",;\t|"
 _ROWS_ABOVE_HEADER = 20
@@ -131,7 +132,7 @@ def _has_a_shape(header: list[str], fields: Fields) -> bool:
     if not isinstance(record, dict):
         return False
     couples = ({one: "x", other: "x"} for one in record for other in record)
-    return bool(record.keys() & {*_JSON_COLUMNS[:2]}) or (len(record) < 100 and any(map(example_of, couples)))
+    return bool(record.keys() & {*_JSON_COLUMNS[:2], "chosen"}) or (len(record) < 100 and any(map(known_as, couples)))
 
 
 def _record(header: _Header, cells: list[str], written: list[str], fields: Fields) -> dict[str, Any] | str:

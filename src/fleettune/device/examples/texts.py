@@ -9,15 +9,15 @@ from fleettune.device.examples.database import AMONG, Database, Kind, one, signe
 from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.files import why_unreadable
 from fleettune.device.examples.sources import Source
-from fleettune.model.shapes import Broken, Example, UnusedField, example_of, parse_example
+from fleettune.model.shapes import Broken, identity_of, known_as
 
 log = logging.getLogger(__name__)
 
 
 class Text(NamedTuple):
     row: int
-    example: Example | Broken | None
-    """None if it has been erased, or its file has changed."""
+    record: object
+    """In our names. None if it has been erased, or its file has changed."""
     is_of_a_file: bool
     task: str
     digest: int
@@ -26,13 +26,19 @@ class Text(NamedTuple):
     line: int
 
 
+class _Line(NamedTuple):
+    number: int
+    record: object = None
+    digest: int | None = None
+
+
 class Texts:
     """A file is read once for any number of its rows, as long as they are asked for in order."""
 
     def __init__(self, database: Database, sources: Mapping[int, Source]) -> None:
         self._database, self._sources = database, sources
         self._queue = self._next_seq = 0
-        self._lines: Iterator[tuple[int, Example]] = iter(())
+        self._lines: Iterator[_Line] = iter(())
 
     def of(self, rows: Sequence[int]) -> Iterator[Text]:
         """In the order of their sources, which a retrained row takes from its origin."""
@@ -45,37 +51,38 @@ class Texts:
                 [json.dumps(list(rows))],
             ).fetchall():
                 stored = kind != Kind.FILE and one(db, "SELECT json FROM texts WHERE row = ?", row)
-                line, example = (seq + 1, _example_in(stored)) if stored else self._line(queue, seq)
-                if isinstance(example, dict) and signed(digest_of(example)) != digest:
-                    example = None
-                yield Text(row, example, kind == Kind.FILE, task, digest % 2**64, chain, name or "the queue", line)
+                line = _stored(seq + 1, stored) if stored else self._line(queue, seq)
+                record = line.record if line.digest in (digest, None) else None
+                source = name or "the queue"
+                yield Text(row, record, kind == Kind.FILE, task, digest % 2**64, chain, source, line.number)
 
-    def _line(self, queue: int, seq: int) -> tuple[int, Example | None]:
+    def _line(self, queue: int, seq: int) -> _Line:
         if queue not in self._sources:
-            return seq + 1, None
+            return _Line(seq + 1)
         if queue != self._queue or seq < self._next_seq:
-            self._queue, self._next_seq, self._lines = queue, 0, _examples_in(self._sources[queue])
+            self._queue, self._next_seq, self._lines = queue, 0, _lines_in(self._sources[queue])
         for line in self._lines:
             self._next_seq += 1
             if self._next_seq > seq:
                 return line
-        return seq + 1, None
+        return _Line(seq + 1)
 
 
-def _example_in(stored: str) -> Example | Broken | None:
+def _stored(number: int, text: str) -> _Line:
     """An earlier release may have stored what this one would refuse."""
     try:
-        return parse_example(json.loads(stored))
-    except UnusedField as why:  # it was confirmed as it is, and `--field` cannot reach it any more
-        return why.example
+        record = json.loads(text)
+        return _Line(number, record, signed(digest_of(identity_of(record))))
     except Broken as why:
-        return why
+        return _Line(number, why)
     except ValueError:
-        return None
+        return _Line(number)
 
 
-def _examples_in(source: Source) -> Iterator[tuple[int, Example]]:
+def _lines_in(source: Source) -> Iterator[_Line]:
     try:
-        yield from ((number, example) for number, record in source.numbered() if (example := example_of(record)))
+        for number, record in source.numbered():
+            if example := known_as(record):
+                yield _Line(number, record, signed(digest_of(example)))
     except OSError as error:
         log.warning("%s: mend that, and it is trained in a later round.", why_unreadable(source.name, error))

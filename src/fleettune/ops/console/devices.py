@@ -13,6 +13,7 @@ class DeviceNight:
     usable: int = 0
     merged_by_cluster: Counter[str] = field(default_factory=Counter)
     line_counts: dict[str, int] = field(default_factory=dict)
+    feedback: list[tuple[str, int, int, int]] = field(default_factory=list)
     finished_at: float | None = None
     excuse: str | None = None
     setback: str | None = None
@@ -30,6 +31,8 @@ class DeviceNight:
             return reason
         if not self.called:
             return "did not call while the round was open"
+        if not self.usable and self.line_counts.get("unknown_field"):
+            return "its lines wait for a field to be accounted for"
         if not self.usable:
             unusable = self.line_counts.get("broken") or self.line_counts.get("skipped")
             return "none of its lines could be used" if unusable else "nothing to train"
@@ -47,7 +50,7 @@ def device_nights(ledger: lines.Transcript) -> dict[tuple[str, int], DeviceNight
             case lines.BacklogReport():
                 night = nights[line.device, line.night]
                 night.usable = max(0, line.total - line.position) + saved[line.device, line.night]
-                night.called, night.line_counts = True, line.lines
+                night.called, night.line_counts, night.feedback = True, line.lines, line.feedback
                 night.cluster, night.excuse = line.cluster or night.cluster, line.excuse or night.excuse
             case lines.Leg():
                 night = night_of_update[f"u{line.leg}"] = nights[line.device, line.night]

@@ -4,9 +4,11 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, to_builtins
 
+from fleettune.ledger.records import Feedback
 from fleettune.ops.console.devices import DeviceNight, device_nights
+from fleettune.ops.status.feedback import by_task
 from fleettune.ops.status.trends import Trends
 from fleettune.ops.transcript import lines
 
@@ -56,6 +58,7 @@ def night_figures(nights: Nights, number: int) -> Figures:
     bulk_s = _time_of_bulk(merged, opened_at) - opened_at
     last_normal_s = max((u.t - opened_at for u in merged if u.device in normal), default=0.0)
     line_counts = sum((Counter(night.line_counts) for night in fleet.values()), Counter())
+    rated = (Feedback(*each) for night in fleet.values() for each in night.feedback)
     figures = {
         "night": number,
         "settings": next((line.settings for line in reversed(ledger.of(lines.Settings))), {}),
@@ -75,6 +78,7 @@ def night_figures(nights: Nights, number: int) -> Figures:
         "devices_moved": len({move.device for move in nights.trends.nights[number].moves}),
         "refusals": dict(nights.trends.nights[number].refusals.most_common()),
         "lines": {kind: line_counts[kind] for kind in ("broken", "skipped", "trimmed")},
+        "feedback": to_builtins(by_task(rated, nights.title)),
         "examples_set_aside": sum(version.set_aside for version in ledger.of(lines.Version)),
         "reviews": [_review(review) for review in ledger.of(lines.Review)],
         "devices": {device: _device(night, opened_at) for device, night in fleet.items()},
@@ -86,6 +90,7 @@ def _metrics(night: Figures, title: Callable[[str], str]) -> dict[str, float]:
     """The night's chief numbers in one flat table, as an experiment tracker takes them."""
     names = "seconds", "examples_merged", "tokens_merged", "tokens_per_s", "examples_set_aside"
     metrics = {name: night[name] for name in names} | {"coverage": night["coverage"]["examples"]}
+    metrics |= {f"{task}/thumbs_down": each["share_down"] for task, each in night["feedback"].items()}
     for review in night["reviews"]:
         losses, score = review["losses"].get("all", {}), dict((review["scores"] or {}).get("new", {}))
         own = {"version": review["version"], "passed": int(review["outcome"] in ("released", "passed", "overruled"))}

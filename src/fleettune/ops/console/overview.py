@@ -14,6 +14,7 @@ from fleettune.ops.status import adoption
 from fleettune.ops.status.data_health import NAMED, fleet_in_words
 from fleettune.ops.status.evaluating import awaited_sets
 from fleettune.ops.status.explain import Explanation
+from fleettune.ops.status.feedback import feedback_in_words
 from fleettune.ops.status.progress import Progress
 from fleettune.ops.status.stages import STAGES
 from fleettune.ops.status.words import brief, count, duration, plural
@@ -81,6 +82,7 @@ def explain_round(view: Overview) -> Explanation:
     )
     sentences.append(f"Devices: {stages or 'none is enrolled'}.")
     sentences += [fleet_in_words(kind, problem) for kind, problem in view.data_problems.items()]
+    sentences += feedback_in_words(view.feedback)
     for cluster in view.clusters:
         loss = f", training loss {brief(cluster.loss)} {UNIT}" if cluster.loss is not None else ""
         title = cluster.name if cluster.title == cluster.name else f"{cluster.title} ({cluster.name})"

@@ -234,6 +234,8 @@ class Deployment(_Section):
     model that ships. Paths are from this file."""
     token_limit: int = Field(default=SMALL_MODEL_LIMIT, ge=2, le=2**20)
     """A longer example loses the middle of its prompt. Unless it is set: 1024, or 192 for the small model."""
+    ignore_fields: list[str] = []
+    """Fields of a line on which no answer depends, such as ["depot"]. A line with any other unknown field waits."""
     authority: Path = Path("authority")
     """The certificate authorities' keys, and the operator's own. They stay with the operator."""
     keys: Path = Path("keys")

@@ -160,6 +160,7 @@ def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: St
         token_limit=deployment.token_limit,
         stopping=asyncio.Event(),
         replace=tuple(deployment.privacy.replace),
+        ignore_fields=tuple(deployment.ignore_fields),
         guarantee=deployment.privacy.guarantee,
         coordinators=tuple(each.name for each in deployment.of_role("coordinator")),
         coordinator_here=next((each.name for each in deployment.on(server.host) if each.role == "coordinator"), ""),

@@ -13,13 +13,14 @@ from fleettune.ops.launch.reading import table_schema
 def as_toml(deployment: Deployment, include: dict[str, Any] | None = None) -> str:
     """`include` picks settings, as pydantic's `model_dump` does. By default it writes all."""
     settings = deployment.model_dump(mode="json", include=include)
-    tables = {name: settings.pop(name) for name in list(settings) if isinstance(settings[name], dict | list)}
+    tables = {name: settings.pop(name) for name in list(settings) if isinstance(settings[name], dict)}
+    machines = settings.pop("machines")
     if deployment.model == SMALL_MODEL:  # wherever each machine has installed it
         settings["model"] = None
     for section, key in WITH_EPSILON if deployment.privacy.epsilon else ():  # or they would outlast it, as if chosen
         tables[section][key] = None
     lines = list(_keys(settings, []))
-    for group in tables.pop("machines"):
+    for group in machines:
         lines += ["", "[[machines]]", *_keys(group, ["machines", 0])]
     for name, table in tables.items():
         lines += ["", f"[{name}]", *_keys(table, [name])]

@@ -24,7 +24,7 @@ from fleettune.ledger.scores import Recall, Score
 from fleettune.ledger.state import State, Version
 from fleettune.model.fields import Fields
 from fleettune.model.marking import Mark, Marker, finished, grouped
-from fleettune.model.shapes import SHAPES, Broken, Example, parse_example
+from fleettune.model.shapes import SHAPES, Broken, Example
 from fleettune.model.tokens import Encoder, Unusable
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator import versions
@@ -53,7 +53,7 @@ def usable_examples(path: Path, fields: Fields, encoder: Encoder) -> list[Exampl
     try:
         for line, record in read_file(path, fields):
             try:
-                encoder.encode_or_explain(example := parse_example(record))
+                encoder.encode_or_explain(example := fields.read(record).example)
                 usable.append(example)
             except (Broken, Unusable) as why:
                 left_out.add(str(why), path.name, line)
@@ -82,7 +82,7 @@ async def evaluate(
     """Measures a cluster's kept versions. Without a name, that which a device with these examples would join."""
     base = versions.base_of(deployment, state)
     encoder = Encoder(base.folder, deployment.token_limit, state.bare_pairs)
-    examination = Examination(usable_examples(path, fields, encoder), encoder)
+    examination = Examination(usable_examples(path, fields.ignoring(deployment.ignore_fields), encoder), encoder)
     if not state.clusters:
         raise UserError("Nothing has been trained yet: run a round first.")
     if not name and not state.centres:

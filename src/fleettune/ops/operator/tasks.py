@@ -57,7 +57,7 @@ async def declare(
     If noise leaves a doubt, only the operator can tell: by naming that cluster, or by saying that the task `is_apart`.
     """
     state, base = ledger.state, versions.base_of(deployment, ledger.state)
-    mean_D, count = _mean_of(path, fields, base, deployment.token_limit, state)
+    mean_D, count = _mean_of(path, fields.ignoring(deployment.ignore_fields), base, deployment.token_limit, state)
     named = next((name for name, cluster in state.clusters.items() if cluster.label == label), None)
     unnamed = {} if is_apart else _unnamed(state)
     cluster = named or _nearest(mean_D, unnamed, wire.NEAR_DECLARED)
@@ -140,7 +140,7 @@ def _in_doubt(mean_D: np.ndarray, centres: dict[str, list[bytes]]) -> list[str]:
 def _mean_of(path: Path, fields: Fields, base: BaseModel, token_limit: int, state: State) -> tuple[np.ndarray, int]:
     encoder = Encoder(base.folder, token_limit, state.bare_pairs)
     try:
-        examples = Examples.of((record for _, record in read_file(path, fields)), encoder)
+        examples = Examples.of((record for _, record in read_file(path, fields)), encoder, fields.ignored)
     except OSError as error:
         raise UserError(f"{why_unreadable(str(path), error)}: check the path.") from None
     if len(examples) < FEWEST_EXAMPLES:

@@ -1,5 +1,6 @@
 """Which lines the devices could not use in this round, and on which devices."""
 
+import json
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from heapq import nlargest
@@ -20,6 +21,7 @@ PROBLEMS = {
     "replaced": "had secrets replaced (if answers depend on those, see `fleettune check` and privacy.replace)",
     "unsure": "left out as perhaps trained before",
     "unknown_task": "waiting, since they name a task that does not exist",
+    "unknown_field": "waiting, since they have a field that is not accounted for",
     "erased": "wanted again, but erased",
     "vanished": "gone from their files before they were trained",
     "missing": "saved earlier and not found since a lost, old or cloned state folder",
@@ -46,6 +48,8 @@ class Problem(Struct):
     """The unknown names that the most devices give."""
     retired: Sequence[str] = ()
     """The names of the tasks that have ended."""
+    fields: Sequence[str] = ()
+    """The unknown fields that the most devices give."""
 
 
 _counts_of = attrgetter(*PROBLEMS.keys() & set(LineCounts.__struct_fields__))
@@ -71,6 +75,10 @@ def problems(state: State) -> dict[str, Problem]:
         )
         unknown.tasks = [task for task, _ in given.most_common(NAMED)]
         unknown.retired = retired_names(state)
+    if waiting := found.get("unknown_field"):
+        reports = filter(None, (state.devices[name].backlog_report for name in said))
+        given = Counter(field for report in reports for field in report.unknown_fields)
+        waiting.fields = [field for field, _ in given.most_common(NAMED)]
     if names := [name for name, each in state.devices.items() if each.twins and twins.unfinished(each)]:
         found["twin"] = Problem(len(names), len(names), dict.fromkeys(names[:NAMED], 1))
     return found
@@ -96,7 +104,17 @@ def fleet_in_words(kind: str, problem: Problem) -> str:
         return f"{plural(problem.devices, 'device')} {PROBLEMS[kind]}: {names}. {advice}"
     said = f"{plural(problem.examples, 'file' if kind == 'unread' else 'example')} {PROBLEMS[kind]}, on {worst}{more}."
     causes = _causes(problem.examples, problem.rewritten) if kind == "unsure" else ()
-    return " ".join([said, *causes, *_unknown(problem.tasks, problem.retired)])
+    return " ".join([said, *causes, *_unknown(problem.tasks, problem.retired), *fields_in_words(problem.fields)])
+
+
+def fields_in_words(names: Sequence[str]) -> Iterator[str]:
+    """What to do about the fields for which lines wait."""
+    if names:
+        yield (
+            f"If no answer depends on {' or '.join(names)}, add {json.dumps(list(names), ensure_ascii=False)} to "
+            "ignore_fields in cluster.toml, and run `fleettune restart coordinator`. Feedback or a part of the prompt "
+            "needs `--field` on the devices: see `fleettune check`."
+        )
 
 
 def _unknown(names: Sequence[str], retired: Sequence[str]) -> Iterator[str]:

@@ -10,7 +10,7 @@ from fleettune.ledger.answers import ANSWER_ROUNDS
 from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.ledger.state import Leg, State
 from fleettune.ops.status.adoption import holding_in_words
-from fleettune.ops.status.data_health import PROBLEMS, TWIN_ADVICE, device_in_words, retired_names
+from fleettune.ops.status.data_health import PROBLEMS, TWIN_ADVICE, device_in_words, fields_in_words, retired_names
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.stages import STAGES, stage_of
 from fleettune.ops.status.words import duration, plural
@@ -42,6 +42,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
     sentences.append(f"{plural(saved, 'example')} of its own have been saved in all, and {left:,} are left.")
     if said := device.backlog_report:
         sentences += device_in_words(said.lines, said.unknown_tasks, retired_names(state))
+        sentences += fields_in_words(said.unknown_fields)
     if twins.unfinished(device):
         sentences.append(f"It {PROBLEMS['twin']}. {TWIN_ADVICE}")
     sentences += holding_in_words(state, name)

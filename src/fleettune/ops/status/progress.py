@@ -14,6 +14,7 @@ from fleettune.ledger.state import State
 from fleettune.ops.status.adoption import Adoption, adoptions
 from fleettune.ops.status.data_health import Problem, problems
 from fleettune.ops.status.digest import Digest
+from fleettune.ops.status.feedback import Ratings, by_task_and_round
 from fleettune.ops.status.forecast import forecast
 from fleettune.ops.status.stages import AWAITED, STAGES, Stage, stage_of
 from fleettune.ops.status.trends import Trend
@@ -69,6 +70,8 @@ class Progress(Struct):
     """The claims that are too large to be counted in that."""
     examples_per_s: float
     data_problems: dict[str, Problem]
+    feedback: dict[str, dict[int, Ratings]]
+    """For each task, by round."""
     stages: dict[Stage, int]
     stages_by_kind: dict[str, dict[Stage, int]]
     clusters: list[ClusterView]
@@ -106,6 +109,7 @@ def progress(digest: Digest, now: float, close_at_share: float) -> Progress:
         doubted={name: each for name, each in claims.items() if each > most},
         examples_per_s=pace,
         data_problems=problems(state),
+        feedback=by_task_and_round(state),
         stages=stages,
         stages_by_kind=_by_kind(tally),
         clusters=_clusters(state, trend),

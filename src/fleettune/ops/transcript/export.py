@@ -10,7 +10,7 @@ from typing import TypedDict
 
 import msgspec
 
-from fleettune.ledger import records, rules
+from fleettune.ledger import feedback, records, rules
 from fleettune.ledger.answers import Answer
 from fleettune.ledger.recovery import lost_updates
 from fleettune.ledger.review import Review
@@ -205,7 +205,8 @@ def _happenings(
             yield lines.Closed(why, **place)
         case records.BacklogReport(device, _, kind, total, cluster, excuse):
             position, counts = state.devices[device].position, msgspec.structs.asdict(record.lines)
-            yield lines.BacklogReport(device, kind, total, cluster, excuse, position, counts, **place)
+            rated = [(x.task, x.up, x.corrected, x.down) for x in feedback.of_device(state, state.devices[device])]
+            yield lines.BacklogReport(device, kind, total, cluster, excuse, position, counts, rated, **place)
         case records.RollCall(cluster):
             counted = Roll.of(state).examples.get(cluster, {})
             yield lines.RollCall(cluster, state.clusters[cluster].allowance, counted, **place)

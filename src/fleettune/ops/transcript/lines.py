@@ -66,6 +66,8 @@ class BacklogReport(Line, tag="backlog"):
     position: int = 0
     lines: dict[str, int] = {}
     """What the device made of its new lines: how many were usable, broken, held back, and so on."""
+    feedback: list[tuple[str, int, int, int]] = []
+    """For each cluster: the thumbs-up, corrections and bare thumbs-down that it has read in this night."""
 
 
 class Regrouped(Line):

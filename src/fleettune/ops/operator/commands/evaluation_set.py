@@ -56,7 +56,8 @@ def evaluation_set(task: str, file: Path | None, remove: bool, fields: Fields, d
             return _latest_figures(cluster, task)
         own_metrics(deployment.coordinator.metrics, name, cluster.label)
         encoder = Encoder(deployment.model_folder, deployment.token_limit, ledger.state.bare_pairs)
-        if len(usable := heldout.usable_examples(file, fields, encoder)) > MOST_EXAMPLES:
+        usable = heldout.usable_examples(file, fields.ignoring(deployment.ignore_fields), encoder)
+        if len(usable) > MOST_EXAMPLES:
             raise UserError(f"{file} has {len(usable):,} usable examples: give at most {MOST_EXAMPLES:,}.")
         data, present = json.dumps(usable).encode(), cluster.evaluation_set
         is_unchanged = present.endswith(hashlib.sha256(data).hexdigest())  # so its earlier scores still count
