@@ -51,11 +51,9 @@ def test_a_record_of_any_type_is_trained_as_its_plain_form_is(tmp_path, given, p
     [
         PAIR | {"weight": Decimal(0)},
         PAIR | {"train": np.False_},
-        PAIR | {"choices": np.array(["claims", "returns"])},
         PAIR | {"prompt": "Box \ud83d"},
         calling(stops={"Leeds"}),
         calling(van=object()),
-        PAIR | {"_state": object()},
     ],
 )
 def test_a_record_that_would_not_be_read_back_as_a_sound_example_is_refused(tmp_path, record):
@@ -179,3 +177,9 @@ def test_a_small_queue_takes_more_for_as_long_as_all_is_saved(tmp_path, is_named
         numbers = range(500 * day, 500 * day + 500)
         Queue(machine.state, most_mb=0.25).add(numbered(numbers), batch=f"day {day}" if is_named else None)
         assert machine.night() == list(numbers)
+
+
+@pytest.mark.parametrize(("name", "value"), [("choices", np.array(["claims", "returns"])), ("_state", object())])
+def test_a_record_with_an_unknown_field_of_any_type_is_stored_and_waits(tmp_path, caplog, name, value):
+    assert Queue(tmp_path).add([PAIR, PAIR | {name: value}]) == 2 and f"--field {name}=" in caplog.text
+    assert +backlog_of(tmp_path, []).counts == {"usable": 1, "unknown_field": 1}

@@ -10,7 +10,7 @@ from tests.device.test_small_queue import shrink_all
 from tests.support.checking import jsonl
 from tests.support.examples import Machine, numbered
 
-CURE = Fields({"remark": ""})
+CURE = Fields({"train": ""})
 
 
 @pytest.mark.parametrize("answers", [("late", " late"), (" late", "late"), (" late", "late ")])
@@ -36,7 +36,7 @@ def test_a_table_that_differs_only_in_the_spaces_of_a_quoted_cell_is_another_bat
 )
 def test_after_a_lost_disk_a_line_that_was_left_out_is_called_saved_only_if_it_is(tmp_path, before, after, counts):
     machine, (one, two, three) = Machine(tmp_path), numbered([1, 2, 3])
-    (path := tmp_path / "day.jsonl").write_bytes(jsonl(one, two | {"remark": "It rained all day."}, three))
+    (path := tmp_path / "day.jsonl").write_bytes(jsonl(one, two | {"train": 0}, three))
     machine.queue.add_file(path, batch="day", fields=before, skip_broken=True)
     machine.night(), machine.wipe()
     machine.queue.add_file(path, batch="day", fields=after, skip_broken=True)
@@ -60,7 +60,7 @@ def test_a_file_that_is_taken_in_other_parts_after_a_lost_disk_is_parked(tmp_pat
 
 def test_a_line_that_was_left_out_is_not_called_saved_once_its_batch_is_forgotten(tmp_path):
     machine, (one, two) = Machine(tmp_path), numbered([1, 2])
-    (path := tmp_path / "day.jsonl").write_bytes(jsonl(one, two | {"remark": "It rained all day."}))
+    (path := tmp_path / "day.jsonl").write_bytes(jsonl(one, two | {"train": 0}))
     machine.queue.add_file(path, batch="day", skip_broken=True)
     assert Queue(machine.state, most_mb=0.01).add_file(path, batch="day", skip_broken=True).was_there
     machine.night(), shrink_all(machine)

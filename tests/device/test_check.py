@@ -23,10 +23,10 @@ FAULTS = [
     {"prompt": 7, "completion": "yes"},
     {"prompt": "Wet?", "completion": None, "text": "Wet?"},
     {"prompt": "Wet?", "completion": " \n"},
-    PAIR | {"label": False},
     {"text": " "},
     {"text": "Wet?", "label": ["yes", "no"]},
-    {"text": "Wet?", "category": "yes"},
+    PAIR | {"weight": 0},
+    {"messages": "Wet?"},
     {"messages": [USER]},
     {"messages": [USER, {"role": "assistant"}]},
     {"messages": [USER, {"role": "assistant", "content": ""}]},
@@ -48,9 +48,10 @@ def test_a_label_is_the_answer(labelled, completion):
     assert parse_example({"text": "Box.", **labelled}) == {"prompt": "Box.", "completion": completion}
 
 
-def test_content_in_parts_is_read_as_its_text():
-    parts = {"role": "assistant", "content": [{"type": "text", "text": "y"}, {"type": "text", "text": "es"}]}
-    assert parse_example({"messages": [USER, parts]})["messages"][1]["content"] == "yes"
+@pytest.mark.parametrize(("first", "text"), [("Yes.", "Yes.\nIt is."), ("Yes. ", "Yes. It is.")])
+def test_content_in_parts_is_read_as_its_text_with_no_words_run_together(first, text):
+    parts = {"role": "assistant", "content": [{"type": "text", "text": first}, {"type": "text", "text": "It is."}]}
+    assert parse_example({"messages": [USER, parts]})["messages"][1]["content"] == text
 
 
 def test_each_fault_has_its_own_reason_and_line_and_the_device_agrees(tmp_path, caplog):
@@ -71,11 +72,13 @@ def test_each_fault_has_its_own_reason_and_line_and_the_device_agrees(tmp_path, 
 def test_scored_tokens_are_marked_and_unused_fields_are_named(tmp_path):
     turns = [USER, {"role": "assistant", "content": "yes"}, {"role": "user", "content": "Torn?"}]
     chat = {"messages": [*turns, {"role": "assistant", "content": "no"}]}
-    (tmp_path / "day.jsonl").write_bytes(jsonl({"text": "Box.", "label": "wet", "depot": 4, "id": 1}, chat))
-    said = check(tmp_path / "day.jsonl")
+    (tmp_path / "day.jsonl").write_bytes(
+        jsonl({"text": "Box.", "label": "wet", "bay": 4, "metadata": 4, "id": 1}, chat)
+    )
+    said = check(tmp_path / "day.jsonl", "--field", "bay=")
     scored = [piece.partition("⟧")[0] for piece in said.split("⟦")[2:]]
     assert [piece.partition("<")[0].strip() for piece in scored] == ["wet", "yes", "no"]
-    assert "Box.\n  ⟦wet" in said and 'not trained on: "depot" (1).' in said
+    assert "Box.\n  ⟦wet" in said and 'not trained on: "metadata" (1).' in said
 
 
 def test_files_are_found_at_any_depth_and_in_any_form_of_json(tmp_path):

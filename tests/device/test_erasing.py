@@ -38,7 +38,7 @@ def test_forgetting_leaves_no_trace_of_saved_examples_that_lay_among_unsaved_one
     dice = random.Random(0)
     skipped = {number for number in range(3000) if dice.random() < 0.2}
     machine = Machine(tmp_path, leg_size=3000, encoder=Numbers(skipped))
-    machine.queue.add(each | {"note": "x" * dice.randint(15, 200)} for each in numbered(range(3000)))
+    machine.queue.add(each | {"metadata": "x" * dice.randint(15, 200)} for each in numbered(range(3000)))
     machine.night()
     forget_examples(machine.state)
     stored = b"".join(path.read_bytes() for path in machine.state.iterdir())
@@ -56,7 +56,7 @@ def test_erasing_takes_little_room_however_much_text_there_is(tmp_path, monkeypa
     journal = machine.state / "examples.db-journal"
     monkeypatch.setattr(database.sqlite3, "connect", connect)
     for _ in range(2):
-        machine.queue.add(each | {"note": "x" * 200_000} for each in numbered(range(30)))
+        machine.queue.add(each | {"metadata": "x" * 200_000} for each in numbered(range(30)))
         machine.night()
         machine.ledger.night += retention.TEXT_ROUNDS
     assert forget_examples(machine.state) == 30 and 0 < max(sizes) < 2 << 20
@@ -64,7 +64,7 @@ def test_erasing_takes_little_room_however_much_text_there_is(tmp_path, monkeypa
 
 def test_forgetting_makes_no_file_outside_the_state_folder(tmp_path):
     machine, elsewhere = Machine(tmp_path), tmp_path / "elsewhere"
-    machine.queue.add(each | {"note": "x" * 20_000} for each in numbered(range(200)))
+    machine.queue.add(each | {"metadata": "x" * 20_000} for each in numbered(range(200)))
     machine.night(most_legs=1)
     (machine.state / "examples.db.draft").write_text("left by a crash")
     elsewhere.mkdir()

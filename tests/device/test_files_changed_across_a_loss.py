@@ -103,14 +103,14 @@ def test_unchanged_files_are_not_trained_again_after_a_change_of_files_and_a_los
 
 
 def write_with_notes(machine: Machine, name: str, lines) -> None:
-    (machine.data / name).write_text("".join(json.dumps(each | {"note": "x"}) + "\n" for each in numbered(lines)))
+    (machine.data / name).write_text("".join(json.dumps(each | {"metadata": "x"}) + "\n" for each in numbered(lines)))
 
 
 @pytest.mark.parametrize("is_late", [False, True])
 @pytest.mark.parametrize("days", [1, MOST_SPANS + 3])
 @pytest.mark.parametrize("files", ["append", "replace", "unique"])
 def test_files_that_are_read_by_other_fields_after_a_loss_are_parked_once(tmp_path, files, days, is_late):
-    machine = Machine(tmp_path, files=files, fields=Fields({"system": "note"}))
+    machine = Machine(tmp_path, files=files, fields=Fields({"system": "metadata"}))
     for day in range(days):
         write_with_notes(machine, f"{day:02}.jsonl", [2 * day, 2 * day + 1])
     machine.night()
@@ -128,7 +128,9 @@ def test_files_that_are_read_by_other_fields_after_a_loss_are_parked_once(tmp_pa
 
 @pytest.mark.parametrize("files", ["append", "replace", "unique"])
 def test_a_file_that_comes_a_night_later_than_others_is_parked_under_other_fields(tmp_path, files):
-    write_with_notes(machine := Machine(tmp_path, files=files, fields=Fields({"system": "note"})), "card.jsonl", [1, 2])
+    write_with_notes(
+        machine := Machine(tmp_path, files=files, fields=Fields({"system": "metadata"})), "card.jsonl", [1, 2]
+    )
     machine.night()
     machine.wipe()
     machine.fields = Fields()
@@ -139,7 +141,7 @@ def test_a_file_that_comes_a_night_later_than_others_is_parked_under_other_field
 
 
 def test_under_other_fields_rotated_files_are_parked_once_and_the_spans_own_path_once(tmp_path):
-    write_with_notes(machine := Machine(tmp_path, fields=Fields({"system": "note"})), "day.jsonl", [1, 2])
+    write_with_notes(machine := Machine(tmp_path, fields=Fields({"system": "metadata"})), "day.jsonl", [1, 2])
     machine.night()
     machine.wipe()
     machine.fields = Fields()
@@ -156,7 +158,7 @@ UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1722
     "history", ["rotated", pytest.param("renamed", marks=UNKNOWN), pytest.param("older than the spans", marks=UNKNOWN)]
 )
 def test_a_late_file_is_parked_under_other_fields_though_no_span_has_its_path(tmp_path, history):
-    write_with_notes(machine := Machine(tmp_path, fields=Fields({"system": "note"})), "card.jsonl", [1, 2])
+    write_with_notes(machine := Machine(tmp_path, fields=Fields({"system": "metadata"})), "card.jsonl", [1, 2])
     for day in range(MOST_SPANS * (history == "older than the spans")):
         write_with_notes(machine, f"{day}.jsonl", [600 + day])
     machine.night()
@@ -171,7 +173,7 @@ def test_a_late_file_is_parked_under_other_fields_though_no_span_has_its_path(tm
 def test_a_change_of_fields_nights_after_a_loss_parks_nothing(tmp_path):
     machine = saved_and_wiped(tmp_path)
     (machine.data / "day.jsonl").unlink()
-    for fields, line in (Fields(), 100), (Fields({"system": "note"}), 101):
+    for fields, line in (Fields(), 100), (Fields({"system": "metadata"}), 101):
         machine.fields = fields
         write_with_notes(machine, f"{line}.jsonl", [line])
         assert machine.night() == [line]

@@ -187,7 +187,7 @@ def test_a_rotated_file_keeps_its_task(tmp_path, name):
 
 def test_notes_that_an_application_keeps_in_a_turn_make_no_difference(tmp_path):
     for is_read, counts in (False, {"usable": 20}), (True, {}):
-        asked = [{"role": "user", "content": f"Is van {number} late?", "read": is_read} for number in range(20)]
+        asked = [{"role": "user", "content": f"Is van {number} late?", "metadata": is_read} for number in range(20)]
         (tmp_path / "chats.jsonl").write_bytes(jsonl(*({"messages": [turn, ANSWER]} for turn in asked)))
         assert night(tmp_path) == counts
 
@@ -210,7 +210,11 @@ def test_a_whole_folder_that_is_away_for_some_nights_is_not_trained_again(tmp_pa
 def test_bad_lines_are_counted_until_an_update_has_followed_their_count(tmp_path):
     def bad(first, stop):
         too_long = [{"prompt": str(number), "completion": "word " * 300} for number in range(first, stop)]
-        return [*notes(first, stop, "category"), *(b"{%d" % number for number in range(first, stop)), *too_long]
+        return [
+            *({"prompt": str(number)} for number in range(first, stop)),
+            *(b"{%d" % number for number in range(first, stop)),
+            *too_long,
+        ]
 
     lines = []
     for added, counts in [
@@ -277,9 +281,9 @@ def test_a_line_that_is_put_where_none_was_broken_makes_a_file_rewritten(tmp_pat
 @pytest.mark.parametrize("files", ["append", "replace", "unique"])
 def test_changing_the_fields_back_and_forth_trains_each_line_once(tmp_path, files):
     machine, (one, two, three) = Machine(tmp_path, files=files), numbered([1, 2, 3])
-    write(machine, one | {"key": "a"}, two | {"key": "b", "image": "b.jpg"}, three)
-    other = {"id": "key", "image": ""}
-    for names, trained in ({}, [1, 3]), (other, [2]), ({}, []), ({"image": ""}, []), (other, []):
+    write(machine, one | {"metadata": "a"}, two | {"metadata": "b", "train": 0}, three)
+    other = {"id": "metadata", "train": ""}
+    for names, trained in ({}, [1, 3]), (other, [2]), ({}, []), ({"train": ""}, []), (other, []):
         machine.fields = Fields(names)
         assert (machine.night(), machine.counts["unsure"]) == (trained, 0)
 

@@ -167,9 +167,9 @@ def test_repeats_that_are_given_an_id_are_unsure_only_in_the_first_file_that_is_
     for day, trained in enumerate([[1, 2], [], [2, 1]]):
         if is_rotated and day == 2:
             (machine.data / "day.jsonl").rename(machine.data / "day.jsonl.1")
-        lines = (each | {"parcel": f"{day}-{at}"} for at, each in enumerate(numbered([2, 1] if day else [1, 2])))
+        lines = (each | {"metadata": f"{day}-{at}"} for at, each in enumerate(numbered([2, 1] if day else [1, 2])))
         (machine.data / "day.jsonl").write_bytes(jsonl(*lines))
-        machine.fields = Fields({"id": "parcel"} if day else {})
+        machine.fields = Fields({"id": "metadata"} if day else {})
         assert machine.night() == trained
 
 

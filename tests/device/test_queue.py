@@ -89,7 +89,7 @@ def test_a_full_queue_refuses_more_and_makes_room_only_from_saved_text(tmp_path)
     queue = Queue(machine.state, most_mb=0.5)
 
     def add() -> None:
-        queue.add(each | {"note": "x" * 1000} for each in numbered(range(added, added + 50)))
+        queue.add(each | {"metadata": "x" * 1000} for each in numbered(range(added, added + 50)))
 
     with pytest.raises(QueueFull, match=r"0\.5 MB"):
         while True:
@@ -148,9 +148,9 @@ def test_a_long_queue_needs_no_more_memory_than_a_short_one(tmp_path, monkeypatc
 @pytest.mark.parametrize("waiting_too", [False, True])
 def test_forgetting_leaves_no_trace_of_the_text_in_the_file(tmp_path, waiting_too):
     machine = Machine(tmp_path, held_back=4)
-    machine.queue.add(each | {"note": "Okafor"} for each in numbered(range(100)))
+    machine.queue.add(each | {"metadata": "Okafor"} for each in numbered(range(100)))
     machine.night()
-    machine.queue.add(each | {"note": "Lindqvist"} for each in numbered([100]))
+    machine.queue.add(each | {"metadata": "Lindqvist"} for each in numbered([100]))
     assert forget_examples(machine.state, waiting_too) == 100 + waiting_too
     stored = b"".join(path.read_bytes() for path in machine.state.iterdir())
     assert b"Okafor" not in stored and (b"Lindqvist" in stored) != waiting_too and not held_back_in(machine.state)

@@ -13,12 +13,12 @@ from tests.support.examples import Machine, numbered
 
 def write(machine: Machine, lines, name: str = "day.jsonl") -> None:
     """A string is a broken line."""
-    texts = (each if isinstance(each, str) else json.dumps(numbered([each])[0] | {"note": "x"}) for each in lines)
+    texts = (each if isinstance(each, str) else json.dumps(numbered([each])[0] | {"metadata": "x"}) for each in lines)
     (machine.data / name).write_text("".join(f"{text}\n" for text in texts))
 
 
 def read_by_another_field(machine: Machine) -> None:
-    machine.fields = Fields({"system": "note"})
+    machine.fields = Fields({"system": "metadata"})
 
 
 @pytest.mark.parametrize("files", ["append", "replace", "unique"])

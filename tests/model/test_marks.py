@@ -77,7 +77,7 @@ def test_an_earlier_call_is_scored_although_the_list_of_tools_has_moved(tmp_path
 THINKS_SINCE_THE_LAST_QUESTION = """\
 {% for turn in messages %}
 {{ turn.role }}:{{ '<think/>' if turn.role == 'assistant' and not messages[loop.index:] | selectattr('role', '==', 'user') | list }}\
-{{ turn.content or '' }}{% for call in turn.tool_calls or [] %}{{ ' + ' if turn.content }}CALL {{ call.function.name }}{% endfor %};
+{{ turn.content or '' }}{% for call in turn.tool_calls or [] %}{{ ' + ' if turn.content }}CALL {{ call.function.name }} {{ call.function.arguments | tojson }}{% endfor %};
 {% endfor %}
 {{ 'assistant:<think/>' if add_generation_prompt }}"""  # noqa: E501
 
@@ -87,7 +87,7 @@ def test_an_earlier_call_is_scored_where_content_would_have_a_separator_after_it
     turns = [ASKED, CALLED, {"role": "tool", "content": "dry"}, ANSWERED, *say("Sure?", "Yes")]
     ids, mask = ours(folder, {"messages": turns})
     scored = Encoder(folder).decode([token for token, is_scored in zip(ids, mask, strict=True) if is_scored])
-    assert scored == "CALL weigh;\nNo;\nYes;\n"
+    assert scored == 'CALL weigh {"box": "SEVEN"};\nNo;\nYes;\n'
 
 
 @pytest.mark.parametrize("read_as", ["reasoning_content", "thinking"])

@@ -67,7 +67,8 @@ def test_a_turn_that_is_marked_as_not_to_be_learnt_is_context(tmp_path, is_marke
     folder, turns = model(tmp_path / "model", HEADERS if is_marked else bare), say("1?", "A", "2?", "B", "3?", "C")
     line = {"messages": [turn | mark if at == place else turn for at, turn in enumerate(turns)]}
     assert scored(folder, line) == learnt
-    assert ours(folder, line)[0] == ours(folder, {"messages": turns})[0]
+    ids = ours(folder, line)[0]
+    assert ids == ours(folder, {"messages": turns})[0][: len(ids)]
 
 
 @pytest.mark.parametrize("line", [CHAT, shared(("human", "Wet?"), ("gpt", "No")), {"input": "Wet?", "output": "No"}])

@@ -6,12 +6,13 @@ from functools import partial
 
 import pytest
 
+from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.database import Database
-from fleettune.model import shapes
+from fleettune.model import shapes, unused
 from fleettune.model.fields import Fields
 from tests.support.examples import Machine, numbered
 
-NOTE = {"remark": "It rained all day."}
+NOTE = {"train": 0}
 
 
 @pytest.fixture
@@ -24,7 +25,8 @@ def as_in_0_2(machine, names):
     machine.fields = Fields(names, reading=2)
     machine.fields.as_json = json.dumps(names)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(shapes, "_check_is_not_withheld", lambda *_: None)
+        patch.setattr(shapes, "_check_marks", lambda *_: None)
+        patch.setattr(unused, "unknown_in_line", lambda *_: [])
         yield
     machine.fields = Fields(names)
     with Database(machine.state).writing() as db:
@@ -36,7 +38,7 @@ def append(machine, name, lines):
         file.writelines(json.dumps(each) + "\n" for each in lines)
 
 
-@pytest.mark.parametrize("cure", [{"remark": ""}, {"completion": "{completion} {remark}"}])
+@pytest.mark.parametrize("cure", [{"train": ""}, {"completion": "{completion} {train}"}])
 @pytest.mark.parametrize("is_mended_at_once", [False, True])
 @pytest.mark.parametrize(
     ("files", "name"), [("append", "log.jsonl"), ("append", "log.jsonl.1"), ("replace", "log.jsonl")]
@@ -67,10 +69,12 @@ def test_a_saved_line_whose_label_text_is_now_read_is_not_trained_again(machine)
     assert machine.night() == [3]
 
 
-def test_a_queued_example_is_trained_as_it_was_confirmed_unless_it_is_marked_as_bad(machine):
+def test_a_queued_example_is_trained_once_its_field_is_passed_over_unless_it_is_marked_as_bad(machine):
     with as_in_0_2(machine, {}):
-        machine.queue.add([numbered([1])[0] | NOTE, numbered([2])[0] | {"train": 0}])
-    assert machine.night() == [1]
+        machine.queue.add([numbered([1])[0] | {"remark": "It rained."}, numbered([2])[0] | NOTE])
+    assert machine.night() == []
+    backlog = Backlog(machine.backlog.followed, 2, lambda: machine.encoder, 192, fields=Fields({"remark": ""}))
+    assert backlog.select(0) and [each[0][0] for each in backlog.examples.some(0, 2)] == [1]
 
 
 @pytest.mark.parametrize("then", ["waits", "is saved", "is wiped"])
@@ -118,7 +122,7 @@ def test_a_batch_whose_line_is_now_skipped_as_broken_is_still_the_same_batch(mac
     add(batch="monday")
     assert machine.night() == []
     assert add(batch="tuesday").examples == 2 and machine.night() == [1, 3] and add(batch="tuesday").was_there
-    assert add(batch="tuesday", fields=Fields({"remark": ""})).examples == 1 and machine.night() == [2]
+    assert add(batch="tuesday", fields=Fields({"train": ""})).examples == 1 and machine.night() == [2]
 
 
 def test_a_device_that_is_wiped_at_the_upgrade_parks_all_that_follows_a_line_that_is_now_broken(machine):

@@ -190,8 +190,9 @@ _TO_FORMAT_4 = (
     ) WITHOUT ROWID""",
     "CREATE TRIGGER forget_undone AFTER DELETE ON rows BEGIN DELETE FROM undone WHERE row = old.id; END",
     # See `feedback.py`.
-    "CREATE TABLE feedback (row INTEGER PRIMARY KEY, round INTEGER NOT NULL, kind TEXT NOT NULL)",
-    "CREATE TRIGGER forget_feedback AFTER DELETE ON rows BEGIN DELETE FROM feedback WHERE row = old.id; END",
+    "CREATE TABLE IF NOT EXISTS feedback (row INTEGER PRIMARY KEY, round INTEGER NOT NULL, kind TEXT NOT NULL)",
+    """CREATE TRIGGER IF NOT EXISTS forget_feedback AFTER DELETE ON rows
+    BEGIN DELETE FROM feedback WHERE row = old.id; END""",
 )
 
 
