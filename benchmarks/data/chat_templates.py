@@ -1,70 +1,57 @@
-"""Our rendering of many real chat templates against transformers', such as those in TRL's `chat_templates` folder.
+"""Training's tokens against the prompts that transformers serves, and their cost, under many real chat templates.
 
-python -m benchmarks.data.chat_templates FOLDER
+python -m benchmarks.data.chat_templates FOLDER    # of .jinja files, such as TRL's `chat_templates`
 """
 
 import json
-import re
+import random
 import sys
+import tempfile
+import time
 from collections import Counter
+from contextlib import suppress
+from itertools import product
 from pathlib import Path
 
-from jinja2 import TemplateError
-from transformers.utils.chat_template_utils import render_jinja_template
+from transformers import AutoTokenizer
 
-from fleettune.model.chat import ChatTemplate, LostTurn
+from fleettune.model.shapes import parse_example
+from fleettune.model.tokens import Encoder, Unusable
+from tests.support.served import KINDS, conversation, faults, with_template
 
-TOKENS = {"bos_token": "<s>", "eos_token": "</s>"}
-CALL = {"type": "function", "id": "abcdefghi", "function": {"name": "f", "arguments": {"a": 1}}}
-
-
-def say(*contents: str) -> list[dict]:
-    return [{"role": ("user", "assistant")[index % 2], "content": text} for index, text in enumerate(contents)]
+EXCHANGES = 1, 3
+TIMED_EXCHANGES = 1, 4, 16, 64, 1000
 
 
-CONVERSATIONS = [
-    say("Hi there", "Hello you"),
-    [{"role": "system", "content": "Be brief"}, *say("Hi", "Hello", "Wet?", "Yes é", "Sure?", "Yes")],
-    [
-        *say("Hi"),
-        {"role": "assistant", "content": "", "tool_calls": [CALL]},
-        {"role": "tool", "name": "f", "tool_call_id": "abcdefghi", "content": "12"},
-        {"role": "assistant", "content": "It is 12"},
-    ],
-]
+def outcomes(folder: Path) -> Counter[str]:
+    encoder, theirs, tally = Encoder(folder, 8192), AutoTokenizer.from_pretrained(folder), Counter[str]()
+    for kind, exchanges in product(KINDS, EXCHANGES):
+        try:
+            found = faults(encoder, theirs, conversation(kind, exchanges, random.Random(exchanges)))
+            tally.update([*found, "wrong"] if found else ["right"])
+        except Unusable as why:
+            tally.update(["skipped", str(why)])
+    return tally
 
 
-def compare(template: str, messages: list[dict]) -> dict[str, bool]:
-    def ours(template: str) -> tuple[str, list[tuple[int, int]]]:
-        answers = [index for index, turn in enumerate(messages) if turn["role"] == "assistant"]
-        return ChatTemplate({"chat_template": template, **TOKENS}).render(messages, answers, {"tools": None})
-
-    is_marked = "endgeneration" in template
-    try:
-        [wanted], marks = render_jinja_template(
-            [messages], chat_template=template, return_assistant_tokens_mask=is_marked, **TOKENS
-        )
-    except (TemplateError, TypeError, ValueError):
-        return {}
-    try:
-        text, spans = ours(template)
-    except LostTurn:
-        return {"loses_a_turn": True}
-    same = {"rendered": True, "same_text": text == wanted}
-    if is_marked:
-        bare = re.sub(r"\{%(-?)\s*generation", r"{%\1 if true", template).replace("endgeneration", "endif")
-        return same | {"marked": True, "same_spans": spans == marks[0], "same_without_marks": ours(bare)[1] == spans}
-    turns = [text[start:end] for start, end in spans]
-    answers = [message["content"] for message in messages if message["role"] == "assistant"]
-    asked = [message["content"] for message in messages if message["role"] in ("user", "system")]
-    is_right = all(answer in turn or answer not in text for answer, turn in zip(answers, turns, strict=True))
-    return same | {"unmarked": True, "only_the_answers": is_right and not any(x in "".join(turns) for x in asked)}
+def milliseconds(folder: Path, exchanges: int) -> float:
+    """The least of three, at the usual token limit."""
+    encoder, times = Encoder(folder, 1024), list[float]()
+    example = parse_example(conversation("system", exchanges, random.Random(0)))
+    for _ in range(3):
+        began = time.perf_counter()
+        with suppress(Unusable):
+            encoder.encode_or_explain(example)
+        times.append(time.perf_counter() - began)
+    return round(1000 * min(times), 2)
 
 
 if __name__ == "__main__":
-    tally = Counter[str]()
-    for path in Path(sys.argv[1]).glob("*.jinja"):
-        tally["templates"] += 1
-        for conversation in CONVERSATIONS:
-            tally.update({name: int(holds) for name, holds in compare(path.read_text(), conversation).items()})
-    print(json.dumps(tally))
+    total = Counter[str]()
+    with tempfile.TemporaryDirectory() as scratch:
+        for path in sorted(Path(sys.argv[1]).glob("*.jinja")):
+            model = with_template(Path(scratch, path.stem), path.read_text())
+            total += (own := outcomes(model))
+            times = {exchanges: milliseconds(model, exchanges) for exchanges in TIMED_EXCHANGES}
+            print(json.dumps({"template": path.stem, "ms": times} | own))
+    print(json.dumps(total))

@@ -23,7 +23,7 @@ from tests.support.chats import TOOLS, say
 from tests.support.models import WHOLE_BLOCKS, random_model
 
 TEMPLATE = "{{ bos_token }}{% for turn in messages %}{{ turn.content + '\n' }}{{ eos_token }}{% endfor %}"
-MESSAGES = say("where  1851 HE'S (the\n\n", "<think> he\u0301re <unk>the")
+MESSAGES = say("where  1851 HE'S <unk>(the\n\n", "<think> he\u0301re the")
 THINK = {"content": "<think>", "special": False, "normalized": False}
 
 
@@ -148,7 +148,7 @@ def test_llama_2_s_spaces_are_transformers(tmp_path, settings):
         ({"eos_token": "<|endoftext|>", "added_tokens_decoder": {"4096": THINK}}, {}),
         ({"eos_token": "<|endoftext|>", "additional_special_tokens": ["<think>"]}, {}),
         ({"eos_token": "<|endoftext|>", "model_specific_special_tokens": {"think_token": "<think>"}}, {}),
-        ({"eos_token": "t", "extra_special_tokens": {"a_token": "<a>"}, "additional_special_tokens": ["<think>"]}, {}),
+        ({"eos_token": "w", "extra_special_tokens": {"a_token": "<a>"}, "additional_special_tokens": ["<think>"]}, {}),
         ({"eos_token": "<|endoftext|>", "padding": True, "truncation": True, "max_seq_length": 2, "token": "x"}, {}),
         ({"eos_token": "<|endoftext|>"}, {"added_tokens.json": {"<think>": 4096}}),
         ({}, {"special_tokens_map.json": {"eos_token": {"content": "<|endoftext|>"}}}),

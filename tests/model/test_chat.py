@@ -21,20 +21,17 @@ from fleettune.model.tokenizer_file import load_tokenizer
 from fleettune.model.tokens import Encoder, Unusable
 from tests.support.chats import HEADERS, TOOLS, model, ours, say, theirs
 
-REASONS_IN_THE_LAST_TURN = HEADERS.replace("{% generation %}", "{% generation %}{{ '<think/>' if loop.last }}")
-
-
 CHAT = [{"role": "system", "content": "Be brief."}, *say("Is it wet?", " Yes, très. ", "Yes?", "Yes", "And?", "Go on")]
 
 
-@pytest.mark.parametrize("template", [HEADERS, REASONS_IN_THE_LAST_TURN], ids=["headers", "reasoning"])
 @pytest.mark.parametrize("is_marked", [True, False])
-def test_only_the_assistant_s_turns_are_scored_whether_or_not_the_template_marks_them(tmp_path, template, is_marked):
-    marked = model(tmp_path / "marked", template)
-    bare = re.sub("% generation", "% if true", template).replace("endgeneration", "endif")
+def test_only_the_assistant_s_turns_are_scored_whether_or_not_the_template_marks_them(tmp_path, is_marked):
+    marked = model(tmp_path / "marked", HEADERS)
+    bare = re.sub("% generation", "% if true", HEADERS).replace("endgeneration", "endif")
     folder = marked if is_marked else model(tmp_path / "bare", bare)
-    for messages in (CHAT, CHAT[1:3], CHAT[:-1]):
+    for messages in (CHAT, CHAT[1:3]):
         assert ours(folder, {"messages": messages}) == theirs(marked, messages)
+    assert ours(folder, {"messages": CHAT[:-1]}) == theirs(marked, CHAT[:-2])
     assert ours(folder, {"messages": CHAT, "tools": json.dumps(TOOLS)}) == theirs(marked, CHAT, tools=TOOLS)
     shared = [{"from": "human", "value": "Wet?"}, {"from": "gpt", "value": "No"}]
     assert ours(folder, {"conversations": shared}) == theirs(marked, say("Wet?", "No"))
@@ -45,7 +42,9 @@ def test_only_the_assistant_s_turns_are_scored_whether_or_not_the_template_marks
 
 
 def test_a_turn_s_null_fields_are_not_shown_to_the_template(tmp_path):
-    folder = model(tmp_path / "m", HEADERS.replace("<{{ message.role }}>", "<{{ message.role }} {{ message | list }}>"))
+    folder = model(
+        tmp_path / "m", HEADERS.replace("{{ message.content | trim }}", "{{ message | list }} {{ message.content }}")
+    )
     messages = [turn | {"tool_calls": None, "name": None} for turn in say("Is it wet?", "Yes")]
     assert ours(folder, {"messages": messages}) == theirs(folder, messages)
 

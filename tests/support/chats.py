@@ -7,6 +7,7 @@ from tokenizers.processors import TemplateProcessing
 from transformers import AutoTokenizer
 
 from fleettune.model.base import SMALL_MODEL
+from fleettune.model.batch import sequences_of
 from fleettune.model.shapes import example_of
 from fleettune.model.tokens import Encoder
 
@@ -49,8 +50,12 @@ def model(folder, template: str | None):
 
 
 def ours(folder, record, limit: int = 999) -> tuple[list[int], list[int]]:
-    ids, answer, _, ignored, _ = Encoder(folder, limit).encode_or_explain(example_of(record))
-    return ids, [0] * (len(ids) - answer) + [int(place not in ignored) for place in range(answer)]
+    """The ids and the mask of the example's sequences, end to end, the earliest turn's first."""
+    encoded, all_ids, mask = Encoder(folder, limit).encode_or_explain(example_of(record)), [], []
+    for ids, answer, ignored, *_ in reversed(sequences_of(encoded.as_tokens())):
+        all_ids += ids.tolist()
+        mask += [0] * (len(ids) - answer) + [int(place not in ignored) for place in range(answer)]
+    return all_ids, mask
 
 
 def theirs(folder, messages, **options) -> tuple[list[int], list[int]]:

@@ -4,8 +4,9 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from fleettune.model.base import BaseModel
+from fleettune.model.end_token import unlearnable_closing
 from fleettune.model.parts import parts_of
-from fleettune.model.tokenizer_settings import BARE_PAIRS, open_tokenizer
+from fleettune.model.tokenizer_settings import BARE_PAIRS, UNLEARNABLE_END, open_tokenizer
 from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import PIECE_BYTES
@@ -20,6 +21,8 @@ class ModelDownloads:
         self._ledger = ledger
         self._parts = parts_of(base.folder)
         self._chat = open_tokenizer(base.folder)[1]
+        if token := unlearnable_closing(base):  # as in a template that was added after `init`
+            self._chat[UNLEARNABLE_END] = token
         self._check_enrolled = check_enrolled
         self._readers = asyncio.Semaphore(READERS)
         self._waiting = 0

@@ -19,6 +19,8 @@ from fleettune.model.tokenizer_file import load_tokenizer
 SETTINGS_FILE = "tokenizer_config.json"
 BARE_PAIRS = "bare_pairs"
 """Among a device's settings if its deployment trains plain pairs without a start token."""
+UNLEARNABLE_END = "unlearnable_end"
+"""Among a device's settings if the model cannot learn the token with which its chat template ends an answer."""
 SPACE = "▁"
 _TEMPLATE_FILES = {
     "chat_template": "chat_template.jinja",

@@ -1,7 +1,5 @@
 """Turns an example into tokens, and says which of them are scored. `docs/formats.md` has the rules for each shape."""
 
-from contextlib import suppress
-from functools import cached_property
 from itertools import takewhile
 from pathlib import Path
 from typing import NamedTuple
@@ -9,16 +7,15 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.errors import UserError
-from fleettune.model.batch import Branch, Tokens
-from fleettune.model.chat import ChatTemplate, LostTurn
+from fleettune.model.batch import Branch, Tokens, shareable
+from fleettune.model.chat import ChatTemplate, Unwritten
 from fleettune.model.config import ModelConfig
-from fleettune.model.shapes import Broken, Example, Message, texts_of, turns_of
-from fleettune.model.tokenizer_settings import BARE_PAIRS, open_tokenizer
+from fleettune.model.conversations import MAX_TOKEN_CHARACTERS, TOO_LONG, Chain, Conversations, without_middle
+from fleettune.model.shapes import Broken, Example, texts_of, turns_of
+from fleettune.model.tokenizer_settings import BARE_PAIRS, UNLEARNABLE_END, open_tokenizer
 
 DEFAULT_LIMIT = 1024
 SMALL_MODEL_LIMIT = 192
-MAX_TOKEN_CHARACTERS = 32
-"""Text that is this many times longer than the token limit is cut before it is tokenized, to bound the memory."""
 
 
 class Encoded(NamedTuple):
@@ -45,9 +42,6 @@ class Unusable(Exception):
     """Why an example is skipped. It never quotes the example."""
 
 
-_TOO_LONG = "the answer is too long for the token limit"
-
-
 class Encoder:
     def __init__(self, folder: Path | str, limit: int = SMALL_MODEL_LIMIT, bare_pairs: bool = False) -> None:
         """`bare_pairs` is the ledger's `State.bare_pairs`. A device has it in the folder that it downloaded."""
@@ -65,6 +59,8 @@ class Encoder:
             if index >= config.vocab and (not token.special or token.content == self._eos):
                 raise UserError(f"{folder} has no embedding for its token {token.content!r}: remove it, or add one.")
         self.chat = ChatTemplate(settings) if "chat_template" in settings else None
+        self._conversations = Conversations(self._tokenizer, self.chat, self._eos_id, limit) if self.chat else None
+        self._unlearnable_end = settings.get(UNLEARNABLE_END)
 
     def encode(self, prompt: str, completion: str) -> Encoded | None:
         return self.encode_example({"prompt": prompt, "completion": completion})
@@ -85,7 +81,7 @@ class Encoder:
             raise Unusable(str(why)) from None
         except (TypeError, UnicodeError):  # JSON can spell half a surrogate pair
             raise Unusable("the text is not valid Unicode") from None
-        if max(encoded.ids) >= self._vocab:
+        if any(max(ids) >= self._vocab for ids in (encoded.ids, *(each.own_ids for each in encoded.branches))):
             raise Unusable("it has a special token that the model lacks")
         return encoded
 
@@ -94,15 +90,16 @@ class Encoder:
 
     def _pair(self, prompt: str, completion: str) -> Encoded:
         if len(completion) > self._longest:
-            raise Unusable(_TOO_LONG)
-        if is_cut := len(prompt) > 2 * self._longest:
-            prompt = prompt[: self._longest] + prompt[-self._longest :]
-        prompt_ids, answer_ids = self.prompt(prompt, plain=True), self._ids(completion)
-        answer_ids += [self._eos_id] * (answer_ids[-1:] != [self._eos_id])
-        return self._fit(prompt_ids + answer_ids, [0] * len(prompt_ids) + [1] * len(answer_ids), is_cut)
+            raise Unusable(TOO_LONG)
+        prompt_ids = self.prompt(without_middle(prompt, self._longest), plain=True)
+        answer_ids = self._ids(_without_space_after(self._eos, completion))
+        if answer_ids[-1:] != [self._eos_id]:
+            answer_ids.append(self._eos_id)
+        turns = [0] * len(prompt_ids) + [1] * len(answer_ids)
+        return self._fit(prompt_ids + answer_ids, turns, is_cut=len(prompt) > 2 * self._longest)
 
     def _text(self, text: str) -> Encoded:
-        whole = text if text.endswith(self._eos) else text + self._eos
+        whole = _without_space_after(self._eos, text).removesuffix(self._eos) + self._eos
         ids = _started(self._ids(whole[: self._longest]), self._start_ids)
         if len(ids) < 2:
             raise Unusable("there is nothing to score")
@@ -110,43 +107,31 @@ class Encoder:
         return Encoded(kept, len(kept) - 1, len(ids) > self.limit or len(whole) > self._longest)
 
     def _conversation(self, example: Example) -> Encoded:
-        if self.chat is None:
+        if self._conversations is None:
             raise Unusable("the model has no chat template (put a chat_template.jinja in the servers' model folder)")
-        given, scored = turns_of(example)
-        messages, options = list(map(self._without_its_end, given)), example.get("options", {})
-        try:
-            text, spans = self.chat.render(messages, scored, options)
-            lost = self.chat.left_out(messages, scored, options)
-        except LostTurn:
-            raise Unusable("the model's chat template leaves out a turn, or a call to a tool") from None
-        except Exception as error:  # a template is a program, and may raise anything
-            raise Unusable("the model's chat template refuses the conversation") from error
-        if lost:
-            raise Unusable(f'the model\'s chat template leaves out its "{lost}" (pass it over with --field {lost}=)')
-        if not spans:
-            raise Unusable("there is nothing to score")
-        if (tail := spans[-1][1] - self._longest) > spans[-1][0]:
-            raise Unusable(_TOO_LONG)
-        end, ids, turns = spans[-1][1] + self._longest, list[int](), list[int]()
-        for begin, stop in [(0, self._longest), (tail, end)] if tail > self._longest else [(0, end)]:
-            tokens = self._tokenizer.encode(text[begin:stop], add_special_tokens=False)
-            ids += tokens.ids
-            turns += (
-                next((turn for turn, (a, b) in enumerate(spans, 1) if begin + start < b and begin + past > a), 0)
-                for start, past in tokens.offsets
+        if self._unlearnable_end:
+            why = (
+                f"the model cannot learn to write {self._unlearnable_end}, with which its chat template ends an answer"
             )
-        return self._fit(ids, turns, is_cut=tail > self._longest)
+            raise Unusable(f"{why} (run `fleettune check` on a server for the token to use)")
+        messages, scored = turns_of(example)
+        try:
+            (last, *earlier), is_cut = self._conversations.chains(messages, scored, example.get("options", {}))
+        except Unwritten as why:
+            raise Unusable(str(why)) from None
+        return self._with_branches(self._fit(last.ids, last.turns, is_cut), earlier)
 
-    def _without_its_end(self, turn: Message) -> Message:
-        """An answer may spell an end token itself, though the template writes one."""
-        content = (turn.get("content") or "").rstrip() if turn["role"] == "assistant" else ""
-        spelt = next(filter(content.endswith, self._spare_ends), "")
-        return {**turn, "content": content.removesuffix(spelt)} if spelt else turn
-
-    @cached_property
-    def _spare_ends(self) -> list[str]:
-        ends = [token for each in self.end_ids() if (token := self._tokenizer.id_to_token(each))]
-        return ends if any(each in self._around_an_answer[1] for each in ends) else []
+    def _with_branches(self, encoded: Encoded, chains: list[Chain]) -> Encoded:
+        """As many as fit in the limit, in which shared text counts once."""
+        before = np.array(encoded.ids)
+        for chain in chains:
+            answer, ignored = _scored_part(chain.turns)
+            shared = shareable(before, np.array(chain.ids), answer)
+            if encoded.size + len(chain.ids) - shared > self.limit:
+                return encoded._replace(trimmed=True)
+            branch = Branch(shared=shared, own_ids=chain.ids[shared:], answer=answer, ignored=ignored)
+            encoded, before = encoded._replace(branches=(*encoded.branches, branch)), np.array(chain.ids)
+        return encoded
 
     def _fit(self, ids: list[int], turns: list[int], is_cut: bool) -> Encoded:
         """`turns` has the number of each token's scored turn, or 0.
@@ -160,16 +145,13 @@ class Encoder:
             ids, turns = ids[:stop], turns[:stop]
         if (excess := len(ids) - self.limit) > 0:
             if (room := turns.index(last) - excess) < 1 + (ids[0] == self._bos_id):
-                raise Unusable(_TOO_LONG)
+                raise Unusable(TOO_LONG)
             gap = slice(room // 2, room // 2 + excess)
             torn = set(turns[gap])
             del ids[gap], turns[gap]
             turns = [0 if turn in torn else turn for turn in turns]
-        scored = [place for place, turn in enumerate(turns) if turn and place]
-        if not scored:
-            raise Unusable("there is nothing to score")
-        answer = turns[scored[0] :]
-        return Encoded(ids, len(answer), is_cut, tuple(place for place, turn in enumerate(answer) if not turn))
+        answer, ignored = _scored_part(turns)
+        return Encoded(ids=ids, answer=answer, trimmed=is_cut, ignored=ignored)
 
     def prompt(self, text: str, plain: bool = False) -> list[int]:
         """Encodes a user's turn, or a plain pair's prompt, which is all that a model without a template has."""
@@ -179,22 +161,20 @@ class Encoder:
 
     def end_ids(self) -> set[int]:
         """The tokens that end an answer: the eos, and the one with which the template closes a turn."""
+        return set(self._conversations.end_ids) if self._conversations else {self._eos_id}
+
+    @property
+    def closing_id(self) -> int | None:
+        """The token with which the chat template ends an answer, if it has one."""
+        return self._conversations.closing_id if self._conversations else None
+
+    def special_ids(self) -> list[int]:
         added = self._tokenizer.get_added_tokens_decoder()
-        return {self._eos_id, *[each for each in self._ids(self._around_an_answer[1]) if each in added][:1]}
+        return sorted(index for index, token in added.items() if token.special and index < self._vocab)
 
     def answer_in(self, written: list[int], special: bool = False) -> str:
         """Without what the template has the model write before any answer, such as an empty reasoning block."""
-        return self.decode(written, special).removeprefix(self._around_an_answer[0])
-
-    @cached_property
-    def _around_an_answer(self) -> tuple[str, str]:
-        turns = [{"role": "user", "content": "?"}, {"role": "assistant", "content": "!"}]
-        with suppress(Exception):  # a template is a program, and one that refuses this has trained no such turn
-            if self.chat:
-                text, [(start, _), *_] = self.chat.render(turns, [1], {})
-                before, _, after = text.rpartition("!")
-                return before[start:], after
-        return "", ""
+        return self.decode(written, special).removeprefix(self._conversations.opening if self._conversations else "")
 
     def decode(self, ids: list[int], special: bool = False) -> str:
         return self._tokenizer.decode(ids, skip_special_tokens=not special)
@@ -206,3 +186,16 @@ class Encoder:
 def _started(ids: list[int], start_ids: list[int]) -> list[int]:
     """With the start token once, though a text may spell it itself."""
     return ids if ids[: len(start_ids)] == start_ids else start_ids + ids
+
+
+def _scored_part(turns: list[int]) -> tuple[int, tuple[int, ...]]:
+    """An `Encoded`'s `answer` and `ignored`. Nothing predicts the first token."""
+    first = next((place for place, turn in enumerate(turns) if turn and place), None)
+    if first is None:
+        raise Unusable("there is nothing to score")
+    return len(turns) - first, tuple(place for place, turn in enumerate(turns[first:]) if not turn)
+
+
+def _without_space_after(end: str, text: str) -> str:
+    """A text that spells its end token may have a new line after it."""
+    return text.rstrip() if end and text.rstrip().endswith(end) else text

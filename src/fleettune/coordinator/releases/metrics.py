@@ -21,6 +21,7 @@ COLLAPSE = 0.25
 """A label has collapsed if it keeps no more than this share of its right answers, and that is no chance."""
 CHANCE = 0.05
 """The most that all of a set's labels together may have of seeming to collapse by chance."""
+RUNS_ON = " \N{HORIZONTAL ELLIPSIS}"
 _WITHOUT_SPACES = r"\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3040-\u9fff"
 _WORD = re.compile(f"[{_WITHOUT_SPACES}]|[^ {_WITHOUT_SPACES}]+")
 """In scripts without spaces, each character counts as a word."""
@@ -58,9 +59,14 @@ class Examination:
             np.array([each.loss for each in marks]),
             [x.answer - len(x.ignored) for x in self.questions],
         )
-        answers = zip((self._text(each.written) for each in marks), self.references, strict=True)
+        answers = zip(map(self._answer, marks, self.questions), self.references, strict=True)
         couples = [(answer, right) for answer, right in answers if right is not None]
         return Results(losses_E, np.array(tokens_E), couples, self.is_labelling)
+
+    def _answer(self, mark: Mark, question: Question) -> str:
+        """One that has not stopped is never right, even if it goes on with white space or ids that have no text."""
+        text = self._text(mark.written)
+        return text if len(mark.written) < question.most_tokens else text + RUNS_ON
 
     def _text(self, ids: list[int]) -> str:
         return self._encoder.answer_in(ids, special=True).strip()

@@ -9,6 +9,7 @@ from typing import Any
 
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel, check_whole
+from fleettune.model.end_token import check_end_tokens
 from fleettune.model.gguf import as_setting
 from fleettune.ops.launch.deployment import LOOPBACK, Deployment, new_settings
 from fleettune.ops.launch.keys import REKEYING_FILE, discard_keys, issue_keys
@@ -41,6 +42,7 @@ def found(
     override(settings, assignments)
     deployment = Deployment.new(settings, folder, "The options")
     check_whole(deployment.model_folder)
+    check_end_tokens(BaseModel(deployment.model_folder))
     _check_sizes(deployment)
     unfinished = file.with_suffix(".unfinished")
     try:
