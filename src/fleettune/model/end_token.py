@@ -34,7 +34,7 @@ def check_end_tokens(base: BaseModel) -> None:
     token = encoder.decode([eos] if eos in faulty else faulty, special=True)
     raise UserError(
         f"The model in {base.folder} was never trained to write {token}, which ends its answers, and no adapter can "
-        f"teach it that, so they would never stop: {advice}."
+        f"teach it that, so they would run on: {advice}."
     )
 
 
