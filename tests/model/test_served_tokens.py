@@ -1,11 +1,15 @@
 """Under any template, a scored turn follows the prompt that is served for it, whole, or its line is skipped."""
 
+import json
 import random
+import re
 from itertools import product
 
 import pytest
+from click.testing import CliRunner
 from transformers import AutoTokenizer
 
+from fleettune.cli import main
 from fleettune.device.examples.encoding import Examples
 from fleettune.model.batch import MOST_SEQUENCES
 from fleettune.model.shapes import parse_example
@@ -133,6 +137,15 @@ def test_reasoning_goes_on_from_a_prompt_that_has_opened_it(tmp_path, opening):
     encoder = encoder_that("opens reasoning and cuts it", tmp_path)
     [(prompt, answer)] = trained(encoder, {"instruction": "Wet?", "output": f"{opening}Damp.</think>Yes"})
     assert (prompt, answer) == (encoder.decode(encoder.prompt("Wet?"), special=True), "Damp.</think>Yes<|end|>")
+
+
+def test_check_shows_each_turn_after_its_own_prompt(tmp_path):
+    folder = with_template(tmp_path / "model", template("keeps reasoning since the last question"))
+    (path := tmp_path / "chat.jsonl").write_text(json.dumps({"messages": say("Wet?", "Yes", "Torn?", "No")}) + "\n")
+    report = json.loads(CliRunner().invoke(main, ["check", str(path), "--model", str(folder), "--json"]).stdout)
+    [shown] = report["shown"].values()
+    assert report["usable"] == 1 and shown.count("Wet?") == 2
+    assert re.findall("⟦<think>\\s*</think>\\s*(.*?)⟧", shown) == ["Yes<|end|>", "No<|end|>"]
 
 
 def test_turns_that_the_template_keeps_are_one_sequence(tmp_path):

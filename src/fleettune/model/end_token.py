@@ -10,13 +10,19 @@ from collections.abc import Sequence
 import numpy as np
 
 from fleettune.errors import UserError
-from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.tokens import Encoder
 
 
 def check_end_tokens(base: BaseModel) -> None:
-    """Raises `UserError` if the head cannot single out the eos, or the token with which the template ends an answer."""
+    """Raises `UserError` if the head cannot single out the eos, or the token with which the template ends an answer.
+
+    It says nothing of a folder without weights, which is all that `check` downloads.
+    """
+    try:
+        _ = base.head, base.final_norm
+    except UserError:
+        return
     encoder, eos = Encoder(base.folder), base.config.eos_id
     if not (faulty := _unlearnable(base, encoder, sorted(encoder.end_ids()))):
         return
@@ -46,15 +52,15 @@ def unlearnable_closing(base: BaseModel) -> str | None:
     return encoder.decode([encoder.closing_id], special=True)
 
 
-def highest_chances(base: BaseModel, tokens: Sequence[int]) -> Floats:
+def highest_chances(base: BaseModel, tokens: Sequence[int]) -> np.ndarray:
     """For each token, a probability that it cannot exceed, whatever the layers compute.
 
     The final norm fixes the length of the head's input, so the distance between two rows bounds their logits' gap.
     """
     gain_D = base.final_norm.astype(np.float64) * math.sqrt(base.config.width)
     own_KD, odds_K = base.head.rows(np.array(tokens)) * gain_D, np.zeros(len(tokens))
-    for _, rows_VD in base.head.tiles():
-        rows_VD = rows_VD * gain_D
+    for _, tile_VD in base.head.tiles():
+        rows_VD = tile_VD * gain_D
         squares_KV = np.vecdot(own_KD, own_KD)[:, None] + np.vecdot(rows_VD, rows_VD) - 2 * own_KD @ rows_VD.T
         odds_K += np.exp(-np.sqrt(squares_KV.clip(0))).sum(axis=1)
     return 1 / odds_K

@@ -12,11 +12,13 @@ from fleettune.device.examples.feedback import Rating
 from fleettune.device.examples.files import read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.replacing import KINDS, Replacer
+from fleettune.model.batch import Batch, Tokens, sequences_of
 from fleettune.model.broken import Broken, ThumbsDown, UnknownField
 from fleettune.model.fields import Fields
-from fleettune.model.tokens import Encoded, Encoder, Unusable
+from fleettune.model.tokens import Encoder, Unusable
 
 SCORED = "⟦{}⟧"
+NEXT_SEQUENCE = "\n\n(The next turn has a prompt of its own.)\n"
 _KNOWN = Replacer(KINDS)
 
 
@@ -111,10 +113,11 @@ class Preview:
         except Unusable as why:
             return self.skipped.add(str(why), source, line)
         self.usable += 1
-        self.tokens += len(encoded.ids)
+        self.tokens += encoded.size
         self.scored_tokens += encoded.scored
         if encoded.trimmed:
-            lost = "its end" if "text" in example else "the middle of its prompt"
+            lost = "earlier turns or the middle of its prompt" if "messages" in example else "the middle of its prompt"
+            lost = "its end" if "text" in example else lost
             self.cut.add(f"it is over {self.encoder.limit} tokens, and loses {lost}", source, line)
         replaced = self.replacer.find(example)
         for kind in sorted(set(replaced.values())):
@@ -125,15 +128,17 @@ class Preview:
         if rating := Rating.of(verdict):
             self.feedback[rating] += 1
         if len(self.shown) < self.to_show:
-            self.shown[f"{source}:{line}"] = _marked(encoded, self.encoder)
+            self.shown[f"{source}:{line}"] = NEXT_SEQUENCE.join(
+                _marked(each, self.encoder) for each in reversed(sequences_of(encoded.as_tokens()))
+            )
 
 
-def _marked(encoded: Encoded, encoder: Encoder) -> str:
-    start = len(encoded.ids) - encoded.answer
-    scored = set(range(start, len(encoded.ids))) - {start + place for place in encoded.ignored}
+def _marked(sequence: Tokens, encoder: Encoder) -> str:
+    ids, scored_A = sequence[0].tolist(), Batch.of([sequence]).scored_A
+    scored = [False] * (len(ids) - len(scored_A)) + scored_A.tolist()
     text, stop = "", 0
-    for is_scored, run in groupby(range(len(encoded.ids)), scored.__contains__):
+    for is_scored, run in groupby(scored):
         first, stop = stop, stop + len(list(run))
-        piece = encoder.decode(encoded.ids[first:stop], special=True)
+        piece = encoder.decode(ids[first:stop], special=True)
         text += SCORED.format(piece) if is_scored else piece
     return text

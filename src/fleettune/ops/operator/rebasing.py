@@ -12,6 +12,7 @@ from fleettune.ledger.state import State
 from fleettune.model import hub
 from fleettune.model.base import BaseModel, check_whole
 from fleettune.model.config import ModelConfig
+from fleettune.model.end_token import check_end_tokens
 from fleettune.model.footprint import device_bytes
 from fleettune.model.parts import identity_of
 from fleettune.ops.launch.deployment import Deployment
@@ -41,6 +42,7 @@ async def change_model(
 ) -> str:
     """Takes a backup, changes the terms, and returns what it did. Raises `UserError` before it has done anything."""
     check_whole(deployment.model_folder)
+    check_end_tokens(BaseModel(deployment.model_folder))
     if not deployment.model.is_absolute() and str(deployment.model) != (name := hub.name_of(deployment.model_folder)):
         raise UserError(f'Give the model its commit, so that every machine gets the same: write model = "{name}".')
     base, recipe, state = BaseModel(deployment.model_folder), deployment.recipe, ledger.state

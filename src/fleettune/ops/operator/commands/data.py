@@ -60,7 +60,8 @@ def check(
     from fleettune.device.examples.preview import Preview
     from fleettune.device.examples.replacing import Replacer
     from fleettune.device.examples.sources import files_in, folder_sources, is_data_file
-    from fleettune.model.base import SMALL_MODEL, default_limit
+    from fleettune.model.base import SMALL_MODEL, BaseModel, default_limit
+    from fleettune.model.end_token import check_end_tokens
     from fleettune.model.gguf import as_folder
     from fleettune.model.hub import folder_of
     from fleettune.model.tokens import Encoder
@@ -78,6 +79,7 @@ def check(
     model = model or (downloaded if (downloaded / "tokenizer.json").exists() else SMALL_MODEL)
     with tempfile.TemporaryDirectory() as scratch:
         folder = as_folder(folder_of(model, weights=False), Path(scratch))
+        check_end_tokens(BaseModel(folder))
         encoder = Encoder(folder, token_limit or default_limit(model))
     preview = Preview(encoder, Replacer([*replace, *finders], os.urandom(32)), show)
     for source in folder_sources(path) if path.is_dir() else ():
