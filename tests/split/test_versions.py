@@ -17,10 +17,11 @@ async def test_the_lower_layers_are_read_alone_are_kept_with_their_version_and_c
         head = await write_version(store, Label("version-c1", 2), b"lower", b" upper")
         imported = await store.blobs.put("version-c2.0", b"in one piece")
         versions = VersionCache(Mock(store=store), Mock())
-        assert [await versions.from_below(each) for each in (head, imported)] == [b"lower", b"in one piece"]
-        assert await versions.get(head) == b"lower upper"
+        assert await versions.from_below(head, 5) == b"lower" and head not in versions._loading
+        assert await versions.from_below(imported, 6) == b"in one"
+        assert await versions.from_below(head, 8) == b"lower up", "the cut has been raised since"
 
         state = State(clusters={"c1": Cluster(Version(2, 2, head))})
         assert set(garbage(state, await store.blobs.keys())) == {old, lower_key(old)}
         await lose_blobs(store, lower_key(old))
-        assert await versions.from_below(old) == b"old upper"
+        assert await versions.from_below(old, 3) == b"old"

@@ -280,13 +280,13 @@ class SplitServer:
 
     async def _open(self, slot: Slot) -> pb.OpenReply:
         ticket = slot.ticket
+        below_cut = packed_size(self._config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
         try:
-            packed = await self._versions.from_below(ticket.weights)
+            packed = await self._versions.from_below(ticket.weights, below_cut)
         except StoreUnavailable as error:
             raise TryAgain(f"the version cannot be read: {error}") from None
         slot.begun = True
-        below_cut = packed_size(self._config, range(ticket.cut), ticket.version_rank, VERSION_CODEC)
-        return pb.OpenReply(stamp=slot.stamp, adapter=packed[:below_cut])
+        return pb.OpenReply(stamp=slot.stamp, adapter=packed)
 
     async def _backward(self, slot: Slot, exchange: Exchange, request: pb.BackwardRequest) -> pb.BackwardReply:
         encoded = request.gradient, (exchange.work.layout.answer_positions, self._config.width), exchange.work.codec

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Concatenate, ParamSpec, TypeVar
 
 from fleettune.model.adapter import initial_bytes
@@ -34,12 +35,13 @@ class VersionCache:
             del self._loading[next(iter(self._loading))]
         return await asyncio.shield(loading)
 
-    async def from_below(self, weights: str) -> bytes:
-        """Bytes that begin with the layers below the cut, and usually have no others."""
-        try:
-            return await self.get(lower_key(weights))
-        except BlobMissing:
-            return await self.get(weights)
+    async def from_below(self, weights: str, size: int) -> bytes:
+        """Returns a version's first so many bytes. The short copy will do unless it is lost, or from a lower cut."""
+        with suppress(BlobMissing):
+            lower = await self.get(lower_key(weights))
+            if len(lower) >= size:
+                return lower[:size]
+        return (await self.get(weights))[:size]
 
     async def compute_under(
         self,

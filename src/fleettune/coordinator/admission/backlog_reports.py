@@ -60,6 +60,7 @@ class BacklogReporter:
             home=request.home if request.home in self._ledger.state.centres else "",
             nonce=request.nonce,
             unknown_tasks=some_names(request.unknown_tasks),
+            memory_bytes=request.memory_bytes,
             unknown_fields=some_names(request.unknown_fields),
             feedback=_feedback(self._ledger.state.devices[name], request),
             unlike_clusters=len(self._ledger.state.clusters) if awaits_founders else 0,
