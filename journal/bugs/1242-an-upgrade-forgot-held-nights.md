@@ -8,7 +8,9 @@
 
 **Fix.** The converter fills the list from the reviews. A device takes each row's leg from its history, which has every update's leg and positions.
 
-**Left.** An old ledger has no trace of a night before its cluster's last 29 reviews, nor a device of a leg that has left its history. Nothing that is stored tells those examples from sound ones: a history in which that night passed leaves the same reviews, stints and rows. `test_a_night_that_was_held_before_the_last_reviews_stays_left_out` is an expected failure.
+**What that left.** An old ledger has no trace of a night before its cluster's last 29 reviews, nor a device of a leg that has left its history. Nothing that is stored tells those examples from sound ones: a history in which that night passed leaves the same reviews, stints and rows.
+
+**Closed** by asking: a rebase trains nothing again unless [`--from-round`](../how-far-back-a-rebase-trains.md) names it. `test_a_rebase_does_not_train_a_held_night_of_which_the_old_ledger_has_no_trace`.
 
 **Test.** `test_nights_that_were_set_aside_stay_left_out_though_the_old_rules_had_dropped_their_stints` and `test_a_rebase_parks_a_night_of_the_old_release_that_was_set_aside`.
 
