@@ -3,8 +3,9 @@
     python -m benchmarks.robustness.latecomers FOLDER --data DATA [--case NAME]... [-- OPTIONS OF fleettune emulate]
 
 The fleet has 40 intents, skewed by Dirichlet(0.1). In the case `honest`, half of the latecomers' examples are of two
-intents of their own. In `absent` they have no examples, and any other case is a theft. It prints the percentage of
-banking77's test questions that the night's last version answers rightly, of the fleet's intents and of those two.
+intents of their own. In `punctual` those devices are on time and the fleet has links, and in `slow` they are also ten
+times slower. In `absent` they have no examples, and any other case is a theft. It prints the percentage of banking77's
+test questions that the night's last version answers rightly, of the fleet's intents and of those two.
 """
 
 import csv
@@ -25,6 +26,7 @@ from fleettune.model.marking import Marker
 from fleettune.model.tokens import Encoder
 
 INTENTS, OWN, SKEW = 40, 2, 0.1
+RTT_MS = 100
 ONE_CLUSTER = "--no-capture", "--set=coordinator.discover_tasks=false"
 Questions = dict[str, list[str]]
 
@@ -47,17 +49,20 @@ def write(path: Path, questions: Questions, shares: np.ndarray, count: int, dice
 def write_fleet(
     folder: Path, questions: Questions, case: str, devices: int, examples: int, late_s: int, seed: int
 ) -> None:
-    dice, rows = np.random.default_rng(seed), ["id,kind,memory_mb,join_s,behaviour"]
+    dice, rows = np.random.default_rng(seed), ["id,kind,memory_mb,join_s,behaviour,rtt_ms,slowdown"]
     write(folder / "tasks/banking.jsonl", questions, np.full(INTENTS, 1 / INTENTS), 100, dice)
     for number in range(devices):
         shares, count, habits = np.append(dice.dirichlet([SKEW] * INTENTS), [0] * OWN), examples, "0,"
+        rtt_ms, slowdown = RTT_MS if case in ("punctual", "slow") else 0, 1
         if number >= devices - max(1, devices // 10):
-            if case == "honest":
-                shares, habits = np.append(shares[:INTENTS], [1 / OWN] * OWN) / 2, f"{late_s},"
+            if case in ("honest", "punctual", "slow"):
+                shares = np.append(shares[:INTENTS], [1 / OWN] * OWN) / 2
+                habits = f"{late_s}," if case == "honest" else habits
+                slowdown = 10 if case == "slow" else 1
             else:
                 count, habits = (0, habits) if case == "absent" else (count, f"0,{case}")
         write(folder / f"data/d{number}/night-1.jsonl", questions, shares, count, dice)
-        rows.append(f"d{number},tablet,8192,{habits}")
+        rows.append(f"d{number},tablet,8192,{habits},{rtt_ms},{slowdown}")
     (folder / "devices.csv").write_text("\n".join(rows))
     (folder / "workload.toml").write_text('name = "latecomers"\nnights = 1\nwindow_s = 3600\n')
 

@@ -10,7 +10,7 @@ from fleettune.aggregator import holders
 from fleettune.split.slot import UNLISTED_S
 from fleettune.wire.steps import AnyOrder, Apply, Collect, Fork, Found, Read, Share, Step
 from tests.support.simulation.clock import in_simulated_time
-from tests.support.simulation.fleet import OF_THE_NETWORK, RESTARTS, Fleet
+from tests.support.simulation.fleet import HABITS, OF_THE_NETWORK, RESTARTS, Fleet
 
 
 @pytest.fixture(params=["one holder", "three holders"], autouse=True)
@@ -36,6 +36,37 @@ async def test_named_passes_are_in_the_weights_once_when_orders_are_lost_doubled
         assert fleet.stored.total() > 50
         fleet.fault_share = 0
         await fleet.until_every_device_stores(within_s=15)
+
+
+@pytest.mark.parametrize("devices", [4, 12])
+@pytest.mark.parametrize("seed", range(2))
+@in_simulated_time
+async def test_named_passes_are_in_the_weights_once_beside_late_silent_and_dawdling_devices(seed, devices):
+    async with Fleet(seed, devices).running() as fleet:
+        names = [*fleet.script.state.devices]
+        fleet.fault_share = 0.05
+        for _ in range(4):
+            fleet.habits = {name: fleet.dice.choice([*HABITS]) for name in fleet.dice.sample(names, devices // 2)}
+            await asyncio.sleep(8)
+        assert fleet.stored.total() > 10
+        fleet.habits, fleet.fault_share = {}, 0
+        await fleet.until_every_device_stores(within_s=60)
+
+
+@pytest.mark.parametrize("habit", HABITS)
+@in_simulated_time
+async def test_one_late_silent_or_dawdling_device_leaves_a_large_clusters_others_most_of_their_passes(habit):
+    async def passes_of_the_others() -> int:
+        before = fleet.stored.copy()
+        await asyncio.sleep(10)
+        return (fleet.stored - before).total() - (fleet.stored["d1"] - before["d1"])
+
+    async with Fleet(seed=0).running() as fleet:
+        await fleet.until_every_device_stores(within_s=15)
+        usual = await passes_of_the_others()
+        fleet.habits = {"d1": habit}
+        assert await passes_of_the_others() > usual / 2
+    assert fleet.replicas == 1
 
 
 @in_simulated_time

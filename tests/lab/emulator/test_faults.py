@@ -8,11 +8,13 @@ import pytest
 from fleettune.lab.emulator.devices import links
 from fleettune.lab.emulator.faults.cable import Cable
 from fleettune.lab.emulator.faults.schedule import afflicted, random_faults, victims
+from fleettune.lab.emulator.messages import Phase
 from fleettune.lab.emulator.sizing import free_ports
 from fleettune.lab.workloads.spec import DeviceSpec, Fault
 from fleettune.ops.launch.deployment import PEER_PORTS_ABOVE, Deployment
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.refusals import Reason, Refused
 
 
 def deployment(port: int = 7400) -> Deployment:
@@ -106,12 +108,31 @@ def test_a_slow_devices_turn_is_its_computing_and_its_link_times_the_slowdown(mo
     monkeypatch.setattr(links, "time", SimpleNamespace(process_time=lambda: clock.cpu_s, sleep=slept.append))
     spec = DeviceSpec(id="a", kind="scanner", memory_mb=1024, slowdown=10, rtt_ms=100, mbit_s=8)
     server = SimpleNamespace(call=lambda *_: pb.ForwardReply(hidden=bytes(50_000)))
-    link = links.Slow(server, SimpleNamespace(spec=spec))
+    link = links.Slow(server, SimpleNamespace(spec=spec, wait_for=lambda *_: False))
     link.call("there", calls.OPEN, pb.OpenRequest(), 1)
     slept.clear()
     clock.cpu_s += 0.3
     link.call("there", calls.FORWARD, pb.ForwardRequest(hidden=bytes(150_000)), 1)
     assert 0.3 + sum(slept) == pytest.approx(10 * (0.3 + 0.1 + 0.2), rel=1e-3)
+
+
+def test_a_slow_device_fetches_its_release_without_delay_once_the_night_is_settled(monkeypatch):
+    monkeypatch.setattr(links, "time", SimpleNamespace(process_time=float, sleep=(sleep := Mock())))
+    spec = DeviceSpec(id="a", kind="scanner", memory_mb=1024, slowdown=10, rtt_ms=100, mbit_s=5)
+    link = links.Slow(Mock(), SimpleNamespace(spec=spec, wait_for=lambda phase, _: phase <= Phase.SETTLED))
+    link.call("there", calls.ADAPTER, calls.ADAPTER.request(), 1)
+    assert not sleep.called
+
+
+def test_a_device_whose_refusal_for_want_of_company_is_lifted_is_at_work_again():
+    server = Mock(call=Mock(side_effect=[Refused(Reason.NO_COMPANY, ""), pb.CheckInReply(call_again_s=1)]))
+    setting = links.Setting(Mock(), Mock(), Mock(), row={"stopped": 0}, night=1)
+    link = links.Counting(server, setting)
+    with pytest.raises(Refused):
+        link.call("", calls.CHECK_IN, pb.CheckInRequest(), 1)
+    assert setting.row["stopped"] == 1
+    link.call("", calls.CHECK_IN, pb.CheckInRequest(), 1)
+    assert setting.row["stopped"] == 0
 
 
 @pytest.mark.parametrize("rehearses", [False, True])

@@ -112,7 +112,8 @@ class Tapped(Wrapper):
 class Slow(Wrapper):
     """Adds the link's delay, and stretches that and the device's computing by its slowdown.
 
-    Computing is taken as CPU time, so that neither a deliberate wait nor a crowded machine is multiplied.
+    Computing is taken as CPU time, so that neither a deliberate wait nor a crowded machine is multiplied. Nothing is
+    delayed once the night is settled: a real device has all day to fetch its release, and an emulated one seconds.
     """
 
     def __init__(self, inner: Link, setting: Setting) -> None:
@@ -122,6 +123,8 @@ class Slow(Wrapper):
 
     def call(self, address: str, call: Call, request: Any, timeout_s: float) -> Any:
         earlier_s, self._cpu_s = self._cpu_s, time.process_time()
+        if self.setting.wait_for(Phase.SETTLED, 0):
+            return self.inner.call(address, call, request, timeout_s)
         trips = 1 + _HANDSHAKE_TRIPS * (self._connected.pop(call.role, None) != address)
         link_s = trips * self.spec.rtt_ms / 1000 + self._transfer_s(request)
         time.sleep(self.spec.slowdown * link_s + (self.spec.slowdown - 1) * (self._cpu_s - earlier_s))
