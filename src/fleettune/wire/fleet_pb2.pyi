@@ -74,11 +74,17 @@ class JoinRequest(_message.Message):
     NAMES_FIELD_NUMBER: _builtins.int
     NAMES_UNDER_OTHER_KEYS_FIELD_NUMBER: _builtins.int
     DATE_FIELD_NUMBER: _builtins.int
+    SERIAL_FIELD_NUMBER: _builtins.int
+    LEAVES_FIELD_NUMBER: _builtins.int
     secret: _builtins.bytes
     public_key: _builtins.bytes
     """DER"""
     date: _builtins.float
     """by its own clock, which never lets it in: it only tells whether to try another coordinator"""
+    serial: _builtins.bytes
+    """a keyed hash of its `--name`, if it has one"""
+    leaves: _builtins.str
+    """the name under which its state folder was fenced"""
     @_builtins.property
     def names(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """those that it has had in this deployment"""
@@ -95,10 +101,12 @@ class JoinRequest(_message.Message):
         names: _abc.Iterable[_builtins.str] | None = ...,
         names_under_other_keys: _abc.Iterable[_builtins.str] | None = ...,
         date: _builtins.float = ...,
+        serial: _builtins.bytes = ...,
+        leaves: _builtins.str = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["date", b"date", "names", b"names", "names_under_other_keys", b"names_under_other_keys", "public_key", b"public_key", "secret", b"secret"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["date", b"date", "leaves", b"leaves", "names", b"names", "names_under_other_keys", b"names_under_other_keys", "public_key", b"public_key", "secret", b"secret", "serial", b"serial"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -284,11 +292,14 @@ class MeasureRequest(_message.Message):
     BASE_LOSSES_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
     CLUSTER_FIELD_NUMBER: _builtins.int
+    FOLDER_TERM_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
     round: _builtins.int
     version: _builtins.int
     cluster: _builtins.str
     """whose version it has measured"""
+    folder_term: _builtins.int
+    """as in a HelloRequest"""
     era: _builtins.int
     """as in a CheckInRequest"""
     @_builtins.property
@@ -325,11 +336,12 @@ class MeasureRequest(_message.Message):
         base_losses: _abc.Iterable[_builtins.float] | None = ...,
         held: _abc.Iterable[Global___HeldBack] | None = ...,
         cluster: _builtins.str = ...,
+        folder_term: _builtins.int = ...,
         era: _builtins.int | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "era", b"era"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "cluster", b"cluster", "era", b"era", "held", b"held", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "tokens", b"tokens", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "base_losses", b"base_losses", "cluster", b"cluster", "era", b"era", "folder_term", b"folder_term", "held", b"held", "losses", b"losses", "nights", b"nights", "released_losses", b"released_losses", "round", b"round", "tokens", b"tokens", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -1166,22 +1178,116 @@ class HelloRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
     PAUSE_FIELD_NUMBER: _builtins.int
+    FOLDER_TERM_FIELD_NUMBER: _builtins.int
+    START_FIELD_NUMBER: _builtins.int
+    IS_FENCED_FIELD_NUMBER: _builtins.int
     pause: _builtins.str
     """why its application has paused it, or empty if not. A `fetch` does not say"""
+    folder_term: _builtins.int
+    """what its state folder drew at this start. An earlier start's is refused as `fenced`"""
+    is_fenced: _builtins.bool
+    """its last call: it has heard that another folder has the name"""
+    @_builtins.property
+    def start(self) -> Global___Start:
+        """set until a reply has shown that this term has the name"""
+
     def __init__(
         self,
         *,
         pause: _builtins.str | None = ...,
+        folder_term: _builtins.int = ...,
+        start: Global___Start | None = ...,
+        is_fenced: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_pause", b"_pause", "pause", b"pause"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_pause", b"_pause", "pause", b"pause", "start", b"start"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_pause", b"_pause", "pause", b"pause"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_pause", b"_pause", "folder_term", b"folder_term", "is_fenced", b"is_fenced", "pause", b"pause", "start", b"start"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__pause: _TypeAlias = _typing.Literal["pause"]  # noqa: Y015
     _WhichOneofArgType__pause: _TypeAlias = _typing.Literal["_pause", b"_pause"]  # noqa: Y015
     def WhichOneof(self, oneof_group: _WhichOneofArgType__pause) -> _WhichOneofReturnType__pause | None: ...
 
 Global___HelloRequest: _TypeAlias = HelloRequest  # noqa: Y015
+
+@_typing.final
+class Start(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    FORMER_FIELD_NUMBER: _builtins.int
+    REPLACES_FIELD_NUMBER: _builtins.int
+    SERIAL_FIELD_NUMBER: _builtins.int
+    former: _builtins.int
+    """the folder's term before this start"""
+    replaces: _builtins.int
+    """the term that had the name when it last heard. If another has it now, nothing is taken"""
+    serial: _builtins.bytes
+    """as in a JoinRequest"""
+    def __init__(
+        self,
+        *,
+        former: _builtins.int = ...,
+        replaces: _builtins.int = ...,
+        serial: _builtins.bytes = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["former", b"former", "replaces", b"replaces", "serial", b"serial"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___Start: _TypeAlias = Start  # noqa: Y015
+
+@_typing.final
+class RuleCount(_message.Message):
+    """What one rule for secrets has done to the examples that a device trains next."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    RULE_FIELD_NUMBER: _builtins.int
+    CHANGED_FIELD_NUMBER: _builtins.int
+    ANSWERS_FIELD_NUMBER: _builtins.int
+    rule: _builtins.str
+    """a kind's or a function's name. A pattern, which may spell out a secret, is not sent"""
+    changed: _builtins.int
+    answers: _builtins.int
+    """those in whose answer it replaced a secret that the prompt lacks"""
+    def __init__(
+        self,
+        *,
+        rule: _builtins.str = ...,
+        changed: _builtins.int = ...,
+        answers: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answers", b"answers", "changed", b"changed", "rule", b"rule"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___RuleCount: _TypeAlias = RuleCount  # noqa: Y015
+
+@_typing.final
+class RuleCounts(_message.Message):
+    DESCRIPTOR: _descriptor.Descriptor
+
+    EXAMPLES_FIELD_NUMBER: _builtins.int
+    RULES_FIELD_NUMBER: _builtins.int
+    examples: _builtins.int
+    @_builtins.property
+    def rules(self) -> _containers.RepeatedCompositeFieldContainer[Global___RuleCount]: ...
+    def __init__(
+        self,
+        *,
+        examples: _builtins.int = ...,
+        rules: _abc.Iterable[Global___RuleCount] | None = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["examples", b"examples", "rules", b"rules"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___RuleCounts: _TypeAlias = RuleCounts  # noqa: Y015
 
 @_typing.final
 class HelloReply(_message.Message):
@@ -1267,6 +1373,7 @@ class HelloReply(_message.Message):
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
+    FOLDER_TERM_FIELD_NUMBER: _builtins.int
     PROTOCOL_FIELD_NUMBER: _builtins.int
     ROUND_FIELD_NUMBER: _builtins.int
     OPEN_FIELD_NUMBER: _builtins.int
@@ -1301,6 +1408,8 @@ class HelloReply(_message.Message):
     IGNORE_FIELDS_FIELD_NUMBER: _builtins.int
     HAS_CENTRES_FIELD_NUMBER: _builtins.int
     OLD_SKETCHES_FIELD_NUMBER: _builtins.int
+    folder_term: _builtins.int
+    """the one that has the name, or 0 after a restore"""
     protocol: _builtins.int
     """the servers', which a device's must equal"""
     round: _builtins.int
@@ -1389,6 +1498,7 @@ class HelloReply(_message.Message):
     def __init__(
         self,
         *,
+        folder_term: _builtins.int = ...,
         protocol: _builtins.int = ...,
         round: _builtins.int = ...,
         open: _builtins.bool = ...,
@@ -1426,7 +1536,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "list_number", b"list_number", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "folder_term", b"folder_term", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "list_number", b"list_number", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1446,6 +1556,8 @@ class CheckInRequest(_message.Message):
     LOST_LEG_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
     NONCE_FIELD_NUMBER: _builtins.int
+    FOLDER_TERM_FIELD_NUMBER: _builtins.int
+    RULE_COUNTS_FIELD_NUMBER: _builtins.int
     WANTS_BOOKMARK_FIELD_NUMBER: _builtins.int
     LAYERS_FIELD_NUMBER: _builtins.int
     MEASURES_FIELD_NUMBER: _builtins.int
@@ -1488,6 +1600,8 @@ class CheckInRequest(_message.Message):
     """the one in which its night began"""
     nonce: _builtins.int
     """what its state folder drew for this round, which tells it from a clone"""
+    folder_term: _builtins.int
+    """as in a HelloRequest"""
     wants_bookmark: _builtins.bool
     """it asks only for its position and bookmark"""
     layers: _builtins.int
@@ -1525,6 +1639,8 @@ class CheckInRequest(_message.Message):
     """an encrypted note of which its next examples are, for a disk that takes its place"""
     @_builtins.property
     def backlog(self) -> Global___Backlog: ...
+    @_builtins.property
+    def rule_counts(self) -> Global___RuleCounts: ...
     @_builtins.property
     def lines(self) -> Global___LineCounts: ...
     @_builtins.property
@@ -1572,6 +1688,8 @@ class CheckInRequest(_message.Message):
         lost_leg: _builtins.int = ...,
         era: _builtins.int | None = ...,
         nonce: _builtins.int = ...,
+        folder_term: _builtins.int = ...,
+        rule_counts: Global___RuleCounts | None = ...,
         wants_bookmark: _builtins.bool = ...,
         layers: _builtins.int = ...,
         measures: _builtins.bool = ...,
@@ -1599,9 +1717,9 @@ class CheckInRequest(_message.Message):
         replays: _builtins.bool = ...,
         rows: _builtins.bytes = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "rule_counts", b"rule_counts", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "feedback", b"feedback", "fingerprint", b"fingerprint", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_fields", b"unknown_fields", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "feedback", b"feedback", "fingerprint", b"fingerprint", "folder_term", b"folder_term", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "rule_counts", b"rule_counts", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_fields", b"unknown_fields", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
