@@ -1,45 +1,36 @@
-"""Machines with one state folder take turns, however long their legs are."""
+"""One name has one state folder. An earlier start is refused, and keeps its examples for a name of its own."""
 
 import asyncio
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from pathlib import Path
 from threading import Event
+from unittest.mock import Mock
 
 import pytest
 
-from fleettune.coordinator.admission import check_in
-from fleettune.coordinator.rounds.census import FleetCensus
-from fleettune.coordinator.rounds.timing import why_close
-from fleettune.coordinator.settings import Settings
-from fleettune.device import state_folder
 from fleettune.device.disk import Disk
+from fleettune.device.folder_term import TERM_FILE, Fenced
+from fleettune.device.queue import Queue
+from fleettune.device.trainer import Trainer
 from fleettune.device.training import fingerprint
-from fleettune.ledger import twins
-from fleettune.ops.status.data_health import problems
-from fleettune.ops.status.stages import stage_of
+from fleettune.errors import UserError
+from fleettune.ledger import records
 from fleettune.wire import calls
 from tests.support.limited import limited
 from tests.support.nights import history, night
-from tests.support.servers import running_servers
+from tests.support.servers import running_servers, sums
+from tests.support.site import running_site, until
 
 
-async def test_a_clone_whose_leg_was_ended_by_the_others_waits_until_that_is_saved(tmp_path, monkeypatch):
-    monkeypatch.setattr(check_in, "CLONE_SILENT_S", 300)
-    first_trains, second_trains, first_has_asked_again, answers = Event(), Event(), Event(), []
+async def test_a_clone_that_starts_in_anothers_leg_loses_no_leg_and_the_other_stays_refused(tmp_path):
+    first_trains, second_has_finished = Event(), Event()
 
-    def of_the_first(call, reply):
+    def in_mid_leg(call, reply):
         if call is calls.BACKWARD:
             first_trains.set()
-            assert second_trains.wait(300)
-        elif call is calls.CHECK_IN and second_trains.is_set():
-            answers.append(reply)
-            first_has_asked_again.set()
-        return reply
-
-    def of_the_second(call, reply):
-        if call is calls.BACKWARD:
-            second_trains.set()
-            assert first_has_asked_again.wait(300)
+            assert second_has_finished.wait(300)
         return reply
 
     async with running_servers(tmp_path) as servers:
@@ -47,66 +38,44 @@ async def test_a_clone_whose_leg_was_ended_by_the_others_waits_until_that_is_sav
         await servers.open_round(["a", "keeps-it-open"])
         await night(limited(servers, "a", 20)[0])
         shutil.copytree(tmp_path / "a", tmp_path / "clone" / "a")
-        first = asyncio.create_task(night(limited(servers, "a", 60, of_the_first)[0]))
+        first = asyncio.create_task(night(limited(servers, "a", 90, in_mid_leg)[0]))
         await asyncio.to_thread(first_trains.wait, 300)
-        await night(limited(elsewhere := replace(servers, folder=tmp_path / "clone"), "a", 60, of_the_second)[0])
-        await first
-        assert answers[0].HasField("call_again_s") and not history(elsewhere, "a", "abandoned")
-        assert servers.ledger.state.devices["a"].position == 60
-
-
-async def cloned_after_a_night(servers):
-    """Opens round 2 for the one device `a`. Returns the same servers, with the folder of its clone."""
-    await servers.start_all()
-    await servers.open_round(["a"])
-    await night(limited(servers, "a", 20)[0])
-    await servers.until(lambda: servers.ledger.state.settled)
-    shutil.copytree(servers.folder / "a", servers.folder / "clone" / "a")
-    await servers.open_round([])
-    return replace(servers, folder=servers.folder / "clone")
-
-
-async def test_a_clone_with_nothing_new_does_not_close_the_round_on_its_twin(tmp_path):
-    trains, other_has_finished = Event(), Event()
-
-    def in_mid_leg(call, reply):
-        if call is calls.BACKWARD:
-            trains.set()
-            assert other_has_finished.wait(300)
-        return reply
-
-    async with running_servers(tmp_path) as servers:
-        elsewhere, state = await cloned_after_a_night(servers), servers.ledger.state
-        busy = asyncio.create_task(night(limited(servers, "a", 200, in_mid_leg)[0]))
         try:
-            await asyncio.to_thread(trains.wait, 300)
-            await night(limited(elsewhere, "a", 20)[0])
-            await servers.ledger.up_to_date()
-            assert FleetCensus.of(state).unfinished == 1
-            assert twins.unsaved(state, state.devices["a"], state.time) == 180
+            await night(limited(elsewhere := replace(servers, folder=tmp_path / "clone"), "a", 60)[0])
         finally:
-            other_has_finished.set()
-        await busy
-        await servers.until(lambda: state.settled)
-        assert state.devices["a"].position == 200 and not problems(state)
+            second_has_finished.set()
+        with pytest.raises(Fenced, match="fleettune enroll NEW-NAME"):
+            await first
+        with pytest.raises(Fenced):
+            limited(servers, "a", 90)
+        await servers.ledger.up_to_date()
+        assert not history(elsewhere, "a", "abandoned") and servers.ledger.state.devices["a"].position == 60
 
 
-async def test_a_clone_that_first_calls_after_the_close_is_reported_and_the_next_round_waits_for_it(tmp_path):
+async def test_of_clones_that_never_run_at_once_one_is_refused_at_its_second_start(tmp_path):
     async with running_servers(tmp_path) as servers:
-        elsewhere, state = await cloned_after_a_night(servers), servers.ledger.state
-        await night(limited(elsewhere, "a", 20)[0])
-        await servers.until(lambda: state.settled)
-        await night(limited(servers, "a", 60)[0])
-        await servers.ledger.up_to_date()
-        assert stage_of(state, state.devices["a"], state.time) != "done" and problems(state)["twin"].worst == {"a": 1}
+        await servers.start_all()
+        await servers.open_round(["a", "keeps-it-open"])
+        await night(limited(servers, "a", 20)[0])
+        shutil.copytree(tmp_path / "a", tmp_path / "clone" / "a")
+        await night(limited(servers, "a", 30)[0])
+        await night(limited(elsewhere := replace(servers, folder=tmp_path / "clone"), "a", 40)[0])
+        with pytest.raises(Fenced):
+            await night(limited(servers, "a", 90)[0])
+        await night(limited(elsewhere, "a", 50)[0])
+        await servers.until(lambda: servers.ledger.state.devices["a"].position == 50)
 
-        await servers.open_round([])
-        await night(limited(elsewhere, "a", 20)[0], after=2)
+
+async def test_a_running_device_takes_its_name_again_after_a_restore(tmp_path):
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all()
+        await servers.open_round(["a", "keeps-it-open"])
+        await night(device := limited(servers, "a", 20)[0])
+        await servers.ledger.propose(records.Restored(epoch=1))
+        assert not servers.ledger.state.devices["a"].folder_term
+        await night(device)
         await servers.ledger.up_to_date()
-        assert state.round.open and not why_close(state, FleetCensus.of(state), state.time, Settings())
-        await night(limited(servers, "a", 60)[0], after=2)
-        await servers.until(lambda: state.settled)
-        assert state.devices["a"].position == 60 and not problems(state)
+        assert servers.ledger.state.devices["a"].folder_term == int((tmp_path / "a" / TERM_FILE).read_text())
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
@@ -126,16 +95,85 @@ async def test_a_disk_that_is_behind_puts_no_saved_example_in_a_second_fingerpri
     assert described == [20, 30, 40]
 
 
-@pytest.mark.parametrize("change", ["restarted", "renamed", "copied", "imaged"])
-def test_a_clone_that_is_made_in_mid_round_draws_its_own_nonce_and_a_restart_does_not(tmp_path, monkeypatch, change):
-    def nonce_of(folder) -> int:
-        (disk := Disk(folder)).draw_nonce(0, 1)
-        return disk.notes.nonce[2]
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    with running_site(tmp_path_factory.mktemp("site"), "coordinator.discover_tasks=false") as site:
+        Trainer(site.folder / "idle", site.run("enroll", "idle")).close()  # it keeps the round open
+        site.run("open")
+        yield site
 
-    monkeypatch.setattr(state_folder, "MACHINE_ID", tmp_path / "machine-id")
-    before = nonce_of(folder := tmp_path / "a")
-    if change == "imaged":
-        state_folder.MACHINE_ID.write_text("another")
-    elif change != "restarted":
-        folder = (shutil.copytree if change == "copied" else shutil.move)(folder, tmp_path / "b")
-    assert (nonce_of(folder) != before) == (change in ("copied", "imaged"))
+
+def train(trainer: Trainer, new: int = 0, seed: int = 0) -> None:
+    """Its queue, with so many new examples. None is held back."""
+    trainer.queue.add(sums(new, seed))
+    assert trainer.train("none", [], measure=False).may_delete
+
+
+def saved_by(site, name: str) -> int:
+    return site.json("status", "--device", name)["examples_saved"]
+
+
+def fence(site, name: str, tmp_path: Path) -> Path:
+    """Returns a folder that has saved 10 examples, and was fenced with 7 more by a clone that has saved 5."""
+    with Trainer(first := tmp_path / "first/state", site.run("enroll", name)) as original:
+        train(original, 10)
+        with Trainer(shutil.copytree(first, tmp_path / "clone/state")) as clone:
+            train(clone, 5, seed=100)
+        with pytest.raises(Fenced):
+            train(original, 7, seed=200)
+    return first
+
+
+def test_a_fenced_folder_keeps_its_examples_and_trains_only_the_unsaved_ones_under_its_own_name(site, tmp_path):
+    folder = fence(site, "van", tmp_path)
+    for command in "device", "fetch":
+        assert "Another state folder has the name van" in site.run(command, "--state", folder, code=1)
+    assert Queue(folder).counts()[""]["waiting"] == 7
+
+    with Trainer(folder, site.run("enroll", "lorry")) as parted:
+        train(parted)
+    with Trainer(tmp_path / "clone/state") as clone:
+        train(clone, 1, seed=300)
+    assert (saved_by(site, "van"), saved_by(site, "lorry")) == (16, 7)
+
+
+def test_only_a_new_token_gives_a_fenced_folder_its_name_back(site, tmp_path):
+    folder = fence(site, "bike", tmp_path)
+    withdrawn = site.run("enroll", "cart")
+    site.run("revoke", "cart")
+    with pytest.raises(Fenced):
+        Trainer(folder, withdrawn)
+    with Trainer(folder, site.run("enroll", "bike")) as again:
+        train(again)
+    assert saved_by(site, "bike") == 22
+    with Trainer(tmp_path / "clone/state") as clone, pytest.raises(UserError, match="has been replaced"):
+        train(clone)
+
+
+def test_a_change_of_name_that_was_interrupted_is_finished_at_the_next_start(site, tmp_path, monkeypatch):
+    folder, token = fence(site, "truck", tmp_path), site.run("enroll", "trailer")
+    with monkeypatch.context() as patch:
+        patch.setattr(Disk, "leave_name", Mock(side_effect=KeyboardInterrupt))
+        with pytest.raises(KeyboardInterrupt):
+            Trainer(folder, token)
+    with Trainer(folder) as parted:
+        train(parted)
+    assert saved_by(site, "trailer") == 7
+
+
+def test_machines_made_from_one_image_each_get_a_name_by_their_serials(site, tmp_path):
+    depot = site.run("enroll", "north", "--depot", 9)
+    with Trainer(tmp_path / "image/state", depot, name="SN-0") as image:
+        train(image, 10)
+
+    def start(number: int) -> str:
+        folder = shutil.copytree(tmp_path / "image", tmp_path / f"{number}") / "state"
+        with Trainer(folder, depot, name=f"SN-{number}") as trainer:
+            train(trainer, number, seed=100 * number)
+        return trainer.name
+
+    with ThreadPoolExecutor() as pool:
+        names = list(pool.map(start, [1, 2, 3]))
+    with Trainer(tmp_path / "image/state", depot, name="SN-0") as image:
+        train(image, 1, seed=900)
+    until(lambda: [saved_by(site, name) for name in (image.name, *names)] == [11, 1, 2, 3])

@@ -43,13 +43,13 @@ def test_a_machine_that_keeps_only_its_examples_finds_its_name_with_them(tmp_pat
         Trainer(tmp_path / "neighbour", depot, data=data).close()
 
 
-def test_a_machine_that_loses_every_note_trains_nothing_twice_under_its_next_names(tmp_path):
+def test_a_machine_that_loses_every_note_trains_nothing_twice_if_it_gives_its_serial(tmp_path):
     state, days = tmp_path / "machine/state", sums(100)
 
-    def saved_of(examples: list[tuple[str, str]], folder=state) -> int:
+    def saved_of(examples: list[tuple[str, str]], folder=state, serial="SN-1") -> int:
         """On a machine that is set up afresh."""
         shutil.rmtree(folder.parent, ignore_errors=True)
-        with Trainer(folder, depot) as trainer:
+        with Trainer(folder, depot, name=serial) as trainer:
             assert trainer.train("days", examples, measure=False) == (len(examples), len(examples))
         history = map(json.loads, (folder / "history.jsonl").read_text().splitlines())
         return sum(line["examples"] for line in history if line["event"] == "sent")
@@ -61,8 +61,35 @@ def test_a_machine_that_loses_every_note_trains_nothing_twice_under_its_next_nam
             assert Credentials.load(tmp_path / "idle/keys").knock == Credentials.load(server).knock
         site.run("open")
         assert [saved_of(days[:count]) for count in (40, 40, 70, 100)] == [40, 0, 30, 30]
-        assert saved_of(days[:40], tmp_path / "neighbour/state") == 40
+        assert saved_of(days[:40], tmp_path / "neighbour/state", "SN-2") == 40
         shutil.rmtree(state.parent)
         with Trainer(state, depot) as trainer:
             trainer.queue.add(sums(30, seed=400))
             assert trainer.train("none", [], measure=False) == (30, 30)
+
+
+def test_a_serial_finds_the_name_of_a_device_that_joined_without_one_and_whose_small_files_have_all_grown(tmp_path):
+    state = tmp_path / "machine/state"
+
+    def night(**options) -> str:
+        with Trainer(state, depot, **options) as trainer:
+            trainer.train_nightly(tmp_path / "card", nights=1)
+        return trainer.name
+
+    def append(lines: int) -> None:
+        for file in range(4):
+            site.write(f"card/{file}.jsonl", lines)
+
+    with running_site(tmp_path, "coordinator.held_back=0") as site:
+        depot = site.run("enroll", "north", "--depot", 9)
+        with Trainer(state, depot) as first:
+            name = first.name
+        append(5)
+        site.run("open")
+        assert night(name="SN-1") == name
+        shutil.rmtree(state.parent)
+        until(lambda: not site.json("status")["open"])
+        append(1)
+        site.run("open")
+        assert night(name="SN-1") == name
+        assert site.json("status", "--device", name)["examples_saved"] == 24

@@ -3,7 +3,6 @@
 import asyncio
 import shutil
 import time
-from dataclasses import replace
 
 import pytest
 
@@ -148,19 +147,3 @@ async def test_an_update_after_the_close_is_carried_into_the_next_round(tmp_path
         await servers.open_round([])
         await servers.until(lambda: cluster.head.generation == generation + 1)
         assert not cluster.pending
-
-
-async def test_clones_that_run_at_once_each_train_their_own_examples_and_say_what_they_do_not_find(tmp_path):
-    async with running_servers(tmp_path) as servers:
-        await servers.start_all()
-        await servers.open_round(["a", "keeps-it-open"])
-        await night(servers.device("a", sums(20)))
-        shutil.copytree(tmp_path / "a", tmp_path / "clone" / "a")
-        clones = [
-            replace(servers, folder=folder).device("a", [*sums(20), *sums(60, seed)])
-            for folder, seed in ((tmp_path, 100), (tmp_path / "clone", 200))
-        ]
-        await asyncio.gather(*map(night, clones))
-        assert [clone.progress for clone in clones] == [{"examples": (80, 80)}] * 2
-        device = servers.ledger.state.devices["a"]
-        await servers.until(lambda: device.position == 140 and device.backlog_report.lines.missing)

@@ -75,7 +75,6 @@ class Fuzzer:
                 pb.FetchRequest(part=1, offset=1),
                 lambda r: r.part < len(sizes) and r.offset < sizes[r.part],
             ),
-            (calls.FORERUNNERS, pb.ForerunnersRequest(proofs=[bytes(32)] * 8), lambda r: len(r.proofs) <= 8),
             (calls.CHECK_IN, check_in(), _is_check_in),
         )
         await asyncio.gather(*[self._send(await self._enrolled(), device.coordinator, *one, each) for one in attacks])

@@ -9,7 +9,6 @@ REASONS = {
     "CheckIn": {"malformed"},
     "Join": {"malformed", "bad_token"},
     "Open": {"malformed", "forged"},
-    "Forerunners": {"malformed"},
     "Forward": {"malformed", "stale_stamp", "over_ticket", "not_finite"},
     "Backward": {"malformed", "stale_stamp", "not_finite", "impossible_gradient"},
     "Close": {"malformed", "stale_stamp"},

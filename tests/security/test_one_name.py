@@ -92,10 +92,11 @@ def test_a_failed_join_does_not_make_a_wiped_device_forget_its_name(site, tmp_pa
 def test_a_clone_refuses_a_token_for_another_name_and_says_how_to_part_it(site, tmp_path):
     name_of(tmp_path / "first/state", site.run("enroll", "first"))
     state = shutil.copytree(tmp_path / "first", tmp_path / "second") / "state"
-    token, note = site.run("enroll", "second"), tmp_path / "second/.state.joined"
-    with pytest.raises(UserError, match=f"remove {state}/keys and {note}"):
+    token = site.run("enroll", "second")
+    with pytest.raises(UserError, match="also give it `--name SERIAL`"):
         Trainer(state, token)
-    shutil.rmtree(state / "keys"), note.unlink()
+    with Trainer(state, token, name="SN-2") as parted:
+        assert parted.name == "second"
     assert name_of(state, token) == "second"
 
 

@@ -5,7 +5,7 @@ import json
 import os
 import shutil
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -115,7 +115,6 @@ class Machine:
     place: Place | None = None
     counts: Counter[str] = field(default_factory=Counter)
     fields: Fields = field(default_factory=Fields)
-    forerunners: Callable[[pb.ForerunnersRequest], pb.ForerunnersReply] | None = None
 
     def __post_init__(self) -> None:
         self.state, self.data = self.folder / "state", self.folder / "data"
@@ -153,8 +152,6 @@ class Machine:
         missing = 0
         if disk.position != ledger.position or disk.lacks_bookmark:
             missing = disk.catch_up(ledger.position, ledger.bookmark, backlog)
-        if self.forerunners and not disk.position:
-            self.former_names = disk.inherit(self.forerunners, backlog)
         backlog.place(self.place)
         backlog.select(self.held_back)
         self.counts = backlog.counts + Counter(missing=missing)

@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_der_public_key
 
 from fleettune.ledger.enrollment import EXPIRED, NEEDS_A_NEW_KEY, why_not_join
+from fleettune.ledger.folder_terms import name_with_serial
 from fleettune.ledger.records import Join
 from fleettune.ledger.rules import Rejected
 from fleettune.ledger.state import Invitation, State
@@ -19,7 +20,7 @@ from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.caller import is_caller_of_another_release
-from fleettune.wire.enrollment import depot_of, digest, name_in_depot
+from fleettune.wire.enrollment import depot_of, digest, name_in_depot, serial_digest
 from fleettune.wire.identity import Signer
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
@@ -48,8 +49,14 @@ class EnrollmentService:
             if 0 < request.date <= invitation.ends_on:
                 raise TryAgain("the token has expired by this coordinator's clock, and not by this device's")
             raise Refused(Reason.BAD_TOKEN, EXPIRED)
-        name = _name_for(state, invitation, key_digest)
-        record, key = Join(token, name, key_digest), _public_key(request.public_key)
+        serial, key = serial_digest(invitation.name, request.serial), _public_key(request.public_key)
+        if serial and invitation.is_depot:
+            await self._ledger.up_to_date()  # or it would give a second name to a device that has just been wiped
+        name = _name_for(state, invitation, key_digest, serial)
+        if invitation.is_depot and name == request.leaves:
+            raise Refused(Reason.BAD_TOKEN, f"its --name is that of {name}, which another state folder has")
+        leaves = request.leaves if request.leaves in state.devices else ""
+        record = Join(token, name, key_digest, serial=serial, leaves=leaves)
         if why := why_not_join(state, record, self._ledger.now()):
             raise Refused(Reason.NOT_ENROLLED if why == NEEDS_A_NEW_KEY else Reason.BAD_TOKEN, why)
         for former in *request.names, *filter(state.devices.__contains__, request.names_under_other_keys):
@@ -78,11 +85,11 @@ class EnrollmentService:
         log.info("a device joined", extra={"device": record.device})
 
 
-def _name_for(state: State, invitation: Invitation, key: str) -> str:
-    """A key that was enrolled under one of the depot's names, as after a wipe, keeps it."""
+def _name_for(state: State, invitation: Invitation, key: str, serial: str) -> str:
+    """A key or a serial that has had one of the depot's names keeps it, as after a wipe."""
     if not invitation.is_depot:
         return invitation.name
-    known = state.names.get(key)
+    known = state.names.get(key) or name_with_serial(state, serial)
     return known if known and depot_of(known) == invitation.name else name_in_depot(invitation.name, key)
 
 

@@ -13,7 +13,7 @@ from fleettune.coordinator.clusters.candidates import CandidateService
 from fleettune.coordinator.clusters.regrouping import keep_clusters
 from fleettune.coordinator.enrollment import EnrollmentService
 from fleettune.coordinator.fleet_view import FleetView
-from fleettune.coordinator.forerunners import ForerunnerService
+from fleettune.coordinator.folder_terms import FolderTerms
 from fleettune.coordinator.listeners import Listeners
 from fleettune.coordinator.model_downloads import ModelDownloads
 from fleettune.coordinator.privacy import WantedPrivacy
@@ -121,16 +121,16 @@ async def run(context: Context, settings: Settings) -> None:
 
             return stamped
 
+        folders = FolderTerms(ledger, catch_up.enrolled)
         handlers: Handlers = {
             calls.LOCATE: locate,
             calls.LISTEN: Listeners(ledger.state, catch_up.enrolled, context.stopping).listen,
-            calls.HELLO: hello,
-            calls.CHECK_IN: catch_up.in_this_era(check_in),
+            calls.HELLO: folders.taking(hello),
+            calls.CHECK_IN: catch_up.in_this_era(folders.fencing(check_in)),
             calls.CANDIDATES: with_the_round(CandidateService(context, view, catch_up.enrolled).tickets),
-            calls.FORERUNNERS: ForerunnerService(ledger, catch_up).find,
             calls.CATALOGUE: downloads.catalogue,
             calls.FETCH: with_the_round(downloads.fetch),
-            calls.MEASURE: catch_up.in_this_era(measure),
+            calls.MEASURE: catch_up.in_this_era(folders.fencing(measure)),
             calls.ADAPTER: with_the_round(adapters.fetch),
             calls.COMPARE: with_the_round(holdings.compare),
             calls.HOLDINGS: holdings.report,

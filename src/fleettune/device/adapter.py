@@ -17,6 +17,7 @@ from fleettune.device.deciding import Situation, Step, next_step, next_step_of_l
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download, has_damage, sha256_of
 from fleettune.device.examples.tasks import home_after_retraining
+from fleettune.device.folder_term import Fenced, is_fenced
 from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
 from fleettune.device.state_folder import give_to_the_device, require_room
@@ -83,6 +84,8 @@ def calling(state: Path) -> Iterator[tuple[Servers, GrpcLink, Disk, Limits]]:
     if not ((state / "model").is_dir() and (state / "coordinators").exists()):
         raise UserError(f"No device has trained with {state} as its state folder: run `fleettune device` first.")
     credentials, limits = Credentials.load(state / "keys"), Limits()
+    if is_fenced(state):
+        raise Fenced(state, credentials.name)
     link = GrpcLink(credentials, limits.traffic)
     try:
         disk = Disk(state)

@@ -77,6 +77,13 @@ _queue_mb_option = click.option(
     help="From `fleettune enroll`. Needed only the first time.",
 )
 @click.option(
+    "--name",
+    default="",
+    metavar="SERIAL",
+    help="This machine's own, such as its serial number. With a depot's token, a wiped machine gets its former name "
+    "back by it, and a clone gets a new one.",
+)
+@click.option(
     "--state",
     metavar="FOLDER",
     type=click.Path(file_okay=False, path_type=Path),
@@ -150,6 +157,7 @@ _queue_mb_option = click.option(
 @click.option("--retrain-unsure", is_flag=True, help="Begin with `fleettune queue train`.")
 def device(
     token: str | None,
+    name: str,
     state: Path | None,
     inbox: Path | None,
     data: Path | None,
@@ -205,6 +213,7 @@ def device(
         queue_mb=queue_mb,
         gguf=gguf,
         on_release=tell if on_release else None,
+        name=name,
     )
     trainer, said = None, ""
     while trainer is None:
@@ -229,7 +238,7 @@ def device(
         if retrain_unsure:
             trainer.retrain_unsure()
         named = (each.partition("=") for each in tasks)
-        trainer.train_nightly(data, nights, {pattern or "*": name for name, _, pattern in named}, inbox)
+        trainer.train_nightly(data, nights, {pattern or "*": task for task, _, pattern in named}, inbox)
 
 
 def _reason_in(path: Path) -> str | bool:

@@ -5,12 +5,11 @@ A file that is damaged, or of an unknown format, is refused with a `UserError`, 
 
 import json
 import os
-import secrets
 import sqlite3
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
@@ -19,7 +18,7 @@ from google.protobuf.message import DecodeError
 
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.download import remove_parts
-from fleettune.device.examples import catching_up, forerunners, from_0_1, saving, set_aside, spent, undone
+from fleettune.device.examples import catching_up, from_0_1, saving, set_aside, spent, undone
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
@@ -30,15 +29,12 @@ from fleettune.device.examples.holding_again import lacking_nights
 from fleettune.device.examples.realigning import pass_on
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.queue import Queue
-from fleettune.device.state_folder import place_of, require_room
-from fleettune.errors import UserError
+from fleettune.device.state_folder import require_room
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.bookmark_label import MOST_PROOFS, tag_of
 from fleettune.wire.files import erase_file, replace_file
 from fleettune.wire.refusals import REVOKED, Refused
 
 HISTORY_BYTES = 4 << 20
-_ANY_POSITION = 2**32 - 1
 FORMAT = 1
 """Of the notes and the outbox. Release 0.1.0 wrote the same, and no number."""
 
@@ -65,10 +61,8 @@ class Notes:
     """A round, and the bytes on the link since it opened."""
     capped: tuple[int, int | None] = (0, None)
     """The last round in which the cap stopped its training, and that cap."""
-    nonce_place: int | None = None
-    """Where the folder was when it drew its nonce."""
-    nonce: tuple[int, int, int] = (0, 0, 0)
-    """The latest epoch and round that it has heard of, and a number drawn then, which tells it from its clones."""
+    latest_round: tuple[int, int] = (0, 0)
+    """The latest epoch and round that it has heard of."""
     began: tuple[int, int] = (0, 0)
     """A round, and the position from which the device has saved examples in it."""
     replacing: list[str] = field(default_factory=list)
@@ -149,8 +143,7 @@ class Disk:
             leg = saving.committed_leg(db)
             assert leg
             saving.save(db, leg, pending.receipt.examples)
-            proof = forerunners.latest_proof(db, self._bookmark_key, self.model.parent)
-            bookmark = saving.whole_bookmark(db).encrypt(self._bookmark_key, proof)
+            bookmark = saving.whole_bookmark(db).encrypt(self._bookmark_key)
             db.rollback()
         return bookmark
 
@@ -190,24 +183,17 @@ class Disk:
         if is_behind and one(db, "SELECT is_private FROM device"):
             spent.park_all(db, followed)
 
-    def inherit(self, ask: Callable[[pb.ForerunnersRequest], pb.ForerunnersReply], backlog: Backlog) -> list[str]:
-        """For a depot's device that has saved nothing: finds the names that it had, and what it saved under them."""
-        with self.database.reading() as db:
-            has_inherited = one(db, f"SELECT 1 FROM rows WHERE state > {Row.SKIPPED} AND position > 0")
-            if has_inherited or not (backlog.followed.sources and (tags := set(ask(pb.ForerunnersRequest()).tags))):
-                return []
-            proofs = forerunners.all_proofs(db, self._bookmark_key, self.model.parent)
-            shown = dict.fromkeys(each for each in proofs if tag_of(each) in tags)
-        found = dict(ask(pb.ForerunnersRequest(proofs=[*shown][-MOST_PROOFS:])).bookmarks) if shown else {}
-        for name, encrypted in list(found.items()):
-            backlog.examine()
-            with suppress(UserError), self.database.writing() as db:
-                if forerunners.is_a_neighbours(db, Bookmark.decrypt(encrypted, self._bookmark_key)):
-                    del found[name]
-                    continue
-                self._catch_up(db, _ANY_POSITION, encrypted, backlog.followed)
-                forerunners.inherit(db)
-        return sorted(found)
+    def leave_name(self) -> None:
+        """Makes this the disk of a name that has saved nothing. What it saved under its former name stays saved."""
+        self.clear_pending()
+        with self.database.writing() as db:
+            saving.commit_leg(db, None)
+            db.execute("DELETE FROM legs")
+            db.execute(f"UPDATE rows SET position = 1, since = 0 WHERE state > {Row.SKIPPED} AND position > 0")
+            bookmark = saving.bookmark_of_rows(db, 0).to_bytes()
+            db.execute("UPDATE device SET position = 0, sought = x'', bookmark = ?", [bookmark])
+        self.notes.era_positions, self.notes.began = [], (0, 0)
+        self.save_notes()
 
     def use_model(self, identity: str) -> None:
         """Drops all that was made with another base model: its layers, its fingerprint, and tokens held back."""
@@ -266,19 +252,16 @@ class Disk:
             with self.database.writing() as db:
                 db.execute("UPDATE device SET is_private = 1 WHERE NOT is_private")
 
-    def draw_nonce(self, epoch: int, round: int) -> bool:
-        """False, with nothing changed, if this very folder has drawn one for this round or a later one."""
-        place = place_of(self.model.parent)
-        if is_new := (epoch, round) > tuple(self.notes.nonce[:2]) or self.notes.nonce_place not in (None, place):
-            self.notes.nonce, self.notes.nonce_place = (epoch, round, 1 + secrets.randbits(52)), place
+    def note_round(self, epoch: int, round: int) -> None:
+        if (epoch, round) > tuple(self.notes.latest_round):
+            self.notes.latest_round = epoch, round
             self.save_notes()
-        return is_new
 
     def distrust_servers(self) -> None:
         """Drops what servers have said, once their keys are replaced: a thief may have spoken with them."""
         AdapterFolder(self.model.parent).distrust()
         self.notes.highest_version = self.notes.epoch = 0
-        self.notes.nonce = 0, 0, 0
+        self.notes.latest_round = 0, 0
         self.save_notes()
 
     @contextmanager

@@ -8,12 +8,13 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from fleettune.device.folder_term import TERM_FILE
 from fleettune.device.joining import HasAName, join
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import depot_of, servers_ca_pem
 from fleettune.wire.files import replace_file
-from fleettune.wire.identity import Credentials
+from fleettune.wire.identity import KEY_FILE, Credentials
 
 
 def note_name(state: Path, data: Path | None, credentials: Credentials) -> None:
@@ -36,15 +37,19 @@ def _write(place: Path, note: bytes) -> bool:
     return False
 
 
-def join_as_itself(state: Path, data: Path | None, token: pb.Token, known: Credentials | None = None) -> Credentials:
+def join_as_itself(
+    state: Path, data: Path | None, token: pb.Token, known: Credentials | None = None, serial: str = ""
+) -> Credentials:
     """Joins under the name on its certificate or in its notes, or under a new one if it has had none."""
     if known:
         note_name(state, data, known)  # the join may discard the certificate, and then fail
+    if not (state / "keys" / KEY_FILE).exists():  # a term belongs to the key that took it
+        (state / TERM_FILE).unlink(missing_ok=True)
     notes, here = _read_notes(state, data), _deployment(servers_ca_pem(token))
     names = [known.name] if known else [name for deployment, name in notes.values() if deployment == here]
     others = [] if known else [name for deployment, name in notes.values() if deployment != here]
     try:
-        credentials = join(token, state / "keys", names, others)
+        credentials = join(token, state / "keys", names, others, serial=serial)
     except HasAName as former:
         places = [str(place) for place, (_, name) in notes.items() if name == str(former)]
         raise UserError(
@@ -59,10 +64,9 @@ def join_as_itself(state: Path, data: Path | None, token: pb.Token, known: Crede
 def refuse_anothers_token(state: Path, data: Path | None, token: pb.Token, name: str) -> None:
     """Whoever gives a clone such a token means to part it from the original, and must hear that this does not."""
     if token.name not in ("", name, depot_of(name)):
-        own = " and ".join(map(str, [state / "keys", *_read_notes(state, data)]))
         raise UserError(
             f"{state} is the device {name}, and the token is for {token.name}: give it its own token, or none. "
-            f"To part a clone from its original, remove {own}. It then trains its saved examples again."
+            f"If this machine is a clone that is to become {token.name}, also give it `--name SERIAL`."
         )
 
 

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from fleettune.errors import UserError
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.enrollment import servers_ca_pem
+from fleettune.wire.enrollment import keyed_serial, servers_ca_pem
 from fleettune.wire.identity import CERTIFICATE_FILE, KEY_FILE, Credentials, key_pem, own_key
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Crowded, Misconfigured, Reason, Refused, TryAgain
@@ -27,16 +27,26 @@ class HasAName(Exception):
 
 
 def join(
-    token: pb.Token, folder: Path, names: Sequence[str] = (), names_under_other_keys: Sequence[str] = ()
+    token: pb.Token,
+    folder: Path,
+    names: Sequence[str] = (),
+    names_under_other_keys: Sequence[str] = (),
+    *,
+    serial: str = "",
+    leaves: str = "",
 ) -> Credentials:
-    """The key is saved before it is sent, so an interrupted attempt can be repeated without using up the token."""
+    """Saves a key and its certificate in `folder`. `leaves` is a name that the device gives up to another folder.
+
+    The key is saved before it is sent, so an interrupted attempt can be repeated without using up the token.
+    """
     key, servers_ca = own_key(folder), servers_ca_pem(token)
     public_key = key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
     link = GrpcLink(Credentials("", "device", b"", b"", servers_ca, b""))
     request = pb.JoinRequest(
         secret=token.secret, public_key=public_key, names=names, names_under_other_keys=names_under_other_keys
     )
-    request.date = time.time()
+    request.date, request.leaves = time.time(), leaves
+    request.serial = keyed_serial(token.bookmark_key, serial)
     try:
         reply = _call_join(link, list(token.join_addresses), request)
     except Refused as no:
@@ -46,7 +56,7 @@ def join(
             raise UserError(f"This device cannot join, since {no.why}: ask the operator for a new token.") from None
         for name in CERTIFICATE_FILE, KEY_FILE:  # an old disk has brought back a key that was replaced
             (folder / name).unlink(missing_ok=True)
-        return join(token, folder, names, names_under_other_keys)
+        return join(token, folder, names, names_under_other_keys, serial=serial, leaves=leaves)
     finally:
         link.hang_up()
     credentials = Credentials(

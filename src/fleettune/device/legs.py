@@ -21,7 +21,6 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
 
-_ENDED = Reason.LEG_VOID, Reason.NO_SLOT, Reason.STALE_STAMP
 StopIn = Callable[[int, str], int]
 """Where a leg must stop that begins at this index of the backlog, in this cluster."""
 
@@ -33,7 +32,7 @@ class Legs:
     def __init__(self, servers: Servers, link: Link, disk: Disk, limits: Limits, subscription: Subscription) -> None:
         self._servers, self._link, self._disk, self._limits = servers, link, disk, limits
         self._subscription = subscription
-        self._failed_legs = self.lost_leg = 0
+        self._failed_legs = 0
         """The latest leg's number, if a server said that it had ended."""
         self.failed_server = ""
         """The split server at which the latest leg failed, if it did."""
@@ -70,7 +69,6 @@ class Legs:
         if isinstance(failure := leg.failure, Refused):
             self._disk.record(night, "refused", reason=failure.reason, why=failure.why, leg=ticket.leg)
         self.failed_server = ticket.server if failure else ""
-        self.lost_leg = ticket.leg if isinstance(failure, Refused) and failure.reason in _ENDED else 0
         if request is None:
             self._disk.record(night, "abandoned", leg=ticket.leg, why=str(failure))
             self._disk.give_up_leg()
@@ -190,7 +188,6 @@ class Legs:
             if refusal.reason == Reason.BYTE_CAP:  # the device's own, so the update waits for the next round's
                 raise
             self._disk.record(pending.night, "refused", update=update, reason=refusal.reason, why=refusal.why)
-            self.lost_leg = receipt.leg if refusal.reason in _ENDED else 0
             self._disk.give_up_leg()
         else:
             waited_ms = round(1000 * (time.monotonic() - started), 1)

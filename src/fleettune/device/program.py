@@ -27,6 +27,7 @@ from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.set_aside import legs_with_waiting_rows, note_stints
 from fleettune.device.examples.sources import Source
 from fleettune.device.examples.spent import park_taught
+from fleettune.device.folder_term import Term
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Limits, Stopped
 from fleettune.device.placing import Placing
@@ -39,7 +40,6 @@ from fleettune.model.heap import map_large_blocks, return_freed_memory
 from fleettune.model.parts import identity_of
 from fleettune.model.tokens import Encoder
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.enrollment import depot_of
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
@@ -73,13 +73,14 @@ class Device:
         on_release: OnRelease | None = None,
         fields: Fields | None = None,
         listen: Listen | None = None,
+        term: Term | None = None,
     ) -> None:
         """It trains its queue, and what is new in the `sources` of a round. `memory_bytes` is what training may use.
 
         Without a `base`, the device downloads the layers that it needs. If it `measures`, it holds a few examples
         back, and its night may last until the round has closed. It replaces the secrets that the deployment names, and
         those of `replace`. If it `fetches` releases, it does so between nights. If it `waits_at_cap`, it sits out a
-        round in which this cap has stopped it before.
+        round in which this cap has stopped it before. Without a `term`, it counts as a new start of its folder.
         """
         self._limits = limits or Limits()
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
@@ -95,7 +96,7 @@ class Device:
         self._servers.on_round, self._servers.listen = self._hear_of_round, listen
         self._servers.erasing_if_revoked = self._disk.erasing_if_revoked
         self._kind, self._waits_at_cap = kind, waits_at_cap
-        self._link, self._is_of_a_depot = link, depot_of(credentials.name) != credentials.name
+        self._link, self._servers.term = link, term or Term(folder, credentials.name)
         self._on_progress = on_progress
         self._adopting = Adopting(
             self._servers,
@@ -162,7 +163,7 @@ class Device:
             hello = self._wait_for_round(after)
             self._night, self._token_limit, self._servers.era = hello.round, hello.token_limit, hello.era
             epoch = max(epoch, hello.epoch)
-            self._take_a_nonce(hello)
+            self._disk.note_round(hello.epoch, hello.round)
             self._legs.deliver()  # before any reading, which would put other examples in the update's places
             if is_again:  # the application may forget at any rate
                 self._limits.require(0)
@@ -197,12 +198,6 @@ class Device:
             self._notes.epoch = epoch
             self._disk.save_notes()
         return self._night
-
-    def _take_a_nonce(self, hello: pb.HelloReply) -> None:
-        """A device that has missed the round says so, since a clone may have been taken for it."""
-        is_new, self._servers.nonce = self._disk.draw_nonce(hello.epoch, hello.round), self._notes.nonce[2]
-        if is_new and not hello.open:
-            self._servers.check_in(pb.CheckInRequest(round=hello.round, kind=self._kind, wants_bookmark=True))
 
     def _stand_by(self) -> None:
         stays, memory = self._adopting.is_awaited, self._memory_bytes
@@ -257,7 +252,7 @@ class Device:
         return hello
 
     def _hear_of_round(self, round: int, spent: int) -> None:
-        is_stale = (self._servers.epoch, round + 1) == tuple(self._notes.nonce[:2])  # from a coordinator that lags
+        is_stale = (self._servers.epoch, round + 1) == tuple(self._notes.latest_round)  # from a coordinator that lags
         if round != self._limits.spending[0] and not is_stale:
             self._limits.count_from(round, spent)
             self._notes.capped = 0, None  # after a restore that round's number comes again
@@ -349,9 +344,6 @@ class Device:
             if not (reply := self._servers.check_in(request)).HasField("position"):
                 return reply.finished
             self._catch_up(reply, backlog)
-        if self._is_of_a_depot and not self._disk.position:
-            for name in self._disk.inherit(self._servers.forerunners, backlog):
-                log.warning("This device was %s: what it saved then is not trained again.", name)
         self._adopting.note_new_examples(self._night)
         if self._adopting.most_held_back:
             due = self._notes.holds_again, self._notes.unheld
@@ -450,7 +442,6 @@ class Device:
             memory_bytes=self._memory_bytes,
             highest_version=self._notes.highest_version,
             avoid=self._legs.failed_server,
-            lost_leg=self._legs.lost_leg,
             layers=self._download.layers,
             backlog=backlog.summary(position),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),

@@ -10,13 +10,14 @@ from functools import partial
 from itertools import count
 
 from fleettune.device.examples.erasing import Erased
+from fleettune.device.folder_term import Term
 from fleettune.device.limits import DAY_S, Limits
 from fleettune.errors import UserError
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import Call, Reply, Request
 from fleettune.wire.link import Link
-from fleettune.wire.refusals import Crowded, Misconfigured, Refused, TryAgain
+from fleettune.wire.refusals import Crowded, Misconfigured, Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
 
@@ -45,8 +46,8 @@ class Servers:
         """That in which the device's night began. A coordinator refuses to go on with it in a later one."""
         self.epoch = 0
         """As in the latest hello."""
-        self.nonce = 0
-        """The state folder's, in this round."""
+        self.term: Term | None = None
+        """By which this start of the state folder has the device's name. A `fetch` has none."""
         self.on_pause: Callable[[str], None] | None = None
         """Is given the reason, before the device pauses in place of a call."""
         self.keep_up: Callable[[int], int] = lambda _: 0
@@ -62,14 +63,20 @@ class Servers:
         self.listen: Listen | None = None
 
     def hello(self) -> pb.HelloReply:
-        if (hello := self._ask_coordinator(calls.HELLO, self._hello, 0.0)).protocol != calls.PROTOCOL:
-            raise UserError("The servers run an earlier release of Fleettune than this device: upgrade them first.")
+        while True:
+            if self.term:
+                self.term.sign(self._hello)
+            hello = self._ask_coordinator(calls.HELLO, self._hello, 0.0)
+            if hello.protocol != calls.PROTOCOL:
+                raise UserError("The servers run an earlier release of Fleettune than this device: upgrade them first.")
+            if not self.term or self.term.hear(hello):
+                break
         self._until_round_s = hello.next_round_s
         self.on_rules(hello.replace)
         return hello
 
     def check_in(self, request: pb.CheckInRequest) -> pb.CheckInReply:
-        request.MergeFrom(pb.CheckInRequest(era=self.era, nonce=self.nonce))
+        request.MergeFrom(pb.CheckInRequest(era=self.era, folder_term=self._folder_term))
         while True:
             reply = self._ask_coordinator(calls.CHECK_IN, request, calls.CHECK_IN_HOLD_S, self.before_check_in)
             if self.on_rules(reply.replace) and reply.HasField("ticket"):
@@ -82,7 +89,7 @@ class Servers:
     def say_stopped(self, request: pb.CheckInRequest) -> None:
         """Tells a coordinator why the device has stopped. A round waits for word of a byte cap, so that is said
         until the ledger has it."""
-        request.nonce = self.nonce
+        request.folder_term = self._folder_term
         try:
             with suppress(Refused), self.erasing_if_revoked():
                 if not request.at_byte_cap:
@@ -96,9 +103,6 @@ class Servers:
     def candidates(self, clusters: Sequence[str]) -> pb.CandidatesReply:
         return self._ask_coordinator(calls.CANDIDATES, pb.CandidatesRequest(clusters=clusters), 0.0)
 
-    def forerunners(self, request: pb.ForerunnersRequest) -> pb.ForerunnersReply:
-        return self._ask_coordinator(calls.FORERUNNERS, request, 0.0)
-
     def catalogue(self) -> pb.CatalogueReply:
         return self._ask_coordinator(calls.CATALOGUE, pb.CatalogueRequest(), 0.0)
 
@@ -107,7 +111,7 @@ class Servers:
         return self._download(calls.FETCH, request)
 
     def measure(self, request: pb.MeasureRequest) -> pb.MeasureReply:
-        request.MergeFrom(pb.MeasureRequest(era=self.era))
+        request.MergeFrom(pb.MeasureRequest(folder_term=self._folder_term, era=self.era))
         reply = self._ask_coordinator(calls.MEASURE, request, 0.0)
         self.on_rules(reply.replace)
         self.keep_up(reply.commanded_in)
@@ -177,6 +181,10 @@ class Servers:
         self.rest(pause_s(failures))
 
     @property
+    def _folder_term(self) -> int:
+        return self.term.number if self.term else 0
+
+    @property
     def _coordinator(self) -> str:
         return self._coordinators[self._turn % len(self._coordinators)]
 
@@ -205,7 +213,8 @@ class Servers:
         """Whether a coordinator answered."""
         try:
             with suppress(Refused), self.erasing_if_revoked():
-                hello = self._link.call(self._coordinator, calls.HELLO, pb.HelloRequest(pause=why), TIMEOUT_S)
+                request = pb.HelloRequest(pause=why, folder_term=self._folder_term)
+                hello = self._link.call(self._coordinator, calls.HELLO, request, TIMEOUT_S)
                 self.on_rules(hello.replace)
         except TryAgain:
             self._turn += 1
@@ -232,7 +241,15 @@ class Servers:
 
     def _try(self, call: Call[Request, Reply], request: Request, timeout_s: float) -> Reply:
         _, before = self._limits.spending
-        reply = self._link.call(self._coordinator, call, request, timeout_s)
+        try:
+            reply = self._link.call(self._coordinator, call, request, timeout_s)
+        except Refused as refusal:
+            if refusal.reason != Reason.FENCED or not self.term:
+                raise
+            fenced = self.term.fence()
+            with suppress(Refused, TryAgain):
+                self._link.call(self._coordinator, calls.HELLO, self.term.last_words(), TIMEOUT_S)
+            raise fenced from None
         self.epoch = reply.epoch if isinstance(reply, pb.HelloReply) else self.epoch
         if (round := getattr(reply, "round", 0)) or call is calls.HELLO:
             self.on_round(round, self._limits.spending[1] - before)

@@ -19,7 +19,7 @@ TRAINING_LOCK_FILE = "fleettune-training.lock"
 """Held by the process that trains, which may be a forked child of the one that made the trainer."""
 OWN_NAMES = {
     "adapter", "adapters", "coordinators", "fingerprint", "held-back", "history", "inventory", "keys", "model", "notes",
-    "outbox", "sketches", "strays",
+    "outbox", "sketches", "strays", "term",
 }  # fmt: skip
 """All that a device writes there, with any suffix."""
 MACHINE_ID = Path("/etc/machine-id")
@@ -28,12 +28,6 @@ SPARE_BYTES = 64 << 20
 """What a download leaves free, or a tenth of a smaller disk."""
 
 _claims = set[IO[bytes]]()
-
-
-def place_of(folder: Path) -> int:
-    """A number that a restart keeps, and that a copy of the folder, or another machine's identity, changes."""
-    machine = MACHINE_ID.read_bytes() if os.access(MACHINE_ID, os.R_OK) else b""
-    return zlib.crc32(machine) ^ folder.stat().st_ino
 
 
 def location_of(folder: Path) -> int:

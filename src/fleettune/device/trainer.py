@@ -21,16 +21,18 @@ from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.progress import Progress, none_of, summed
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.sources import Source, folder_sources, with_tasks
+from fleettune.device.folder_term import Fenced, Term
 from fleettune.device.former_name import join_as_itself, note_name, refuse_anothers_token
 from fleettune.device.limits import Limits, NotNow, Stopped
 from fleettune.device.memory import spare_bytes
+from fleettune.device.parting import finish_parting, is_to_part, part
 from fleettune.device.program import Device
 from fleettune.device.queue import MOST_MB, Queue
 from fleettune.device.state_folder import TRAINING_LOCK_FILE, claim
 from fleettune.errors import UserError
 from fleettune.model.fields import Fields
 from fleettune.wire.calls import LONGEST_KIND, is_a_kind
-from fleettune.wire.enrollment import read_token, servers_ca_pem
+from fleettune.wire.enrollment import depot_of, keyed_serial, read_token, servers_ca_pem
 from fleettune.wire.files import replace_file
 from fleettune.wire.identity import CERTIFICATE_FILE, SERVERS_CA_FILE, Credentials
 from fleettune.wire.link import GrpcLink
@@ -59,6 +61,7 @@ class Trainer:
         queue_mb: float = MOST_MB,
         gguf: bool = False,
         on_release: OnRelease | None = None,
+        name: str = "",
     ) -> None:
         """`folder` is the device's own, for its key, its layers and its notes. `token` is needed the first time.
 
@@ -76,6 +79,9 @@ class Trainer:
 
         With `gguf`, each adapter also has an adapter.gguf, for llama.cpp. `on_release` is called in the training thread
         with a `Released`, once other weights are in place. If it raises, it is called again in the next round.
+
+        `name` is the machine's own, such as its serial number. With a depot's token, a wiped machine gets its former
+        name back by it, and a clone gets a new one. Training raises `Fenced` if another folder has this one's name.
         """
         if on_release and (not callable(on_release) or iscoroutinefunction(on_release)):
             raise UserError("on_release is called in the training thread: give a function that is not async.")
@@ -95,7 +101,7 @@ class Trainer:
         self._memory_bytes = memory_mb << 20 if memory_mb else spare_bytes()
         cap = None if mb_a_night is None else int(mb_a_night * 2**20)
         self._limits = Limits(process_bytes=memory_mb and memory_mb << 20, bytes_a_night=cap, not_now=not_now)
-        self._token = read_token(token) if token else None
+        self._token, self._serial = read_token(token) if token else None, name
         with ExitStack() as stack:
             try:
                 stack.enter_context(claim(self._folder))
@@ -105,7 +111,7 @@ class Trainer:
                 disk.hear_of_rules(self._replace)  # `fetch` does not know them, and may come before any training
                 if gguf:
                     AdapterFolder(self._folder).want_gguf()
-                self._credentials = self._identify()
+                self._start_as(self._identify())
                 self._coordinators = (self._folder / "coordinators").read_text().split()
             except OSError as error:
                 raise (DiskFull if error.errno in (errno.ENOSPC, errno.EDQUOT) else UserError)(
@@ -194,6 +200,8 @@ class Trainer:
             return with_tasks(folder_sources(Path(data), self._fields), patterns) if data else []
 
         log.info("This is device %s, with %d MB of memory. Waiting for a round.", self.name, self._memory_bytes >> 20)
+        if data and depot_of(self.name) != self.name and not self._serial:
+            log.warning("Give --name SERIAL, or a wipe that spares only its data files has them trained again.")
         with self._alone():
             self._inbox = Inbox(Path(inbox), self.queue, patterns, self._fields) if inbox else None
             self._train_nights(sources, nights)
@@ -246,11 +254,16 @@ class Trainer:
                 self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind,
                 link, self._limits, measures, self._replace, self._report, waits_at_cap=waits_at_cap,
                 files=self._files, inbox=self._inbox, on_release=self._on_release, fields=self._fields,
-                listen=link.listen,
+                listen=link.listen, term=self._term,
             )  # fmt: skip
             return device.night(after), device
         except OSError as error:
             raise _Setback(self._disk_trouble(error)) from None
+        except Fenced:
+            if not (self._token and is_to_part(self._folder, self._token, self.name, self._serial)):
+                raise
+            self._start_as(part(self._folder, self._data, self._token, self.name, self._serial))
+            return self._take_part(sources, after, measures, waits_at_cap)
         except TryAgain as error:
             raise _Setback(f"The model's download failed ({error}): it will be tried again.") from None
         except Refused as refusal:
@@ -258,7 +271,7 @@ class Trainer:
                 raise UserError(f"The cluster refused {self.name}: {refusal.why}.") from None
         # A restored backup may be older than this device's enrollment.
         token, self._token = self._token, None
-        self._credentials = join_as_itself(self._folder, self._data, token, self._credentials)
+        self._start_as(join_as_itself(self._folder, self._data, token, self._credentials, self._serial))
         return self._take_part(sources, after, measures, waits_at_cap)
 
     def _coordinators_to_spare(self) -> list[str]:
@@ -269,8 +282,13 @@ class Trainer:
         self.progress = summed(by_source.values())
         self._on_progress(self.progress)
 
+    def _start_as(self, credentials: Credentials) -> None:
+        self._credentials = credentials
+        self._term = Term(self._folder, self.name, keyed_serial(credentials.bookmark_key, self._serial))
+
     def _identify(self) -> Credentials:
         """A device that has joined keeps its name, and takes from a later token only the coordinators' addresses."""
+        finish_parting(self._folder)
         keys, token = self._folder / "keys", self._token
         known = Credentials.load(keys) if (keys / CERTIFICATE_FILE).exists() else None
         if token is None:
@@ -283,6 +301,8 @@ class Trainer:
                 f"{self._folder} belongs to another deployment: choose another folder, "
                 f"or remove {keys / CERTIFICATE_FILE} if this one has been given new keys."
             )
+        if known and is_to_part(self._folder, token, known.name, self._serial):
+            known = part(self._folder, self._data, token, known.name, self._serial)
         if known:
             note_name(self._folder, self._data, known)
             refuse_anothers_token(self._folder, self._data, token, known.name)
@@ -291,7 +311,7 @@ class Trainer:
         addresses, path = "\n".join(token.coordinators), self._folder / "coordinators"
         if not path.exists() or path.read_text() != addresses:
             replace_file(path, addresses.encode())
-        return known or join_as_itself(self._folder, self._data, token)
+        return known or join_as_itself(self._folder, self._data, token, serial=self._serial)
 
     def _disk_trouble(self, error: OSError) -> str:
         place = error.filename or self._folder

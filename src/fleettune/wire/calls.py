@@ -54,7 +54,6 @@ class Call(Generic[Request, Reply]):
 HELLO = Call("coordinator", "Hello", pb.HelloRequest, pb.HelloReply)
 CHECK_IN = Call("coordinator", "CheckIn", pb.CheckInRequest, pb.CheckInReply)
 CANDIDATES = Call("coordinator", "Candidates", pb.CandidatesRequest, pb.CandidatesReply)
-FORERUNNERS = Call("coordinator", "Forerunners", pb.ForerunnersRequest, pb.ForerunnersReply)
 CATALOGUE = Call("coordinator", "Catalogue", pb.CatalogueRequest, pb.CatalogueReply)
 FETCH = Call("coordinator", "Fetch", pb.FetchRequest, pb.FetchReply)
 MEASURE = Call("coordinator", "Measure", pb.MeasureRequest, pb.MeasureReply)

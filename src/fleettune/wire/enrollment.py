@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import hmac
 import re
 from functools import cache
 
@@ -58,6 +59,16 @@ def digest(data: bytes) -> str:
 
 def name_in_depot(depot: str, key_digest: str) -> str:
     return f"{depot}-{key_digest[:NAME_DIGITS]}"
+
+
+def keyed_serial(bookmark_key: bytes, serial: str) -> bytes:
+    """What a device sends of its `--name`. No server has that key, so none can test a guess at the serial."""
+    return hmac.digest(bookmark_key, b"serial " + serial.encode(errors="surrogateescape"), "sha256") if serial else b""
+
+
+def serial_digest(name: str, keyed: bytes) -> str:
+    """How the ledger names a serial. It holds only within the depot of that device, or the depot of that name."""
+    return digest(f"{depot_of(name)} ".encode() + keyed) if keyed else ""
 
 
 @cache

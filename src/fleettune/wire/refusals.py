@@ -9,6 +9,7 @@ class Reason(StrEnum):
     NOT_ENROLLED = "not_enrolled"
     BAD_TOKEN = "bad_token"
     HAS_A_NAME = "has_a_name"
+    FENCED = "fenced"
     WRONG_MODEL = "wrong_model"
     FORGED = "forged"
     NOT_YOURS = "not_yours"

@@ -1,0 +1,57 @@
+"""Gives a clone a name of its own. It keeps its examples, and what it saved under the shared name stays saved."""
+
+import logging
+import shutil
+from pathlib import Path
+
+from fleettune.device.disk import Disk
+from fleettune.device.folder_term import TERM_FILE, Fenced, is_fenced
+from fleettune.device.former_name import note_name
+from fleettune.device.joining import join
+from fleettune.errors import UserError
+from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.enrollment import depot_of
+from fleettune.wire.identity import CERTIFICATE_FILE, Credentials
+
+log = logging.getLogger(__name__)
+
+FORMER_KEYS, _NEXT_KEYS = "keys.former", "keys.next"
+
+
+def is_to_part(folder: Path, token: pb.Token, name: str, serial: str) -> bool:
+    """Whether the folder of the device `name` is to join again, with a new key.
+
+    A token that it has had all along says nothing, so a depot's counts only once it is fenced, and with a serial.
+    """
+    if token.name == depot_of(name) != name:
+        return is_fenced(folder) and bool(serial)
+    return is_fenced(folder) or (bool(serial) and token.name not in ("", name))
+
+
+def part(folder: Path, data: Path | None, token: pb.Token, name: str, serial: str) -> Credentials:
+    """Joins with a new key. A token for the same `name` takes that back. If the join fails, nothing has changed."""
+    try:
+        credentials = join(token, folder / _NEXT_KEYS, serial=serial, leaves=name)
+    except UserError as error:
+        if not is_fenced(folder):
+            raise
+        log.warning("%s", error)
+        raise Fenced(folder, name) from None
+    finish_parting(folder)
+    note_name(folder, data, credentials)
+    log.info("This state folder was %s, and has joined again as %s.", name, credentials.name)
+    return credentials
+
+
+def finish_parting(folder: Path) -> None:
+    """Puts the new key in the old one's place, if it has joined. Each step may be repeated after a crash."""
+    keys, next_keys = folder / "keys", folder / _NEXT_KEYS
+    if not (next_keys / CERTIFICATE_FILE).exists():
+        return
+    if (keys / CERTIFICATE_FILE).exists() and Credentials.load(keys).name != Credentials.load(next_keys).name:
+        Disk(folder).leave_name()
+        shutil.rmtree(folder / FORMER_KEYS, ignore_errors=True)
+        keys.rename(folder / FORMER_KEYS)
+    shutil.rmtree(keys, ignore_errors=True)
+    (folder / TERM_FILE).unlink(missing_ok=True)
+    next_keys.rename(keys)
