@@ -24,7 +24,7 @@ class FolderTerms:
         self._limiter = RateLimiter(burst=16, every_s=1.0)
 
     def taking(self, answer: Hello) -> Hello:
-        """The same handler, which first gives a start its term, and says which term has the name."""
+        """The same handler, which first gives a start its term, and says if it has been overtaken."""
 
         async def taken(name: str, request: pb.HelloRequest) -> pb.HelloReply:
             device = await self._enrolled(name)
@@ -36,7 +36,8 @@ class FolderTerms:
             else:
                 await self._refuse_superseded(device, request.folder_term)
             reply = await answer(name, request)
-            reply.folder_term = device.folder_term
+            if request.folder_term not in (0, device.folder_term):
+                reply.other_term = device.folder_term
             return reply
 
         return taken

@@ -55,8 +55,8 @@ class Term:
 
     def hear(self, reply: pb.HelloReply) -> bool:
         """Returns whether it has the name. If not, as after a restore of the ledger, it must say hello again."""
-        if reply.folder_term != self._drawn:
-            self._to_replace = reply.folder_term
+        if reply.HasField("other_term"):
+            self._to_replace = reply.other_term
             return False
         self._to_replace = None
         if self._former != self._drawn:

@@ -1373,7 +1373,7 @@ class HelloReply(_message.Message):
         def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
         def WhichOneof(self, oneof_group: _Never) -> None: ...
 
-    FOLDER_TERM_FIELD_NUMBER: _builtins.int
+    OTHER_TERM_FIELD_NUMBER: _builtins.int
     PROTOCOL_FIELD_NUMBER: _builtins.int
     ROUND_FIELD_NUMBER: _builtins.int
     OPEN_FIELD_NUMBER: _builtins.int
@@ -1408,8 +1408,8 @@ class HelloReply(_message.Message):
     IGNORE_FIELDS_FIELD_NUMBER: _builtins.int
     HAS_CENTRES_FIELD_NUMBER: _builtins.int
     OLD_SKETCHES_FIELD_NUMBER: _builtins.int
-    folder_term: _builtins.int
-    """the one that has the name, or 0 after a restore"""
+    other_term: _builtins.int
+    """set if the caller's term lacks the name: the one that has it, or 0 for none"""
     protocol: _builtins.int
     """the servers', which a device's must equal"""
     round: _builtins.int
@@ -1498,7 +1498,7 @@ class HelloReply(_message.Message):
     def __init__(
         self,
         *,
-        folder_term: _builtins.int = ...,
+        other_term: _builtins.int | None = ...,
         protocol: _builtins.int = ...,
         round: _builtins.int = ...,
         open: _builtins.bool = ...,
@@ -1534,11 +1534,13 @@ class HelloReply(_message.Message):
         has_centres: _builtins.bool = ...,
         old_sketches: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "other_term", b"other_term"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "folder_term", b"folder_term", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "list_number", b"list_number", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "list_number", b"list_number", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "other_term", b"other_term", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
+    _WhichOneofReturnType__other_term: _TypeAlias = _typing.Literal["other_term"]  # noqa: Y015
+    _WhichOneofArgType__other_term: _TypeAlias = _typing.Literal["_other_term", b"_other_term"]  # noqa: Y015
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__other_term) -> _WhichOneofReturnType__other_term | None: ...
 
 Global___HelloReply: _TypeAlias = HelloReply  # noqa: Y015
 
