@@ -326,7 +326,7 @@ def capped_device(folder, answer) -> Device:
 def test_word_of_the_former_round_starts_the_count_again_only_after_a_restore(tmp_path, epoch, spent):
     said = [pb.HelloReply(protocol=calls.PROTOCOL, epoch=its, round=x) for its, x in ((0, 2), (epoch, 1), (epoch, 2))]
     device = capped_device(tmp_path, Mock(side_effect=said))
-    device._servers.hello(), device._disk.draw_nonce(0, 2)
+    device._servers.hello(), device._disk.note_round(0, 2)
     device._limits.traffic.up += 1000
     device._servers.hello(), device._servers.hello()
     assert device._limits.spending == (2, spent)

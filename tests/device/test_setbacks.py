@@ -16,6 +16,7 @@ from fleettune.device.disk import Disk
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
 from fleettune.wire import calls
+from fleettune.wire.identity import Credentials
 from tests.support.limited import limited
 from tests.support.nights import history, night
 from tests.support.servers import running_servers
@@ -78,7 +79,7 @@ def test_after_an_update_could_not_be_written_no_leg_begins_until_one_can(tmp_pa
 
 def test_a_device_looks_at_its_full_disk_again_within_seconds(tmp_path, monkeypatch):
     (tmp_path / "coordinators").touch(), (tmp_path / "fleettune.lock").touch()
-    monkeypatch.setattr(Trainer, "_identify", Mock())
+    monkeypatch.setattr(Trainer, "_identify", lambda _: Credentials("a", "device", b"", b"", b"", b""))
     monkeypatch.setattr("fleettune.device.trainer.GrpcLink", Mock(side_effect=FULL))
     with Trainer(tmp_path) as trainer:
         trainer._limits.stopping = Mock(is_set=Mock(side_effect=[False] * 9 + [True]))
@@ -100,7 +101,7 @@ def test_a_write_that_fails_gives_its_room_back(tmp_path):
 
 def test_a_disk_that_fills_after_the_last_night_is_named_in_one_line(tmp_path, monkeypatch):
     (tmp_path / "coordinators").touch(), (tmp_path / "fleettune.lock").touch()
-    monkeypatch.setattr(Trainer, "_identify", Mock())
+    monkeypatch.setattr(Trainer, "_identify", lambda _: Credentials("a", "device", b"", b"", b"", b""))
     monkeypatch.setattr(Trainer, "_take_part", Mock(return_value=(1, Mock(morning=Mock(side_effect=FULL)))))
     with Trainer(tmp_path) as trainer, pytest.raises(UserError, match="No space"):
         trainer.train_nightly(tmp_path / "data", nights=1)

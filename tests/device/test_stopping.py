@@ -21,6 +21,7 @@ from fleettune.device.limits import Stopped
 from fleettune.device.queue import Queue
 from fleettune.device.trainer import Trainer
 from fleettune.errors import UserError
+from fleettune.wire.identity import Credentials
 from tests.support.examples import Machine
 from tests.support.servers import running_servers, sums
 
@@ -49,7 +50,7 @@ commands.device(["--data", sys.argv[1]])
 @pytest.fixture
 def new_trainer(tmp_path, monkeypatch):
     (tmp_path / "coordinators").touch(), (tmp_path / "fleettune.lock").touch()
-    monkeypatch.setattr(Trainer, "_identify", Mock())
+    monkeypatch.setattr(Trainer, "_identify", lambda _: Credentials("a", "device", b"", b"", b"", b""))
     return lambda: Trainer(tmp_path)
 
 

@@ -200,9 +200,9 @@ class Trainer:
             return with_tasks(folder_sources(Path(data), self._fields), patterns) if data else []
 
         log.info("This is device %s, with %d MB of memory. Waiting for a round.", self.name, self._memory_bytes >> 20)
-        if data and depot_of(self.name) != self.name and not self._serial:
-            log.warning("Give --name SERIAL, or a wipe that spares only its data files has them trained again.")
         with self._alone():
+            if data and depot_of(self.name) != self.name and not self._serial:
+                log.warning("Give --name SERIAL, or a wipe that spares only its data files has them trained again.")
             self._inbox = Inbox(Path(inbox), self.queue, patterns, self._fields) if inbox else None
             self._train_nights(sources, nights)
 

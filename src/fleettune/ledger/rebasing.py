@@ -81,6 +81,9 @@ def _afresh(device: Device) -> Device:
         revoked=device.revoked,
         highest_version=device.highest_version,
         keys=device.keys,
+        folder_term=device.folder_term,
+        fenced_terms=device.fenced_terms,
+        serial=device.serial,
         why_paused=device.why_paused,
         memory_bytes=device.memory_bytes,
     )
