@@ -92,7 +92,7 @@ groups:
       - alert: VersionUnmeasured
         expr: max by (cluster) (fleettune_version_unreleased - fleettune_version_held) == 1
         labels: { severity: warning }
-        annotations: { summary: "Too little evidence to release {{ $labels.cluster }}.", runbook: a-version-is-worse }
+        annotations: { summary: "A night of {{ $labels.cluster }} waits for you: `fleettune status` says why.", runbook: a-version-is-worse }
 
       - alert: DevicesMisbehaving
         expr: sum by (reason) (increase(fleettune_refusals_total{reason=~"forged|not_yours|not_finite|malformed|bad_token"}[15m])) > 20

@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 
-from fleettune.coordinator.releases import adapter_downloads
+from fleettune.coordinator.releases import adapter_downloads, judging
 from fleettune.device.training import measuring
 from tests.support.gate import Fleet
 
@@ -24,3 +24,9 @@ def fleet(new_fleet):
     fleet = new_fleet(devices=5)
     assert fleet.night() == "released"
     return fleet
+
+
+@pytest.fixture
+def d0_is_a_twentieth(monkeypatch):
+    """Lets five devices stand for twenty, among whom one objector stops no release and must look after itself."""
+    monkeypatch.setattr(judging, "UNHEEDED", 1 / 5)

@@ -100,8 +100,12 @@ def test_a_night_that_is_not_released_is_told_by_which_figure():
         "its accuracy is clearly worse"
     )
     best = [Review("c1", 1, 1, "w", "released", "", scores=verdict(labelled([40], 0.45), labelled([40])).scores)]
-    assert verdict(labelled([40], 0.51), labelled([40]), trusted=best).why.endswith("the best loss was 0.450")
-    assert verdict(labelled([38], 0.4), labelled([39]), trusted=best).why.endswith("the best accuracy was 100.0%")
+    assert verdict(labelled([40], 0.51), labelled([40]), trusted=best).why.startswith(
+        "its loss is worse than the best release's, 0.450,"
+    )
+    assert verdict(labelled([38], 0.4), labelled([39]), trusted=best).why.startswith(
+        "its accuracy is worse than the best release's, 100.0%,"
+    )
 
 
 def test_a_label_that_wears_away_is_held_against_its_best_night():

@@ -24,7 +24,7 @@ RARE, SPOILT = "rare:right", {"d0": "rare:wrong"}
 
 
 @pytest.fixture
-def d0(fleet):
+def d0(fleet, d0_is_a_twentieth):
     """The one device whose work is rare. It has an adapter that knows it."""
     host = Host(fleet["d0"])
     fleet.night(RIGHT, {"d0": RARE})
@@ -325,15 +325,18 @@ def test_a_finding_outlasts_a_restore_after_which_the_same_night_is_trained_agai
     assert d0.device.knows(RARE)
 
 
-@pytest.mark.parametrize(
-    "harm_remains",
-    [pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1026")), True],
-)
-def test_a_finding_ends_once_a_restore_has_undone_every_night_that_it_may_be_about(fleet, d0, harm_remains):
+@pytest.mark.parametrize("harm_remains", [False, True])
+def test_a_finding_against_a_night_that_a_restore_has_undone_stands_until_the_operator_orders_the_release(
+    fleet, d0, harm_remains
+):
+    """After `forget`, the device cannot tell a restore that has undone the harm from one that has not."""
     before, _, after = back_up(fleet), fleet.night(RIGHT, SPOILT), back_up(fleet)
     fleet.night(RIGHT, SPOILT), d0.forget(), restore(fleet, after if harm_remains else before)
     fleet.night(RIGHT, {"d0": None}), d0.wake()
-    assert d0.device.knows(RARE) and (d0.serves == fleet.c1.released.sha256) != harm_remains
+    assert d0.device.knows(RARE) and d0.serves != fleet.c1.released.sha256 and "d0" in fleet.warnings()
+    assert not fleet.release()
+    d0.wake()
+    assert d0.serves == fleet.c1.released.sha256 and d0.device.knows(RARE) != harm_remains
 
 
 def test_a_task_that_is_declared_again_gets_its_own_weights_back_though_the_heirs_have_a_higher_number(fleet):
@@ -446,7 +449,7 @@ def test_examples_that_are_left_over_do_not_unsay_a_named_task(fleet):
 
 
 def test_after_forget_and_a_restore_nobody_can_tell_whether_the_harm_was_trained_again(new_fleet):
-    """Why bug 1026 stays: the ledger's clusters and the device's memo are the same, and the right adapter is not."""
+    """The ledger's clusters and the device's memo are the same, and the right adapter is not."""
     known, is_sound = [], []
     for again in RIGHT, "rare:wrong":
         (fleet := new_fleet(devices=5)).night(RIGHT, {"d0": RARE})

@@ -50,6 +50,7 @@ def test_releasing_the_older_of_two_unmeasured_nights_sets_the_newer_aside_and_o
     assert fleet.c1.imposed is None and fleet.night() == "released" and not fleet.breaches()
 
 
+@pytest.mark.usefixtures("d0_is_a_twentieth")
 def test_with_nothing_waiting_release_reaches_the_devices_that_kept_another_adapter(fleet):
     with pytest.raises(UserError, match="waits to be released"):
         fleet.release()

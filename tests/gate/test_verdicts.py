@@ -1,6 +1,5 @@
 """A cluster's verdict: its night's last version against its own release."""
 
-import asyncio
 import math
 from unittest.mock import AsyncMock, Mock
 
@@ -8,21 +7,17 @@ import numpy as np
 import pytest
 
 from fleettune.coordinator.clusters.clustering import centres_message
-from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import EvaluationSets
 from fleettune.coordinator.releases.measurements import HIGHEST_LOSS
-from fleettune.coordinator.releases.reviews import review_nights
-from fleettune.coordinator.releases.verdict import UNUSABLE_SET, Verdict
-from fleettune.coordinator.settings import Settings
+from fleettune.coordinator.releases.verdict import Verdict
 from fleettune.ledger import records as r
 from fleettune.ledger.panel import PANEL_SIZE, is_drawn, may_be_asked
-from fleettune.ledger.release_state import Measuring
 from fleettune.ledger.scores import Score, Scores
+from fleettune.ledger.state import RuleTally
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.votes import Rise, rise, tally
 from fleettune.ops.operator.versions import in_words
 from fleettune.ops.transcript import lines
-from fleettune.store.context import running
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Refused
 from tests.support.gate import BAD, GOOD, OTHER, RIGHT, UNTRAINED, WRONG
@@ -134,22 +129,22 @@ def test_a_few_liars_with_the_most_examples_release_no_bad_night(new_fleet, devi
     assert fleet.judge() == "held"
 
 
-LIKE_HARM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1351: two ruined devices say the same")
-
-
-@pytest.mark.parametrize(("devices", "liars"), [(5, 1), (40, 2), pytest.param(10, 2, marks=LIKE_HARM)])
-def test_a_few_liars_delay_no_sound_night(new_fleet, devices, liars):
-    fleet = new_fleet(devices=devices)
-    fleet.night(), fleet.work(RIGHT), lie(fleet, liars)
+def test_a_twentieth_of_liars_delay_no_sound_night(new_fleet):
+    fleet = new_fleet(devices=40)
+    fleet.night(), fleet.work(RIGHT), lie(fleet, 2)
     assert fleet.judge() == "released"
 
 
-def test_a_fifth_of_liars_set_nothing_aside_and_delay_no_night_once_the_operator_has_overruled_them(new_fleet):
-    fleet = new_fleet(devices=10)
-    fleet.night(), fleet.work(RIGHT), lie(fleet, 2)
-    assert fleet.judge() == "unmeasured" and not fleet.c1.set_aside and not fleet.release()
+@pytest.mark.parametrize(("devices", "liars"), [(5, 1), (10, 2)])
+def test_a_fifth_of_liars_look_like_ruined_devices_and_cost_the_operator_one_command(new_fleet, devices, liars):
+    fleet = new_fleet(devices=devices)
+    fleet.night(), fleet.work(RIGHT), lie(fleet, liars)
+    assert fleet.judge() == "unmeasured" and not fleet.c1.set_aside
+    words = in_words(review := fleet.c1.reviews[-1], "c1")
+    assert "such as d0" in words and "Roll it back if they are right, and release it if not" in words
+    assert f"`fleettune release c1 --version {review.version}`" in words and not fleet.release()
     for _ in range(2):
-        fleet.work(RIGHT), lie(fleet, 2)
+        fleet.work(RIGHT), lie(fleet, liars)
         assert fleet.judge() == "released"
 
 
@@ -166,11 +161,11 @@ def test_a_night_that_ruins_two_devices_of_ten_is_not_released_though_they_then_
         for name in "d0", "d1":
             fleet[name].disk.held_back.nights = []
         assert fleet.night() == fleet.night() == "unmeasured"
-    assert fleet.c1.released == good and "2 devices, such as d0, d1" in fleet.c1.reviews[-1].caveat
+    assert fleet.c1.released == good and "2 of the 10 voters, such as d0, d1" in fleet.c1.reviews[-1].caveat
     if end == "a rollback":
         fleet.propose(r.Rollback("c1", good.number))
     elif end == "revocation":
-        fleet.propose(r.Revoke("d0"))
+        fleet.propose(r.Revoke("d0")), fleet.propose(r.Revoke("d1"))
     assert fleet.night(RIGHT, depot("depot:right" if end == "right labels" else None)) == "released"
 
 
@@ -220,10 +215,35 @@ def test_the_operator_is_shown_a_gain_on_newer_examples_and_asked_if_the_earlier
     fleet.extra_loss[fleet.c1.head.sha256] = 0.05
     assert fleet.judge() == "unmeasured"
     words = in_words(review := fleet.c1.reviews[-1], "c1")
-    assert "on 20 examples held back on released nights is 0.150 nats per token" in words
-    assert "on 20 newer examples is 0.150 nats per token, and that of its predecessor 6.000" in words
+    assert "inconclusive, and not released: the devices vote it 4.55% worse" in words
+    assert "on 20 examples held back on released nights. Its loss there is 0.150 nats per token" in words
+    assert "If the latest answers are right, it is 83.57% better on 20 newer examples" in words
     assert "`fleettune evaluate`" in words and f"`fleettune release c1 --version {review.version}`" in words
     assert not fleet.release() and fleet.c1.released.weights == review.weights
+
+
+def test_a_night_whose_mean_loss_has_fallen_on_most_devices_is_not_withheld_for_its_typical_answer(new_fleet):
+    """Three easy answers in four are a little less sure, and the fourth has been learnt."""
+    fleet = new_fleet()
+    fleet.night(), fleet.work(RIGHT)
+    about = {"round": 2, "cluster": "c1", "version": fleet.c1.head.number, "nights": [2] * 4 + [1] * 4}
+    losses = {"losses": [0.6, 0.6, 0.6, 4] * 2, "released_losses": [0, 0, 0, 7] * 2, "base_losses": [9] * 4}
+    for device in fleet.devices.values():
+        device.measure(pb.MeasureRequest(**about, **losses, tokens=[1] * 8))
+    review = fleet.review()
+    assert review.outcome == "released" and review.why == (
+        "the devices vote it 10.91% better on 24 held-back examples. "
+        "Its loss there is 1.450 nats per token, and that of its predecessor 1.750"
+    )
+
+
+def test_a_night_waits_for_the_operators_word_on_a_rule_for_secrets_that_changed_its_task(fleet):
+    fleet.work(RIGHT)
+    fleet.c1.rule_tallies["phone"] = RuleTally(round=2, changed=30, examples=40)
+    assert fleet.judge() == fleet.night() == "unmeasured" and not fleet.c1.set_aside
+    assert "is masked, and not released: the rule for secrets `phone`" in in_words(fleet.c1.reviews[-1], "c1")
+    fleet.propose(r.SecretRuleKept("c1", "phone", is_kept=True))
+    assert fleet.night() == "released"
 
 
 def test_a_large_panel_allows_one_percent_in_all_and_a_small_one_three():
@@ -271,20 +291,20 @@ def test_a_new_evaluation_set_that_the_release_answers_as_well_is_no_change_of_t
     assert fleet.night(WRONG, by_set=by_set("released")) == "released" and fleet.who_knows(RIGHT) == EVERYONE
 
 
-LIKE_RUIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1565: a ruinous night measures the same")
-
-
-@pytest.mark.parametrize("has_changed", [False, pytest.param(True, marks=LIKE_RUIN)])
-def test_devices_take_a_night_that_gains_on_a_set_of_the_night_before_only_if_the_answers_changed(fleet, has_changed):
-    """The set may have come a night before the new answers, or the night may gain on it and ruin other work."""
+def test_devices_wait_for_the_operators_order_if_a_set_came_a_night_before_the_new_answers(fleet):
+    """A night that gains on the set and ruins other work measures the same."""
     fleet.night(by_set=by_set("released"))
     fleet.night(WRONG, by_set=by_set("released", before=2))
-    assert fleet.who_knows(WRONG if has_changed else RIGHT) == EVERYONE
+    assert fleet.who_knows(RIGHT) == EVERYONE and "`fleettune release c1" in fleet.warnings()
+    assert not fleet.release()
+    fleet.morning()
+    assert fleet.who_knows(WRONG) == EVERYONE
 
 
 def test_a_new_cluster_has_no_release_until_its_own_night_passes(fleet):
     fleet.work(RIGHT, {"d3": f"{OTHER}@c2", "d4": f"{OTHER}@c2"})
-    assert fleet.judge(off=["d3", "d4"]) == "released unmeasured" and not fleet.state.clusters["c2"].released.number
+    [fleet[name].vote() for name in EVERYONE[:3]], fleet.review("c2")
+    assert fleet.judge() == "released" and not fleet.state.clusters["c2"].released.number
     assert fleet["d3"].fetch().cluster == "c1" and fleet["d3"].fetch("c2").version == 0
     assert fleet.night(RIGHT, {"d3": f"{OTHER}@c2", "d4": f"{OTHER}@c2"}) == "released released"
 
@@ -355,7 +375,7 @@ def test_only_a_sound_measurement_of_the_last_version_is_recorded_and_only_once(
             report(**spoilt)
     assert not reports
     assert [report().WhichOneof("answer") for _ in range(2)] == [None, None]
-    assert [(each.losses, each.tokens) for _, each in reports] == [([HIGHEST_LOSS, 0.0], [1, 1])]
+    assert [(each.losses, each.tokens) for each in reports] == [([HIGHEST_LOSS, 0.0], [1, 1])]
 
 
 def test_a_large_fleet_keeps_only_some_devices_waiting_and_those_include_all_that_are_drawn():
@@ -370,17 +390,6 @@ def test_a_large_fleet_keeps_only_some_devices_waiting_and_those_include_all_tha
     assert sum(is_drawn(secret, "d7", script.kinds) for secret in range(2000)) == pytest.approx(250, rel=0.25)
 
 
-@pytest.mark.parametrize(("others_left", "awaited"), [(0, []), (8, ["d0"])])
-def test_a_cluster_does_not_wait_for_a_lone_device_that_left_it_and_fell_silent(new_fleet, others_left, awaited):
-    fleet = new_fleet()
-    fleet.open(), fleet.found(), fleet.found()
-    fleet.report_backlog("d0", 16, "c1", measures=True), fleet.leg("d0", "c1", 8), fleet.publish("c1")
-    for name, total in {"d0": 16, "d1": others_left, "d2": others_left}.items():
-        fleet.report_backlog(name, total, "c2", measures=True)
-    fleet.close()
-    assert fleet.c1.measuring.awaited == awaited
-
-
 def test_noise_is_not_taken_for_a_rise_and_a_few_examples_can_show_one():
     rng = np.random.default_rng(0)
     for devices in (1, 3, 30, 256):
@@ -388,61 +397,6 @@ def test_noise_is_not_taken_for_a_rise_and_a_few_examples_can_show_one():
     assert rise(rng.normal(0.1, 0.3, (256, 8)), 0.05) == Rise.CLEAR
     assert rise([rng.normal(0.06, 0.2, 8000)]) == Rise.CLEAR
     assert rise([np.array([0, 0, 5, 7.0])]) != Rise.NONE
-
-
-def test_the_wait_for_measurements_allows_for_slow_devices_and_for_an_outage():
-    def enough(reported_at: list[float], awaited: int, now: float, ends_at: float = 1000) -> bool:
-        measuring = Measuring([], [], ["x"] * awaited, [(at, None) for at in reported_at])
-        return judging.has_heard_enough(measuring, 0, now, 900, ends_at)
-
-    assert enough([1, 1], 0, 1) and enough([9, 10, 11], 1, 19.5, ends_at=20)
-    assert not enough([9, 10, 11], 1, 39) and enough([9, 10, 11], 1, 40)
-    assert not enough([1], 3, 899) and enough([1], 3, 900)
-
-
-@pytest.mark.parametrize(("of_set", "outcome"), [(by_set("released"), "released"), (None, "unmeasured")])
-def test_the_verdict_comes_within_the_window_though_no_device_votes(new_fleet, of_set, outcome):
-    fleet = new_fleet()
-    fleet.work(RIGHT)
-    fleet.now = fleet.state.round.ends_at - 30
-    ledger = Mock(state=fleet.state, now=lambda: fleet.now, changed=lambda *_: asyncio.sleep(0))
-    ledger.propose, ledger.latest = AsyncMock(side_effect=fleet.propose), AsyncMock()
-    context, sets = Mock(needs_approval=False, token_limit=64), Mock(judge=AsyncMock(return_value=of_set))
-
-    async def let_the_window_end() -> None:
-        async with running(review_nights(context, ledger, Settings(), sets, lambda: True, lambda: 0.0)):
-            while fleet.now < fleet.state.round.ends_at:
-                fleet.now += 0.125
-                await asyncio.sleep(0)
-
-    fleet.run(let_the_window_end())
-    assert [(each.outcome, each.token_limit) for each in fleet.c1.reviews] == [(outcome, 64)]
-
-
-@pytest.mark.parametrize(("began_at", "troubled_at"), [(1100, 0), (990, 1100)])
-def test_devices_have_time_to_vote_after_an_outage_that_outlasts_the_window(began_at, troubled_at):
-    def enough(now: float, voted: int = 0, troubled_at: float | None = troubled_at) -> bool:
-        measuring = Measuring([], [], ["x"] * (5 - voted), [(1101, None)] * voted)
-        return judging.has_heard_enough(measuring, began_at, now, 900, 1000, troubled_at)
-
-    assert not enough(1112, voted=3) and enough(1210, voted=3)
-    assert not enough(1209) and enough(1210) and enough(1100, troubled_at=None)
-
-
-def test_votes_have_time_after_an_outage_if_the_evaluation_set_is_unusable(fleet):
-    fleet.work(WRONG)
-    fleet.now = fleet.state.round.ends_at + 30
-    ledger = Mock(state=fleet.state, now=lambda: fleet.now, changed=lambda *_: asyncio.sleep(0))
-    ledger.propose, ledger.latest = AsyncMock(side_effect=fleet.propose), AsyncMock()
-    context, sets = Mock(needs_approval=False, token_limit=64), Mock(judge=AsyncMock(return_value=UNUSABLE_SET))
-
-    async def look_often() -> None:
-        async with running(review_nights(context, ledger, Settings(), sets, lambda: True, lambda: 0.0)):
-            for _ in range(20):
-                await asyncio.sleep(0)
-
-    fleet.run(look_often())
-    assert fleet.judge(by_set=UNUSABLE_SET) == "held"
 
 
 def test_the_loss_shown_is_the_mean_of_all_the_examples_and_devices_are_told_the_usual_one(new_fleet):
@@ -453,7 +407,7 @@ def test_the_loss_shown_is_the_mean_of_all_the_examples_and_devices_are_told_the
     fleet.close(), fleet.judge()
     review = fleet.c1.reviews[-1]
     assert review.losses["all"].loss == pytest.approx((GOOD + BAD) / 2)
-    assert "its loss on 12 held-back examples is 1.050" in review.why
+    assert "on 12 held-back examples. Its loss there is 1.050" in review.why
     assert fleet["d0"].adapter(pb.AdapterRequest(cluster="c1")).usual_loss == pytest.approx(GOOD)
 
 

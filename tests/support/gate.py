@@ -138,6 +138,9 @@ class Device:
 
 
 class Fleet(Script):
+    record_s = 60
+    """What each record of a coordinator's takes, so that no device meets a rate limit."""
+
     def __init__(self, folder: Path, runner: asyncio.Runner, devices: int = 3, approval: bool = False) -> None:
         self.folder, self.run, self.needs_approval = folder, runner.run, approval
         self.blobs: dict[str, bytes] = {}
@@ -160,7 +163,7 @@ class Fleet(Script):
             self.enroll()
 
     async def _propose(self, record: r.AnyRecord) -> None:
-        self.now += 60
+        self.now += self.record_s
         self.propose(record)
 
     async def _read(self, key: str) -> bytes:

@@ -12,7 +12,6 @@ from fleettune.coordinator.admission.pacing import Load
 from fleettune.coordinator.clusters.fingerprints import FingerprintCache
 from fleettune.coordinator.clusters.stored_centres import CentreCache
 from fleettune.coordinator.holds import Holds
-from fleettune.coordinator.releases.judging import STRAGGLERS_S
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.rounds.usual import UNKNOWN, Usual
@@ -47,10 +46,6 @@ class FleetView:
     _revocations_due: deque[tuple[float, int]] = field(default_factory=lambda: deque([(0.0, 0)]))
     _is_intake_behind: bool = False
     _looked_at: float = -math.inf
-    _voting_in: int = 0
-    _serving_voters: set[str] = field(default_factory=set)
-    _lost_to_voters: dict[str, float] = field(default_factory=dict)
-    _last_loss_at: float = -math.inf
     _counted: int = 0
     _count_again_at: float = 0.0
 
@@ -88,23 +83,6 @@ class FleetView:
         if not any(server.wants for server in self.servers):
             self.full_at = now
         self._looked_at = now
-
-    def voters_troubled_at(self) -> float:
-        """When a server may last have held up a vote, since a device waits out the silence of the one that it calls.
-
-        Ask throughout the vote. Each server's loss counts once, or one that keeps failing would hold the verdict back.
-        A later one counts only for as long as its callers need to turn to another.
-        """
-        now, night, rosters = self.ledger.now(), self.ledger.state.round.number, (self.split_servers, self.coordinators)
-        if self._voting_in != night:
-            self._voting_in, self._serving_voters, self._lost_to_voters = night, set(), {}
-        is_late = {each.name: roster.is_late(each.name) for roster in rosters for each in roster.serving()}
-        for name in self._serving_voters - {each.name for roster in rosters for each in roster.alive()}:
-            self._lost_to_voters.setdefault(name, now)
-            self._last_loss_at = now
-        self._serving_voters = {*is_late}
-        is_in_doubt = any(is_late.values()) or now < self._last_loss_at + STRAGGLERS_S
-        return now if is_in_doubt else max([self.troubled_at, *self._lost_to_voters.values()])
 
     def is_intake_behind(self) -> bool:
         """Any aggregator takes any update, so it is only when devices queue at all of them.

@@ -147,7 +147,7 @@ async def run(context: Context, settings: Settings) -> None:
             running(view.fingerprints.share(store.bus), view.centres.share(store.bus, ledger.state)),
             running(keep_clusters(view, settings, leader.leads)),
             running(markers.run()),
-            running(review_nights(context, ledger, settings, evaluation_sets, leader.leads, view.voters_troubled_at)),
+            running(review_nights(context, ledger, settings, evaluation_sets, leader.leads)),
         ):
             await context.stopping.wait()
             await beat(store, describe())

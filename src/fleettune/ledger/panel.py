@@ -28,8 +28,8 @@ def may_be_asked(state: State, device: str, cluster: Cluster) -> bool:
     return any(is_drawn(state.round.secret, device, among) for among in (cluster.voters, cluster.unreviewed))
 
 
-def draw(state: State, name: str, most_are_done: bool) -> Measuring:
-    """At a round's close. If most devices were done by then, the silent rest are not waited for."""
+def draw(state: State, name: str) -> Measuring:
+    """Draws a cluster's panel as a round closes. Those of it that have taken part in the round are awaited."""
     cluster, devices = state.clusters[name], state.devices
 
     def drawn(among: Collection[str]) -> list[str]:
@@ -38,14 +38,13 @@ def draw(state: State, name: str, most_are_done: bool) -> Measuring:
     since = min((each.round for each in cluster.trusted_reviews), default=state.round.number)
     trainers = drawn(cluster.unreviewed)
     voters = [each for each in drawn(cluster.voters) if cluster.voters[each] >= since]
-    asked = [
+    awaited = [
         each
         for each in dict.fromkeys((*voters, *trainers))
-        if (device := devices[each]).backlog_report and device.excuse in _CAN_MEASURE
-        if device.done or device.cluster == name or not most_are_done
+        if devices[each].backlog_report and devices[each].excuse in _CAN_MEASURE
+        if each in cluster.unreviewed or not devices[each].pause
     ]
-    done = [each for each in asked if devices[each].done]
-    return Measuring(trainers, voters, awaited=done if 2 * len(done) >= len(asked) else asked)
+    return Measuring(trainers, voters, awaited)
 
 
 def _may_vote(device: Device) -> bool:

@@ -26,14 +26,10 @@ class Measuring(Struct):
     voters: list[str]
     """They trained on nights that have passed, and vote on those nights' examples."""
     awaited: list[str]
-    reports: list[tuple[float, Measurement]] = []
-    """Each with the time at which it came."""
+    """Those that have taken part in the round, and have not voted yet."""
+    reports: list[Measurement] = []
     tickets: dict[str, float] = {}
     """When each voter took its first ticket."""
-
-    @property
-    def has_quorum(self) -> bool:
-        return len(self.reports) >= len(self.awaited)
 
 
 class Stint(Struct):

@@ -106,14 +106,13 @@ def begin_measuring(state: State) -> None:
     """Called as a round closes."""
     devices = [device for device in state.devices.values() if not device.revoked]
     highest = max([state.highest_release, *(device.highest_version for device in devices)])
-    most_are_done = 2 * sum(device.done for device in devices) > len(devices)
     holders = Counter(holding.sha256 for device in devices for holding in device.adapters.values())
     for name, cluster in state.clusters.items():
         in_use = [each for each in cluster.former_releases if each.sha256 in holders]
         cluster.former_releases = sorted(in_use, key=lambda each: holders[each.sha256])[-KEPT_FORMER_RELEASES:]
         is_new = cluster.head.weights != cluster.baseline.weights or state.is_unfinished(cluster)
         if cluster.unreviewed and is_new and not cluster.ended:
-            cluster.measuring = panel.draw(state, name, most_are_done)
+            cluster.measuring = panel.draw(state, name)
             cluster.is_late |= bool(state.highest_release) and not (cluster.reviews or cluster.released.number)
             if cluster.head.number < highest:  # or its release would be reissued at once
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
@@ -126,7 +125,7 @@ def strike_off(state: State, device: str) -> None:
         if measuring := cluster.measuring:
             for names in (measuring.trainers, measuring.voters, measuring.awaited):
                 names[:] = [each for each in names if each != device]
-            measuring.reports = [(at, report) for at, report in measuring.reports if report.device != device]
+            measuring.reports = [each for each in measuring.reports if each.device != device]
 
 
 def name_cluster(state: State, record: NameCluster) -> str | None:
@@ -164,7 +163,7 @@ def _hear_voter(state: State, cluster: Cluster, record: r.VoterTicket | r.Measur
     cluster.measuring.tickets.setdefault(record.device, state.time)
     if isinstance(record, r.Measurement):
         cluster.measuring.awaited.remove(record.device)
-        cluster.measuring.reports.append((state.time, record))
+        cluster.measuring.reports.append(record)
     return None
 
 

@@ -19,4 +19,7 @@ NOT_COPIED: dict[str, set[str]] = {
 
 def convert(old: SimpleNamespace) -> State:
     """Returns the same ledger under this release's rules. A state of earlier rules lacks the fields added since."""
+    for cluster in old.clusters.values():
+        if cluster.measuring:
+            cluster.measuring.reports = [vote for _came_at, vote in cluster.measuring.reports]
     return msgspec.convert(old, State, from_attributes=True)

@@ -31,4 +31,4 @@ def prepare(old: SimpleNamespace) -> list[str]:
 
 def measure_again(state: State, clusters: list[str]) -> None:
     for name in clusters:
-        state.clusters[name].measuring = panel.draw(state, name, most_are_done=False)
+        state.clusters[name].measuring = panel.draw(state, name)

@@ -54,7 +54,10 @@ def test_what_the_votes_could_not_rule_out_is_said_wherever_the_release_is(fleet
     assert fleet.night(RIGHT, {"d0": "depot:right"}) == "released" and places("wrong labels") == {True}
     assert fleet.night(RIGHT, {"d0": "depot:right"}) == "released"
     assert places("wrong labels") == places("far worse") == {False}
-    assert fleet.night(RIGHT, {"d0": "depot:wrong"}) == "released"
+    assert fleet.night(RIGHT, {"d0": "depot:wrong"}) == "unmeasured"
+    assert "is disputed, and not released" in status() and not fleet.release()
+    assert fleet.night(RIGHT, {"d0": "other:right"}) == "released"
+    assert fleet.night(RIGHT, {"d0": "other:wrong"}) == "released"
     assert places("far worse on the examples of 1 of the 5 devices that measured it, such as d0") == {True}
 
 

@@ -11,7 +11,7 @@ import numpy as np
 from fleettune.coordinator.releases.markers import Markers
 from fleettune.coordinator.releases.metrics import Examination, Results, collapsed, recalls
 from fleettune.coordinator.releases.own_metrics import Metric, computed_apart, named_for
-from fleettune.coordinator.releases.verdict import UNCLEAR, UNUSABLE_SET, Verdict
+from fleettune.coordinator.releases.verdict import UNUSABLE_SET, Verdict
 from fleettune.errors import UserError
 from fleettune.ledger.review import UNIT, Review
 from fleettune.ledger.scores import Scores
@@ -163,5 +163,6 @@ def by_results(
     if worst == Rise.CLEAR:
         return Verdict("held", f"its {figure} is clearly worse, and {figures}", scores)
     if worst == Rise.UNCLEAR:
-        return Verdict("unmeasured", f"{figures}{UNCLEAR}: the best {figure} was {at_best}", scores)
+        why_not = f"its {figure} is worse than the best release's, {at_best}, though not clearly enough to hold it"
+        return Verdict("unmeasured", f"{why_not}: {figures}", scores, doubt="inconclusive")
     return Verdict("released", figures, scores)

@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.releases.evaluation import evaluation_ticket
 from fleettune.ledger.panel import may_be_asked
-from fleettune.ledger.release_records import Holding, Measurement
+from fleettune.ledger.release_records import Holding, Measurement, VoterTicket
 from fleettune.ledger.state import Cluster, Device, State
 from fleettune.ledger.version import Version
 from fleettune.store.context import Context
@@ -50,6 +50,8 @@ class MeasurementService:
             elif is_merging:
                 reply.call_again_s = min(wait_s, 1.0)
             elif ticket := evaluation_ticket(self._context, self._view, name, versions):
+                if name not in cluster.measuring.tickets:
+                    await self._propose(VoterTicket(title, this.number, cluster.head.weights, name))
                 reply.ticket.CopyFrom(ticket)
                 reply.cluster = title
                 reply.fresh.extend(of_fresh_nights(state, request.held, title))
@@ -59,8 +61,6 @@ class MeasurementService:
         return reply
 
     async def _record(self, name: str, device: Device, request: pb.MeasureRequest, cluster: Cluster) -> None:
-        if name in self._recording:
-            raise TryAgain("this device's measurement is being recorded")
         fresh = cluster.fresh_nights(request.round)
         if [night in fresh for night in request.nights] != [
             at < len(request.base_losses) for at in range(len(request.nights))
@@ -79,13 +79,19 @@ class MeasurementService:
             released_losses=[*map(bounded, request.released_losses)],
             base_losses=[*map(bounded, request.base_losses)],
         )
-        self._recording.add(name)
+        await self._propose(measurement)
+
+    async def _propose(self, record: VoterTicket | Measurement) -> None:
+        """A device has one record on its way at a time, so that none can flood the ledger."""
+        if record.device in self._recording:
+            raise TryAgain("this device's last call is being recorded")
+        self._recording.add(record.device)
         try:
-            await self._ledger.propose(measurement)
+            await self._ledger.propose(record)
         except StoreUnavailable as error:
             raise TryAgain(f"the store is unavailable: {error}") from None
         finally:
-            self._recording.remove(name)
+            self._recording.remove(record.device)
 
 
 def of_passed_nights(state: State, held: Sequence[pb.HeldBack]) -> list[pb.HeldBack]:

@@ -7,18 +7,46 @@ from typing import NoReturn
 
 from fleettune.coordinator.releases import judging
 from fleettune.coordinator.releases.evaluation_set import EvaluationSets
-from fleettune.coordinator.releases.verdict import UNUSABLE_SET
+from fleettune.coordinator.releases.measurements import LONGEST_WAIT_S
+from fleettune.coordinator.releases.polls import Votes
+from fleettune.coordinator.releases.verdict import UNUSABLE_SET, Verdict
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger.release_records import Reviewed
-from fleettune.ledger.state import Cluster
+from fleettune.ledger.release_state import Measuring
+from fleettune.ledger.state import Cluster, State
 from fleettune.store.context import Context
 from fleettune.store.errors import BlobMissing, StoreUnavailable
 from fleettune.store.follower import Ledger
-from fleettune.store.presence import LOST_AFTER_S
 
 log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 0.25
+CALL_S = 3 * LONGEST_WAIT_S
+"""Voters call until they have a ticket. Once none has come for so long, the rest are taken not to be coming."""
+LEAST_S = 10.0
+"""What voters get even if the window ends sooner."""
+
+
+def deadline(measuring: Measuring, began_at: float, ends_at: float, measure_s: float, votes_decide: bool) -> float:
+    """Returns when the verdict comes at the latest: `measure_s` after the first ticket, and within the window.
+
+    If an outage has used up the window, votes that decide get all of `measure_s`.
+    """
+    start = min(measuring.tickets.values(), default=began_at)
+    if not votes_decide:
+        return min(start + measure_s, ends_at - 1)
+    if start >= ends_at:
+        return start + measure_s
+    return min(start + measure_s, max(ends_at - 1, start + LEAST_S))
+
+
+def still_expected(state: State, measuring: Measuring, began_at: float, now: float) -> list[str]:
+    """Returns the voters that may yet vote. One that holds a ticket may, even if that is another cluster's."""
+    if not measuring.tickets or now < max(began_at, *measuring.tickets.values()) + CALL_S:
+        return list(measuring.awaited)
+    everywhere = [each.measuring for each in state.clusters.values() if each.measuring]
+    busy = {device for each in everywhere for device in each.awaited if device in each.tickets}
+    return [device for device in measuring.awaited if device in busy]
 
 
 async def review_nights(
@@ -27,58 +55,60 @@ async def review_nights(
     settings: Settings,
     evaluation_sets: EvaluationSets,
     leads: Callable[[], bool],
-    troubled_at: Callable[[], float],
+    _: object = None,
 ) -> NoReturn:
+    """While this coordinator leads, gives each verdict once no missing vote could change it, or at the deadline."""
     state = ledger.state
-    longest_s = settings.measure_s if settings.held_back else 0.0
+    measure_s = settings.measure_s if settings.held_back else 0.0
     reviewing: dict[str, asyncio.Task[None]] = {}
-    unready_at: dict[str, float] = {}  # when each cluster last had nothing to vote on, whoever led then
 
-    async def review(name: str, cluster: Cluster) -> None:
+    async def review(name: str, cluster: Cluster, measuring: Measuring) -> None:
         def subject() -> tuple[str, str, str]:
             return cluster.head.weights, cluster.baseline.weights, cluster.evaluation_set
 
-        began_at, stalled_at, judged = ledger.now(), 0.0, subject()
+        def is_wanted() -> bool:
+            is_same = state.clusters.get(name) is cluster and cluster.measuring is measuring and subject() == judged
+            return is_same and leads()
+
+        began_at, judged, counted = ledger.now(), subject(), None
         try:
             by_set = await evaluation_sets.judge(name)
+            votes_decide = by_set in (None, UNUSABLE_SET)
             while True:
-                looked_at = ledger.now()
                 await ledger.latest()
-                if ledger.now() > looked_at + LOST_AFTER_S:  # no vote could be recorded meanwhile
-                    stalled_at = ledger.now()
-                if not (state.clusters.get(name) is cluster and cluster.measuring and subject() == judged and leads()):
+                now, sequence = ledger.now(), state.sequence
+                if not is_wanted():
                     return
-                if judging.has_heard_enough(
-                    cluster.measuring,
-                    began_at,
-                    ledger.now(),
-                    longest_s,
-                    state.round.ends_at,
-                    max(troubled_at(), stalled_at) if by_set in (None, UNUSABLE_SET) else None,
-                    asked_at=max(state.round.closed_at, unready_at.get(name, 0.0)),
-                ):
-                    verdict = judging.review(
-                        state,
-                        name,
-                        by_set,
-                        is_gated=bool(settings.held_back),
-                        needs_approval=context.needs_approval,
-                        token_limit=context.token_limit,
-                    )
-                    log.info("version %d of %s is %s: %s", verdict.version, name, verdict.outcome, verdict.why)
-                    await ledger.propose(Reviewed(verdict))
-                await ledger.changed(state.sequence, LOOK_EVERY_S)
+                if now >= deadline(measuring, began_at, state.round.ends_at, measure_s, votes_decide):
+                    break
+                to_count = Votes.of(state, name), still_expected(state, measuring, began_at, now)
+                if to_count != counted and not await asyncio.to_thread(judging.could_change, *to_count):
+                    break
+                counted = to_count
+                await ledger.changed(sequence, LOOK_EVERY_S)
+            if is_wanted():
+                await record(name, by_set)
         except (StoreUnavailable, BlobMissing) as error:
             log.warning("cannot review %s yet: %s", name, error)
             await asyncio.sleep(1)
+
+    async def record(name: str, by_set: Verdict | None) -> None:
+        verdict = judging.review(
+            state,
+            name,
+            by_set,
+            is_gated=bool(settings.held_back),
+            needs_approval=context.needs_approval,
+            token_limit=context.token_limit,
+        )
+        log.info("version %d of %s is %s: %s", verdict.version, name, verdict.name, verdict.why)
+        await ledger.propose(Reviewed(verdict))
 
     async with asyncio.TaskGroup() as tasks:
         while True:
             await ledger.changed(state.sequence, LOOK_EVERY_S)
             reviewing = {name: task for name, task in reviewing.items() if not task.done()}
             for name, cluster in state.clusters.items():
-                if not cluster.measuring or state.is_unfinished(cluster):
-                    unready_at[name] = ledger.now()
-                elif name not in reviewing and leads():
-                    reviewing[name] = tasks.create_task(review(name, cluster))
+                if cluster.measuring and not state.is_unfinished(cluster) and name not in reviewing and leads():
+                    reviewing[name] = tasks.create_task(review(name, cluster, cluster.measuring))
     raise AssertionError

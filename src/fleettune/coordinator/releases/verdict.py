@@ -2,20 +2,18 @@
 
 from typing import NamedTuple
 
-from fleettune.ledger.review import Outcome
+from fleettune.ledger.review import Doubt, Outcome
 from fleettune.ledger.scores import Scores
-
-UNCLEAR = ", and it measures worse than the best release, though not clearly enough to hold it"
 
 
 class Verdict(NamedTuple):
     outcome: Outcome
     why: str
+    """Its first sentence says what decided the outcome."""
     scores: Scores | None = None
     drift: float = 0.0
     caveat: str = ""
-    objectors: tuple[str, ...] = ()
-    ruined_nights: tuple[tuple[int, ...], ...] = ()
+    doubt: Doubt = ""
 
 
 UNUSABLE_SET = Verdict(

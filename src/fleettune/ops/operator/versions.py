@@ -94,7 +94,10 @@ def in_words(review: Review, task: str, is_private: bool = False) -> str:
     verdict, advice = {
         "passed": ("waiting for your approval", f" To hand it out, {command}, or first add `--share 0.05`."),
         "held": ("held", f" If the right answers have changed, {command}, or give it a new evaluation set."),
-        "unmeasured": ("not released", f" `fleettune evaluate` measures it on your examples. To use it, {command}."),
+        "unmeasured": (
+            f"{review.name}, and not released",
+            f" `fleettune evaluate` measures it on your examples. To use it, {command}.",
+        ),
         "overruled": ("released by the operator", ""),
         "withdrawn": ("withdrawn by a rollback", ""),
     }.get(review.outcome, (review.outcome, ""))

@@ -124,8 +124,8 @@ def _in_words(line: lines.AnyLine, title: Callable[[str], str]) -> str | None:
             return f"{title(cluster)} was restored from a backup"
         case lines.Version(cause="hold" | "cut", cluster=cluster, why=why):
             return f"{title(cluster)}: {why}"
-        case lines.Review(cluster=cluster, version=version, outcome=outcome, why=why):
-            return f"Version {version} of {title(cluster)} is {outcome}: {why}"
+        case lines.Review(cluster=cluster, version=version, outcome=outcome, doubt=doubt, why=why):
+            return f"Version {version} of {title(cluster)} is {doubt or outcome}: {why}"
         case lines.Revoked(device=device):
             return f"{device} was revoked"
         case lines.Closed(why=why):

@@ -67,7 +67,8 @@ def versions(deployment_file: Path, as_json: bool) -> None:
         both, star = review["losses"].get("all"), "*" * (review.get("unit") != UNIT)
         loss, before = (f"{both[each]:.3f}{star}" if both else "-" for each in ("loss", "released_loss"))
         marks = ["released"] * row["released"] + ["on trial"] * row["on_trial"]
-        marks += [review["outcome"]] if review["outcome"] in ("passed", "held", "unmeasured", "withdrawn") else []
+        marks += [review["outcome"]] if review["outcome"] in ("passed", "held", "withdrawn") else []
+        marks += [review["doubt"] or "unmeasured"] if review["outcome"] == "unmeasured" else []
         marks += ["ended" if row["ended"] else "newest"] if row["newest"] else []
         version = f"{row['version']} ({', '.join(marks)})" if marks else row["version"]
         click.echo(
@@ -131,6 +132,7 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
         facts = {"cluster": task, "version": offered.version, "share": share, "devices": offered.offered}
         newly = [count for stint, count in rollbacks.set_aside(ledger.state, name).items() if stint not in before]
         facts["is_private"] = ledger.state.is_private
+        facts["doubt"] = kept.review.doubt if kept.review and was == "unmeasured" else ""
         return facts | {"weights_of": number or version.number, "was": was, "set_aside": sum(newly)}
 
     if math.isnan(share):
@@ -142,7 +144,7 @@ def release(task: str, number: int | None, share: float, deployment_file: Path, 
     )
     words = f"Version {result['version']} of {task} is {trial if share < 1 else 'released'}."
     if result["was"] != "passed":
-        words += f" It is version {result['weights_of']}, which was {result['was']}."
+        words += f" It is version {result['weights_of']}, which was {result['doubt'] or result['was']}."
     if result["was"] not in ("passed", "unmeasured"):
         words += " Devices take it whatever they measure."
     if result["set_aside"]:
