@@ -66,4 +66,4 @@ def test_an_upgrade_onto_a_bad_disk_ends_with_advice_that_can_be_followed(tmp_pa
     deployment = Deployment.load(unpack("0.2.0", tmp_path) / "cluster.toml")
     monkeypatch.setattr(upgrading, "_fill_new_store", AsyncMock(side_effect=error))
     with pytest.raises(UserError, match=r"^The disk is full. Mend that, and run `fleettune upgrade` again.$"):
-        session.run(upgrading.upgrade(deployment, "127.0.0.1", None))
+        session.run(upgrading.upgrade(deployment, tmp_path / "cluster.toml", "127.0.0.1", None))

@@ -19,12 +19,14 @@ from typing import NoReturn
 
 from fleettune.errors import UserError, first_of
 from fleettune.ledger import records
+from fleettune.ledger.state import State
 from fleettune.ledger.versioning import OtherRules
 from fleettune.ops.launch.deployment import Deployment, Server
 from fleettune.ops.launch.health import troubles
 from fleettune.ops.launch.supervisor import Supervised, check_ports, supervising
 from fleettune.ops.launch.writing import as_toml
 from fleettune.ops.operator import old_store, recovery
+from fleettune.ops.operator.keeping_discovery import keep_discovery
 from fleettune.ops.operator.machine import RETRY_S, claimed, prepare
 from fleettune.store import backup, snapshots
 from fleettune.store.blobs.calls import FOLDER
@@ -51,7 +53,7 @@ class OtherLedger(UserError):
         )
 
 
-async def upgrade(deployment: Deployment, host: str | None, archive: Path | None) -> str:
+async def upgrade(deployment: Deployment, deployment_file: Path, host: str | None, archive: Path | None) -> str:
     """Returns what it did. `host` is None on an operator's machine that runs no server."""
     nodes = [server for server in deployment.of_role("store") if server.host == host]
     with claimed(deployment, host or "operator", advice="stop it, on every machine"), _advising_another_run():
@@ -59,7 +61,10 @@ async def upgrade(deployment: Deployment, host: str | None, archive: Path | None
             interrupted.swap()  # an earlier release may have begun it, so there may be more to do
         if release := await old_store.release_of(deployment, nodes):
             staging = _staging(deployment, nodes)
-            await _fill_new_store(deployment, nodes, release, staging, archive or deployment.data / KEPT / "records")
+            archive = archive or deployment.data / KEPT / "records"
+            state = await _fill_new_store(deployment, nodes, release, staging, archive)
+            if state.clusters:
+                keep_discovery(deployment_file)
             staging.swap()
     if not (release or was_swapping):
         return "Nothing on this machine needs an upgrade."
@@ -90,8 +95,8 @@ def _staging(deployment: Deployment, nodes: Sequence[Server]) -> Staging:
 
 async def _fill_new_store(
     deployment: Deployment, nodes: Sequence[Server], release: Release, staging: Staging, archive: Path
-) -> None:
-    """Returns once the new store holds the ledger, with its nodes on this machine stopped."""
+) -> State:
+    """Returns the ledger's state once the new store holds it, with its nodes on this machine stopped."""
     old, old_settings = old_store.beside_the_new(deployment, nodes, release)
     old_nodes = [old.servers[node.name] for node in nodes]
     prepare(deployment, nodes)
@@ -106,22 +111,23 @@ async def _fill_new_store(
         staging.link_into(new.data)
         try:
             async with supervising(servers, drain_s=RETRY_S), running(_say_what_waits(old, nodes)):
-                await _wait_for_ledger(deployment, nodes, carry_over)
+                state = await _wait_for_ledger(deployment, nodes, carry_over)
         except* UserError as errors:
             if errors.subgroup(OtherLedger) or not any((deployment.data / KEPT).glob("backup-*/manifest.json")):
                 staging.discard()
             raise
+    return state
 
 
 async def _wait_for_ledger(
     deployment: Deployment, nodes: Sequence[Server], carry_over: Callable[[Store], Awaitable[None]]
-) -> None:
+) -> State:
     store = await Store.connect(deployment.store_addresses, old_store.keys_of(deployment, nodes))
     carrying: asyncio.Future[None] | None = None
     try:
         while True:  # another machine with the authority may finish first, and this one's failure then means nothing
             ended = carrying if carrying and carrying.done() else None
-            if await _holds_the_ledger_of(old_store.identities(deployment, nodes), store):
+            if state := await _holds_the_ledger_of(old_store.identities(deployment, nodes), store):
                 break
             if deployment.operator_keys.is_dir() and (carrying is None or (ended and ended.result() is None)):
                 carrying = asyncio.ensure_future(carry_over(store))
@@ -133,18 +139,20 @@ async def _wait_for_ledger(
         await store.close()
     if len(nodes) < len(deployment.of_role("store")):
         await asyncio.sleep(_LINGER_S)
+    return state
 
 
-async def _holds_the_ledger_of(old_stores: set[str], store: Store) -> bool:
-    """Whether a whole backup of those has been restored into it. Raises `OtherLedger` if it holds anything else."""
+async def _holds_the_ledger_of(old_stores: set[str], store: Store) -> State | None:
+    """Its state, once a whole backup of those has been restored into it. Raises `OtherLedger` if it holds another."""
     try:
         await store.blobs.place(is_the_upgrade=True)
         if not await store.log.last_sequence() or await snapshots.restore_marks(store):
-            return False
-        if (await snapshots.latest_state(store)).origin and old_stores <= await store.history():
-            return True
+            return None
+        state = await snapshots.latest_state(store)
+        if state.origin and old_stores <= await store.history():
+            return state
     except StoreUnavailable:
-        return False
+        return None
     except OtherRules:
         pass
     raise OtherLedger

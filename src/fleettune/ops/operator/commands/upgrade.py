@@ -28,6 +28,5 @@ def upgrade(deployment_file: Path, machine: str | None, no_servers: bool, archiv
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s", datefmt="%F %T")
     deployment = Deployment.load(deployment_file)
-    click.echo(
-        session.run(upgrading.upgrade(deployment, None if no_servers else deployment.this_host(machine), archive))
-    )
+    host = None if no_servers else deployment.this_host(machine)
+    click.echo(session.run(upgrading.upgrade(deployment, deployment_file, host, archive)))
