@@ -14,10 +14,12 @@ def regroup(state: State, record: Regroup) -> str | None:
         return "the clusters have changed since"
     state.grouping += bool(record.kept or record.founded or record.proposed != state.proposed)
     state.proposed, state.counted = record.proposed, max(state.counted, record.counted)
+    state.is_checking = record.is_check
     for name, centres in record.kept.items():
         state.clusters[name].centres = centres
     for new in record.founded:
-        _branch(state, new.parent).centres = [new.centre, *new.more_centres]
+        cluster = _branch(state, new.parent)
+        cluster.centres, cluster.check = [new.centre, *new.more_centres], new.check
     return None
 
 

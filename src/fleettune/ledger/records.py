@@ -244,10 +244,19 @@ class TwinCalled(Record, frozen=True):
     """None if it has not counted its examples."""
 
 
+class CensusCheck(msgspec.Struct, frozen=True, array_like=True):
+    """What a census found of a group, by the answers that its devices share: see `coordinator/clusters/checking.py`."""
+
+    devices: int
+    odds: float
+    """The log-odds that it is one task with the likeliest other group."""
+
+
 class NewCluster(msgspec.Struct, frozen=True, array_like=True):
     centre: bytes
     parent: str | None
     more_centres: list[bytes] = []
+    check: CensusCheck | None = None
 
 
 class Regroup(Record, frozen=True):
@@ -261,6 +270,8 @@ class Regroup(Record, frozen=True):
     """The hashes of the centres that belong to no cluster yet. Those stay in the coordinators' memory."""
     counted: int = 0
     """If it ends a census: the number of the ledger's last record when that began."""
+    is_check: bool = False
+    """Whether devices are to weigh the proposed centres by the answers that they share with them."""
 
 
 class Start(msgspec.Struct, frozen=True, array_like=True):

@@ -11,6 +11,7 @@ from fleettune.ledger.answers import Answers
 from fleettune.ledger.records import (
     Assignment,
     BacklogReport,
+    CensusCheck,
     Feedback,
     Legs,
     ListBlob,
@@ -147,6 +148,8 @@ class Cluster(Versions):
     """The latest round when it was retired."""
     owner_term: ServerTerm = ServerTerm()
     """Which process of that name owns it."""
+    check: CensusCheck | None = None
+    """That on which a large fleet's first census founded it."""
     rule_tallies: dict[str, RuleTally] = {}
     """Of this round, for each rule for secrets: see `secret_rules.py`."""
     rule_questions: dict[str, RuleTally] = {}
@@ -394,6 +397,8 @@ class State(Struct):
     """Rises whenever the centres or the clusters' names change."""
     proposed: list[bytes] = []
     """The hashes of the centres that belong to no cluster yet. A coordinator works on a copy that has the centres."""
+    is_checking: bool = False
+    """Whether devices are to weigh those by the answers that they share with them."""
     latest_stray: int = 0
     """The highest of the devices' `stray_since`."""
     counted: int = 0

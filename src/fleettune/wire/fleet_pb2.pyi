@@ -2178,7 +2178,11 @@ class Centres(_message.Message):
     RELEASED_FIELD_NUMBER: _builtins.int
     HEIRS_FIELD_NUMBER: _builtins.int
     FOUNDED_AT_FIELD_NUMBER: _builtins.int
+    IS_CHECK_FIELD_NUMBER: _builtins.int
+    CHECKED_FIELD_NUMBER: _builtins.int
     grouping: _builtins.int
+    is_check: _builtins.bool
+    """a sighting's evidence is to count the answers that the device shares with each centre"""
     @_builtins.property
     def centres(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]: ...
     @_builtins.property
@@ -2201,6 +2205,10 @@ class Centres(_message.Message):
     def founded_at(self) -> _containers.ScalarMap[_builtins.str, _builtins.float]:
         """tells each cluster from a namesake that a restore or a rebase has undone"""
 
+    @_builtins.property
+    def checked(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
+        """the clusters that a census has found to be different tasks, by such evidence"""
+
     def __init__(
         self,
         *,
@@ -2211,10 +2219,12 @@ class Centres(_message.Message):
         released: _abc.Iterable[_builtins.str] | None = ...,
         heirs: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
         founded_at: _abc.Mapping[_builtins.str, _builtins.float] | None = ...,
+        is_check: _builtins.bool = ...,
+        checked: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "clusters", b"clusters", "founded_at", b"founded_at", "grouping", b"grouping", "heirs", b"heirs", "labels", b"labels", "released", b"released"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "checked", b"checked", "clusters", b"clusters", "founded_at", b"founded_at", "grouping", b"grouping", "heirs", b"heirs", "is_check", b"is_check", "labels", b"labels", "released", b"released"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
