@@ -211,13 +211,20 @@ def test_one_devices_absurd_claim_is_shown_apart_from_what_is_left(script, conso
     assert view.examples_left == 400 and any("unheard says that it has 8,589,934,590" in each for each in view.warnings)
 
 
-def test_it_says_what_gives_a_lone_devices_task_a_cluster(script, console_of):
-    def advises() -> bool:
-        return "`fleettune task`" in " ".join(explain_round(console_of(script).overview()).sentences)
+def test_it_asks_for_the_task_of_examples_that_fit_none(script, console_of):
+    def said() -> str:
+        return " ".join(explain_round(console_of(script).overview()).sentences)
 
-    assert not advises()
+    assert "`fleettune task`" not in said()
     script.report_backlog("unheard", 100, excuse=Reason.FITS_NO_CLUSTER)
-    assert advises()
+    assert "What is the task of the 100 examples waiting on unheard (100)?" in said() and "`fleettune task`" in said()
+
+
+def test_it_asks_which_task_a_cluster_is_until_it_has_a_name(script, console_of):
+    (question,) = console_of(script).overview().questions
+    assert "`fleettune name c1 NAME`" in question and "`fleettune retire c1 --into TASK`" in question
+    script.propose(r.NameCluster("c1", "damage"))
+    assert not console_of(script).overview().questions
 
 
 def test_it_says_when_no_version_fits_the_store(tmp_path):

@@ -20,7 +20,6 @@ from fleettune.ops.status.stages import STAGES
 from fleettune.ops.status.words import brief, count, duration, plural
 from fleettune.store.labels import Label
 from fleettune.store.presence import Member
-from fleettune.wire.refusals import Reason
 
 STORE_SILENT_S = 5
 NEARLY_FULL = 0.8
@@ -105,8 +104,7 @@ def explain_round(view: Overview) -> Explanation:
     if view.refusals:
         when = " lately" if view.counted_from_s else ""
         sentences.append(f"Refused{when}: {', '.join(f'{number:,} {why}' for why, number in view.refusals.items())}.")
-    if Reason.FITS_NO_CLUSTER in view.refusals:
-        sentences.append("  A task that too few devices do gets no cluster until you declare it with `fleettune task`.")
+    sentences += view.questions
     roles = Counter(server.role for server in view.servers)
     up = Counter(server.role for server in view.servers if server.health == "up")
     sentences.append(f"Servers up: {', '.join(f'{role} {up[role]} of {roles[role]}' for role in roles)}.")

@@ -18,6 +18,7 @@ from fleettune.ops.status.feedback import Ratings, by_task_and_round
 from fleettune.ops.status.forecast import forecast
 from fleettune.ops.status.stages import AWAITED, STAGES, Stage, stage_of
 from fleettune.ops.status.trends import Trend
+from fleettune.ops.status.unnamed_work import questions
 from fleettune.ops.status.words import count, duration, plural
 
 MOST_KINDS = 8
@@ -81,6 +82,8 @@ class Progress(Struct):
     """Refusals and versions are counted from so long after the opening. It is 0 unless the reader began late."""
     is_private: bool
     """Whether `privacy.epsilon` is in force."""
+    questions: list[str]
+    """About work and clusters that have no name."""
 
 
 def progress(digest: Digest, now: float, close_at_share: float) -> Progress:
@@ -113,6 +116,7 @@ def progress(digest: Digest, now: float, close_at_share: float) -> Progress:
         stages=stages,
         stages_by_kind=_by_kind(tally),
         clusters=_clusters(state, trend),
+        questions=questions(state),
         refusals=dict((trend.refusals + excuses).most_common()),
         counted_from_s=trend.merged[0][0],
     )

@@ -1,0 +1,39 @@
+"""What only the operator can say: the name of work that fits no task, and whether a cluster that was found is one."""
+
+from heapq import nlargest
+
+from fleettune.ledger.state import State
+from fleettune.ops.status.data_health import NAMED
+from fleettune.ops.status.words import plural
+from fleettune.wire.refusals import Reason
+
+
+def questions(state: State) -> list[str]:
+    return [*_about_waiting_work(state), *_about_unnamed_clusters(state)]
+
+
+def _about_waiting_work(state: State) -> list[str]:
+    waiting = {
+        name: max(0, each.backlog_report.total - each.position)
+        for name, each in state.devices.items()
+        if each.backlog_report and each.excuse == Reason.FITS_NO_CLUSTER and not each.revoked
+    }
+    if not waiting:
+        return []
+    devices = ", ".join(f"{name} ({waiting[name]:,})" for name in nlargest(NAMED, waiting, key=waiting.__getitem__))
+    more = f" and {len(waiting) - NAMED:,} more" if len(waiting) > NAMED else ""
+    return [
+        f"What is the task of the {plural(sum(waiting.values()), 'example')} waiting on {devices}{more}? If it is a "
+        "new one, declare it with `fleettune task`. If it is one that you have, start those devices with `--task NAME`."
+    ]
+
+
+def _about_unnamed_clusters(state: State) -> list[str]:
+    unnamed = [name for name in state.centres if not state.clusters[name].label]
+    if not unnamed:
+        return []
+    which = "CLUSTER" if unnamed[1:] else unnamed[0]
+    return [
+        f"Which task is {' or '.join(unnamed)}? If it is one of its own, run `fleettune name {which} NAME`. If it is "
+        f"part of another, run `fleettune retire {which} --into TASK`. If two tasks share it, declare both."
+    ]
