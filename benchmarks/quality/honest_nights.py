@@ -50,7 +50,10 @@ def main(
     rng.shuffle(pool)
     sizes = [rng.lognormvariate(-0.25, 0.7) for _ in range(devices)]
     outcomes, behind, releases, started = [], Counter[int](), dict[str, list[str]](), time.monotonic()
-    shipped = f"coordinator.held_back={Settings.held_back}", f"coordinator.quorum={Settings.quorum}"
+    shipped = (
+        f"coordinator.held_back={Settings().most_held_back(is_small_fleet=True)}",
+        f"coordinator.quorum={Settings.quorum}",
+    )
     with running_site(folder.resolve(), *shipped, *settings) as site:
         for night in range(1, nights + 1):
             for device, size in enumerate(sizes):

@@ -129,7 +129,9 @@ def version_in(folder: Path) -> int:
 def main(folder: Path, seed: int, examples: int) -> None:
     folder.mkdir(parents=True)
     is_wrong = False
-    with running_site(folder.resolve(), f"coordinator.held_back={Settings.held_back}") as site:
+    with running_site(
+        folder.resolve(), f"coordinator.held_back={Settings().most_held_back(is_small_fleet=True)}"
+    ) as site:
         trial = Trial(site, seed, examples)
         for night in range(1, 11):
             figures = trial.night(night)

@@ -30,7 +30,10 @@ _PATH = click.Path(path_type=Path, resolve_path=True)
 def main(folder: Path, model: Path, train: Path, checked: Path, split: int, nights: int, examples: int) -> None:
     folder.mkdir(parents=True)
     pairs = ((each["prompt"], each["completion"]) for each in map(json.loads, train.read_text().splitlines()))
-    shipped = f"coordinator.held_back={Settings.held_back}", f"coordinator.quorum={Settings.quorum}"
+    shipped = (
+        f"coordinator.held_back={Settings().most_held_back(is_small_fleet=True)}",
+        f"coordinator.quorum={Settings.quorum}",
+    )
     with running_site(folder, f"model={model}", *shipped, split=split) as site:
         site.run("task", "work", checked)
         site.run("evaluation-set", "work", checked)

@@ -10,6 +10,7 @@ from functools import lru_cache, partial
 import numpy as np
 import pytest
 
+from fleettune.coordinator.settings import Settings
 from fleettune.device.disk import Disk
 from fleettune.device.examples import backlog
 from fleettune.device.examples.held_back import how_many
@@ -113,6 +114,15 @@ def test_nothing_is_held_back_until_the_ledger_knows(tmp_path, killed):
     assert not held_by(machine)
     machine.night()
     assert sorted(machine.ledger.trained + machine.ledger.held_back) == list(range(200))
+
+
+@pytest.mark.parametrize(
+    ("setting", "is_small_fleet", "held"),
+    [(None, True, [4, 16]), (None, False, [2, 8]), (8, True, [2, 8]), (0, True, [0, 0])],
+)
+def test_a_small_fleet_holds_back_twice_as_many_unless_the_operator_says_how_many(setting, is_small_fleet, held):
+    most = Settings(held_back=setting).most_held_back(is_small_fleet)
+    assert [how_many(new, most) for new in (40, 3000)] == held
 
 
 @pytest.mark.parametrize("a_night", [2, 3, 4])

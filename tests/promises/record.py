@@ -33,7 +33,8 @@ class Record:
             self.devices = {row["id"]: row for row in csv.DictReader(file)}
         self.ledger = _lines(run / "ledger.jsonl")
         emulation = json.loads((run / "emulation.json").read_text())
-        self.held_back = emulation["settings"]["coordinator"]["held_back"]
+        most = emulation["settings"]["coordinator"]["held_back"]
+        self.held_back = most if most is not None else 16 if len(self.devices) < 40 else 8
         self.faults = [fault for night in emulation["nights"] for fault in night["faults"]]
         self.ended = [device for night in emulation["nights"] for device in night["ended"]]
         self.cut_short = {(d, night["night"]) for night in emulation["nights"] for d in night["histories_cut_short"]}

@@ -33,12 +33,13 @@ class Settings:
     With true, a fleet of any size finds them. With false, none does, and all work joins the nearest cluster."""
     quorum: int = 3
     """The fewest devices in a step, or half of the cluster's if that is fewer. With 1, no device waits for company."""
-    held_back: int = 8
-    """The most of a night's examples that a device keeps back to measure with. With 0, every version is released."""
+    held_back: int | None = 8
+    """The most of a night's examples that a device keeps back to measure with: one in twenty, or one in ten if this is
+    over 8. Unset, it is 16 in a fleet of under 40 devices, and 8 in others. With 0, every version is released."""
     download_mb_s: float = 100.0
     """What the whole fleet may take to fetch a release. Devices' turns are spread out to stay under it."""
     measure_s: float = 900.0
-    """The longest wait for devices to measure a night's last version."""
+    """The longest wait for devices that have begun to measure a night's last version."""
     # Holds a night for harm that loss and accuracy miss, such as invalid JSON. No gain was measured. Off, since only
     # you know what else an answer must be. Set it if your application has such a test (journal/evaluation-sets.md).
     metrics: tuple[str, ...] = ()
@@ -52,5 +53,15 @@ class Settings:
             raise ValueError('opens_at is a local time with no offset: write it as in "22:00"')
         if self.close_at_share > 1:
             raise ValueError("close_at_share is a share, such as 0.98: make it at most 1")
-        if not 0 <= self.held_back <= 32:
+        if not 0 <= (self.held_back or 0) <= 32:
             raise ValueError("held_back may be from 0 to 32")
+
+    @property
+    def devices_vote(self) -> bool:
+        return self.held_back != 0
+
+    def most_held_back(self, is_small_fleet: bool) -> int:
+        """A small fleet has few votes, so each rests on more examples (journal/silence-is-not-consent.md)."""
+        if self.held_back is not None:
+            return self.held_back
+        return 16 if is_small_fleet else 8

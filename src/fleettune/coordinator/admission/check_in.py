@@ -112,7 +112,7 @@ class CheckInService:
                 for cluster, stint, legs in retraining.ever_set_aside(state)
             ],
             replace=self._replace(),
-            held_back=self._settings.held_back,
+            held_back=self._settings.most_held_back(clustering.is_small(state)),
             is_private=state.is_private,
         )
 

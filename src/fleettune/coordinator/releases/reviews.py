@@ -59,7 +59,7 @@ async def review_nights(
 ) -> NoReturn:
     """While this coordinator leads, gives each verdict once no missing vote could change it, or at the deadline."""
     state = ledger.state
-    measure_s = settings.measure_s if settings.held_back else 0.0
+    measure_s = settings.measure_s if settings.devices_vote else 0.0
     reviewing: dict[str, asyncio.Task[None]] = {}
 
     async def review(name: str, cluster: Cluster, measuring: Measuring) -> None:
@@ -97,7 +97,7 @@ async def review_nights(
             state,
             name,
             by_set,
-            is_gated=bool(settings.held_back),
+            is_gated=settings.devices_vote,
             needs_approval=context.needs_approval,
             token_limit=context.token_limit,
         )

@@ -13,7 +13,8 @@ from fleettune.device.examples.database import Database
 from fleettune.device.examples.erasing import erasing
 from fleettune.model.batch import Tokens
 
-ONE_IN = 20
+ONE_IN, USUAL_MOST = 20, 8
+"""A device that may hold back more than is usual holds back twice this share."""
 FEWEST = 5
 """From so many new examples one is held back, since nothing is released that no device can measure."""
 IS_CONFIRMED = "position < (SELECT position FROM device)"
@@ -21,9 +22,13 @@ IS_CONFIRMED = "position < (SELECT position FROM device)"
 
 
 def how_many(new_examples: int, most: int, earlier: int = 0) -> int:
-    """Of fewer than `FEWEST`, one is due each time that they and the `earlier` ones pass another `ONE_IN`."""
-    is_due = new_examples >= FEWEST or new_examples > (FEWEST - 1 - earlier) % ONE_IN
-    return min(most, max(int(is_due), (new_examples + ONE_IN // 2) // ONE_IN))
+    """Returns how many of a night's new examples to hold back.
+
+    Of fewer than `FEWEST`, one is due each time that they and the `earlier` ones make up another share.
+    """
+    one_in = ONE_IN if most <= USUAL_MOST else ONE_IN // 2
+    is_due = new_examples >= FEWEST or new_examples > (FEWEST - 1 - earlier) % one_in
+    return min(most, max(int(is_due), (new_examples + one_in // 2) // one_in))
 
 
 def hold(db: sqlite3.Connection, night: int, cluster: str, position: int, examples: Iterable[Tokens]) -> None:

@@ -76,7 +76,7 @@ def _check_end_of_privacy(deployment: Deployment, ends_privacy: bool) -> None:
             "The file has no privacy.epsilon, so devices would train without noise, also on any examples that it has "
             "protected and that they train again: set it, or give --end-privacy."
         )
-    if not deployment.coordinator.held_back:
+    if not deployment.coordinator.devices_vote:
         raise UserError(
             "Nothing would measure a night: remove held_back = 0 and batch = 1 from the file, since only "
             "privacy.epsilon needed them. If you do want no votes, write held_back = 0 again after the rebase."

@@ -49,7 +49,7 @@ def evaluation_set(task: str, file: Path | None, remove: bool, fields: Fields, d
             await session.enact(ledger, EvaluationSet(name, ""), "see `fleettune status`")
             if ledger.state.is_private:
                 return "Under privacy.epsilon devices do not vote, so each night now waits for `fleettune release`."
-            if not deployment.coordinator.held_back:
+            if deployment.coordinator.held_back == 0:
                 return f"Every night of {task} is now released unmeasured, since coordinator.held_back is 0."
             return f"The devices' measurements decide the releases of {task}."
         if file is None:
@@ -77,6 +77,6 @@ def _latest_figures(cluster: "Cluster", task: str) -> str:
         raise UserError(f"{task} has no evaluation set: give a file of examples.")
     for review in reversed(cluster.reviews):
         if (scores := review.scores) and scores.evaluation_set == cluster.evaluation_set:
-            heading = f"Version {review.version} of {task} ({review.outcome}): {scores.in_words(review.unit)}."
+            heading = f"Version {review.version} of {task} ({review.name}): {scores.in_words(review.unit)}."
             return "\n".join([heading, *label_table(scores.labels)])
     return f"No night of {task} has been judged by its evaluation set yet. `fleettune evaluate` measures one now."
