@@ -19,6 +19,6 @@ field_option = click.option(
     multiple=True,
     metavar="OURS=YOURS",
     callback=_fields,
-    help="Where a line has its prompt, completion, text, label and so on: label=intent, or "
+    help="Where a line has its prompt, completion, label, verdict, correction and so on: label=intent, or "
     "'prompt={context}\\n{question}'. NAME= passes a field over. May be repeated.",
 )

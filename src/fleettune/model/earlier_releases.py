@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from fleettune.model.broken import Broken, Withheld
-from fleettune.model.shapes import Example, as_it_stands, known_as, texts_of, turns_of
+from fleettune.model.shapes import Example, as_it_stands, known_as, texts_of, trained_fields, turns_of
 from fleettune.model.unused import MAX_DEPTH, REPLY_FIELDS, REQUEST_FIELDS, SYSTEM_FIELDS, strings
 
 _INPUT_FIELDS = {
@@ -41,7 +41,7 @@ def example_in_0_2(record: object) -> Example | None:
     try:
         example, used = as_it_stands(record)
     except Withheld as why:
-        return why.example
+        example, used = why.example, trained_fields(record)[1]
     except Broken:
         return None
     unused = {name: value for name, value in record.items() if name not in used}

@@ -12,8 +12,8 @@ from fleettune.model.unused import REPLY_FIELDS, REQUEST_FIELDS, is_given, strin
 
 Verdict = Literal["up", "down"]
 
-_UP = ("up", "thumbs_up", "👍", "good", "like", "yes", "positive", "true", "1", "+1", "1.0")
-_DOWN = ("down", "thumbs_down", "👎", "bad", "dislike", "no", "negative", "false", "0", "0.0", "-1", "-1.0")
+_UP = ("up", "thumbs_up", "👍", "good", "like", "positive", "true", "1", "+1", "1.0")
+_DOWN = ("down", "thumbs_down", "👎", "bad", "dislike", "negative", "false", "0", "0.0", "-1", "-1.0")
 _VERDICTS: dict[str, Verdict] = {**dict.fromkeys(_UP, "up"), **dict.fromkeys(_DOWN, "down")}
 _KTO_LABELS = {spelling: _VERDICTS[spelling] for spelling in ("true", "1", "1.0", "false", "0", "0.0")}
 """Any other `label` beside an answer may be a class, so it is an unknown field."""
@@ -66,8 +66,8 @@ def _take_verdict(record: dict[str, Any], taken: Set[str], is_corrected: bool) -
             verdicts.add(_VERDICTS[_spelling(given)])
         elif is_given(given):
             raise Broken(
-                "its verdict is not up or down, true or false, or 1, 0 or -1 (for stars, give "
-                "--field 'verdict=NAME>=4'; if it means something else, give --field verdict=)"
+                "its verdict is not up or down, true or false, or 1, 0 or -1 (say what a thumbs-up is, as in "
+                "--field 'verdict=stars>=4' or 'verdict=helpful==yes'; or if it is no verdict, give --field verdict=)"
             )
         elif not is_corrected:
             raise Broken("its verdict is empty, so nobody has rated its answer (log only answers that are rated)")

@@ -32,7 +32,7 @@ _OTHER_ANSWERS = {"label": ["label_text"], "output": REPLY_FIELDS}
 _ANSWERS = {"completion", "label", *REPLY_FIELDS}
 _READING = 4
 """Rises when a line may give another example than before, so that a device can find the lines that it has saved."""
-_AT_LEAST = re.compile(r"(.+?) *>= *(-?\d+(?:\.\d+)?)")
+_COMPARISON = re.compile(r"(?P<field>.+?) *(?:>= *(?P<least>-?\d+(?:\.\d+)?)|== *(?P<equal>.+))")
 _PLACE = re.compile(r"\{([^{}\"]+)\}")
 
 
@@ -48,7 +48,7 @@ class Fields:
     """Maps each of our names to a field of the user's, to a template such as "{context}\\n{question}", or to "".
 
     "" passes a field over, whatever its name. A name with dots, such as "answers.text.0", reaches inside a field.
-    A verdict may be a comparison, such as "stars>=4".
+    A verdict may be a comparison, such as "stars>=4" or "is_wrong==false", which a thumbs-up meets.
     """
 
     def __init__(self, names: Mapping[str, str] | None = None, *, reading: int = _READING) -> None:
@@ -60,9 +60,9 @@ class Fields:
         self._named = {ours: theirs for ours, theirs in (names or {}).items() if theirs}
         self.ignored = frozenset(name.casefold() for name in self._ignored)
         """All that is passed over, in small letters."""
-        self._least_for_up: float | None = None
-        if comparison := _AT_LEAST.fullmatch(self._named.get("verdict", "")):
-            self._named["verdict"], self._least_for_up = comparison[1], float(comparison[2])
+        self._comparison = _COMPARISON.fullmatch(self._named.get("verdict", ""))
+        if self._comparison:
+            self._named["verdict"] = self._comparison["field"]
         if unknown := [ours for ours in self._named if ours not in _NAMEABLE]:
             raise UserError(
                 f"There is no field {unknown[0]!r} to name: put one of {', '.join(_NAMEABLE)} first, "
@@ -158,11 +158,8 @@ class Fields:
             except Broken:
                 if ours not in _FEEDBACK:
                     raise
-        if self._least_for_up is not None and unused.is_given(named.get("verdict")):
-            try:
-                named["verdict"] = float(named["verdict"]) >= self._least_for_up
-            except (TypeError, ValueError):
-                raise Broken(f'its "{self._named["verdict"]}" is not a number') from None
+        if self._comparison and unused.is_given(named.get("verdict")):
+            named["verdict"] = _meets(self._comparison, str(named["verdict"]))
         return named
 
     def _beside_the_named(self, fields: Mapping[str, Any] | list[Any], above: str = "") -> Iterator[tuple[str, Any]]:
@@ -174,6 +171,15 @@ class Fields:
                 yield from self._beside_the_named(value, f"{path}.")
             elif above and path not in self._opened:
                 yield path, value
+
+
+def _meets(comparison: re.Match[str], value: str) -> bool:
+    if comparison["equal"]:
+        return value.strip().casefold() == comparison["equal"].strip().casefold()
+    try:
+        return float(value) >= float(comparison["least"])
+    except ValueError:
+        raise Broken(f'its "{comparison["field"]}" is not a number') from None
 
 
 def _turns_without(names: Set[str], turns: Any) -> Any:

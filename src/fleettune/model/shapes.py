@@ -7,6 +7,7 @@ feedback and on the fields that the user passes over.
 import json
 import math
 from collections.abc import Mapping, Set
+from itertools import islice
 from typing import Any, NamedTuple
 
 from fleettune.model import feedback, unused
@@ -67,7 +68,8 @@ def read_line(record: object, ignored: Set[str] = frozenset()) -> Line:
     unknown = unused.unknown_in_line(others, _trained_texts(example)) + unused.unknown_in_turns(turns)
     waits_for = [name for name in dict.fromkeys(unknown) if not unused.is_ignored(name, ignored)]
     if waits_for:
-        raise UnknownField(waits_for, unused.advice(waits_for, is_lone_text="text" in example))
+        names = waits_for[: unused.MOST_NAMED]
+        raise UnknownField(names, unused.advice(names, is_lone_text="text" in example))
     if rated.verdict == "down" and not rated.has_new_answer:
         raise ThumbsDown
     if "messages" in example and (rated.verdict or rated.has_new_answer):
@@ -158,7 +160,7 @@ def texts_of(example: Example) -> tuple[str, str]:
 
 def as_it_stands(record: Mapping[str, Any]) -> tuple[Example, set[str]]:
     """The example with its id, and the names of the fields that it is made of. No other field is accounted for."""
-    example, used = _trained_fields(record)
+    example, used = trained_fields(record)
     if "messages" in example or "id" in record:
         _check_depth([example, record.get("id")])
     if "id" in record:
@@ -183,7 +185,7 @@ def _first_rated_turn(example: Example, is_corrected: bool) -> int:
     return int(example["prompt_turns"] or max(questions, default=0))
 
 
-def _trained_fields(record: Mapping[str, Any]) -> tuple[Example, set[str]]:
+def trained_fields(record: Mapping[str, Any]) -> tuple[Example, set[str]]:
     """The example, and the names of the fields that it is made of."""
     example, used = _shape(record)
     field = next((name for name in SYSTEM_FIELDS if record.get(name)), None)
@@ -234,10 +236,14 @@ def _shape(record: Mapping[str, Any]) -> tuple[Example, set[str]]:
         case {"messages": _} | {"conversations": _}:
             raise Broken("its conversation is not a list of turns")
         case {"prompt": _}:
-            raise Broken('it has a "prompt" and no "completion"')
+            raise Broken('it has a "prompt" and no "completion" (name its answer with --field completion=NAME)')
         case {"completion": _}:
-            raise Broken('it has a "completion" and no "prompt"')
-    raise Broken(f"it has no known shape (give it {SHAPES}; or name its fields with --field)")
+            raise Broken('it has a "completion" and no "prompt" (name that with --field prompt=NAME)')
+    own = ", ".join(f'"{str(name)[: unused.LONGEST_NAME]}"' for name in islice(record, unused.MOST_NAMED)) or "none"
+    raise Broken(
+        f"it has no known shape (give it {SHAPES}; or name two of its fields, {own}, "
+        "with --field prompt=NAME --field completion=NAME)"
+    )
 
 
 def _request(record: Mapping[str, Any], asked: list[str], replies: list[str]) -> Example:

@@ -14,7 +14,8 @@ from typing import Any, NamedTuple
 from fleettune.model.turns import CONVERSATION_FIELDS, REASONING_FIELDS, TURN_FIELDS, TURN_MARKS, role_of
 
 MAX_DEPTH = 64
-LONGEST_NAME = 40
+LONGEST_NAME, MOST_NAMED = 40, 12
+"""Of the fields in one message."""
 
 REQUEST_FIELDS = ("instruction", "context", "input", "question", "query")
 SYSTEM_FIELDS = ("system", "system_prompt", "system_message")

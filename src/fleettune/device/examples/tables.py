@@ -117,7 +117,9 @@ def _header(file: TextIO, fields: Fields, longest: int) -> _Header:
         above.append(line)
     if fields.sources:
         raise OSError(f"no row names the columns of an example, with {', '.join(sorted(fields.sources))}")
-    raise OSError(f"no row names the columns of an example: head them {SHAPES}; or name yours with --field")
+    raise OSError(
+        f"no row names the columns of an example: head them {SHAPES}; or name yours with --field, as in prompt=note"
+    )
 
 
 def _columns(cells: list[str], fields: Fields) -> list[str]:
