@@ -13,6 +13,7 @@ from fleettune.model.turns import CONVERSATION_FIELDS, role_of
 from fleettune.model.unused import MAX_DEPTH, TURN_LISTS, is_given
 
 _TURNS_AS_TEXT = re.compile(r"""\s*\[\s*\{(?=.*["'](role|from)["']\s*:)(?=.*["'](content|value)["']\s*:)""", re.DOTALL)
+_TEXT_OR_GAP = re.compile(r"""(?P<text>'(?:[^'\\]|\\.)*+'|"(?:[^"\\]|\\.)*+")|\}\s+\{""")
 _OTHER_MARKS = ("trainable", "step_loss_mask")
 """Other trainers' names for a turn's `train`."""
 _PADDED_SHAPES = (("text", "label", "label_text"), ("prompt", "completion"))
@@ -52,11 +53,11 @@ def _decode_turns(line: dict[str, Any]) -> None:
 
 
 def _decoded(text: str, name: str) -> Any:
-    """Reads JSON, or Python's spelling, which pandas writes. In that of a numpy array, new lines part the items."""
+    """Reads JSON, or Python's spelling, which pandas writes. That of a numpy array has no commas between its items."""
     with suppress(ValueError, RecursionError):
         return json.loads(text)
     try:
-        return ast.literal_eval(re.sub(r"\}\r?\n +\{", "}, {", text.strip()))
+        return ast.literal_eval(_TEXT_OR_GAP.sub(lambda found: found["text"] or "}, {", text.strip()))
     except (ValueError, TypeError, SyntaxError, RecursionError, MemoryError):
         raise Broken(f'its "{name}" was saved as text that cannot be read (save the file as JSON lines)') from None
 
