@@ -115,6 +115,8 @@ class Machine:
     place: Place | None = None
     counts: Counter[str] = field(default_factory=Counter)
     fields: Fields = field(default_factory=Fields)
+    ignore_fields: Sequence[str] = ()
+    """As the deployment's setting."""
 
     def __post_init__(self) -> None:
         self.state, self.data = self.folder / "state", self.folder / "data"
@@ -148,7 +150,9 @@ class Machine:
         self._deliver(disk)
         disk.train_in(ledger.era, ledger.era_positions, ledger.is_private)
         followed = follow(disk.database, lambda: folder_sources(self.data, self.fields), self.files)
-        self.backlog = backlog = Backlog(followed, ledger.night, lambda: self.encoder, 192, retrains=ledger.retrains)
+        fields = self.fields.ignoring(self.ignore_fields)
+        backlog = Backlog(followed, ledger.night, lambda: self.encoder, 192, retrains=ledger.retrains, fields=fields)
+        self.backlog = backlog
         missing = 0
         if disk.position != ledger.position or disk.lacks_bookmark:
             missing = disk.catch_up(ledger.position, ledger.bookmark, backlog)

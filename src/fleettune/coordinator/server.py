@@ -88,6 +88,7 @@ async def run(context: Context, settings: Settings) -> None:
             claim.is_called = True
             has_waited = not (ledger.state.round.open or request.pause) and await nights_end.hold(name)
             reply = await check_ins.hello(name, request)
+            reply.ignore_fields[:] = context.ignore_fields
             if has_waited and not (reply.open or ledger.state.reviewed):
                 reply.call_again_s = 0
             return adapters.announce(reply, name, context.base.config, settings.download_mb_s)

@@ -296,8 +296,9 @@ class Device:
         sources, check = partial(self._sources, self._night), partial(self._limits.sleep, 0)
         left_in_inbox = self._inbox.take(check) if self._inbox else 0
         followed = follow(self._disk.database, sources, self._files, check)
+        fields = (self._fields or Fields()).ignoring(hello.ignore_fields)
         backlog = Backlog(
-            followed, self._night, self._encoder, self._token_limit, self._replacer, hello.retrains, self._fields
+            followed, self._night, self._encoder, self._token_limit, self._replacer, hello.retrains, fields
         )
         backlog.counts["unread"] += left_in_inbox
         return backlog
@@ -429,7 +430,9 @@ class Device:
             log.warning("%d examples wait, since no task is called %r: see `fleettune task`.", waiting, task)
         if not (counts["usable"] or parked) and any(counts[kind] for kind in ("broken", "skipped", "unread")):
             why = "none of its new data could be used, and `fleettune check` says why"
-        left = backlog.total - self._disk.position + counts["unsure"] + counts["unknown_task"]
+        if counts["thumbs_down"]:
+            log.info("%d thumbs-down with no correction are counted, and not trained.", counts["thumbs_down"])
+        left = backlog.total - self._disk.position + counts["unsure"] + counts["unknown_task"] + counts["unknown_field"]
         held = f", {count} held back to measure with," if (count := counts["held_back"]) else ""
         log.info("Round %d: %d examples saved%s and %d left; %s.", self._night, self._saved, held, left, why)
 
@@ -445,6 +448,8 @@ class Device:
             layers=self._download.layers,
             backlog=backlog.summary(position),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
+            unknown_fields=some_names(name for name, _ in backlog.unknown_fields.most_common(3)),
+            feedback=[pb.Feedback(task=task, **ratings) for task, ratings in sorted(backlog.feedback.items())],
             for_other_clusters=sum(backlog.waiting[name] for name in others if name),
             can_put_off=bool(others - spent),
             taught=backlog.taught if is_private or backlog.taught.leg or backlog.has_an_unfinished_leg() else None,

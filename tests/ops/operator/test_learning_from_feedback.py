@@ -4,7 +4,7 @@ import json
 
 from tests.support.checking import jsonl
 from tests.support.servers import sums
-from tests.support.site import running_site
+from tests.support.site import running_site, until
 
 
 def lines(count: int, seed: int, **more: str) -> list[dict]:
@@ -15,7 +15,7 @@ def test_thumbs_are_reported_by_night_and_a_night_of_only_thumbs_down_changes_no
     first = [*lines(24, 1, thumbs="up"), *lines(8, 2, thumbs="down", fixed="0"), *lines(8, 3, thumbs="down")]
     (tmp_path / "a").mkdir()
     (tmp_path / "a/1.jsonl").write_bytes(jsonl(*first))
-    with running_site(tmp_path, discovers=False) as site:
+    with running_site(tmp_path, "on_night=echo", discovers=False) as site:
         site.write("sample/sums.jsonl", 20)
         site.run("task", "sums", "sample/sums.jsonl")
         site.device("a", "--field", "verdict=thumbs", "--field", "correction=fixed")
@@ -25,11 +25,11 @@ def test_thumbs_are_reported_by_night_and_a_night_of_only_thumbs_down_changes_no
         assert site.json("open", "--wait")["examples"] == 0
         site.run("export", "sums", "after")
         said, status = site.run("status"), site.json("status")
-        site.run("report", "--round", 1)
+        report = tmp_path / "servers/coordinator-1/reports/night-1/report.json"
+        until(lambda: (report.parents[1] / "last-night.txt").read_text() == "2")
     weights = [(tmp_path / each / "adapter_model.safetensors").read_bytes() for each in ("before", "after")]
     assert weights[0] == weights[1] and not status["data_problems"]
     assert "Thumbs-down for sums, corrections included: 40% of 40 in round 1, 100% of 30 in round 2." in said
-    report = next(path for path in sorted(tmp_path.glob("**/report.json")) if "1" in path.parent.name)
     night = json.loads(report.read_text())["nights"][0]
     assert night["feedback"] == {"sums": {"up": 24, "corrected": 8, "down": 8, "share_down": 0.4}}
     assert "40" in report.with_suffix(".html").read_text().partition("Thumbs-down")[2][:400]
