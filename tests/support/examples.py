@@ -86,12 +86,18 @@ class Ledger:
     era_positions: dict[int, int] = field(default_factory=dict)
     retrains: list[pb.Retrain] = field(default_factory=list)
     is_private: bool = False
+    from_round: int = 0
 
     def backup(self) -> "Ledger":
         return copy.deepcopy(self)
 
-    def rebase(self) -> None:
-        vars(self).update(vars(Ledger(night=self.night, era=next(_legs), is_private=self.is_private)))
+    def rebase(self, from_round: int = 1) -> None:
+        if from_round:
+            afresh = Ledger(night=self.night, is_private=self.is_private, from_round=from_round)
+            vars(self).update(vars(afresh))
+        else:
+            self.era_positions[self.era], self.retrains = self.position, []
+        self.era = next(_legs)
 
     def restore(self, backup: "Ledger", lacks_the_last_update: bool = False) -> None:
         vars(self).update(vars(backup.backup()), era=next(_legs))
@@ -148,7 +154,7 @@ class Machine:
         self.queue.add([])
         (disk := Disk(self.state, KEY)).prepare()
         self._deliver(disk)
-        disk.train_in(ledger.era, ledger.era_positions, ledger.is_private)
+        disk.train_in(ledger.era, ledger.era_positions, ledger.is_private, from_round=ledger.from_round)
         followed = follow(disk.database, lambda: folder_sources(self.data, self.fields), self.files)
         fields = self.fields.ignoring(self.ignore_fields)
         backlog = Backlog(followed, ledger.night, lambda: self.encoder, 192, retrains=ledger.retrains, fields=fields)

@@ -18,7 +18,7 @@ from google.protobuf.message import DecodeError
 
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.download import remove_parts
-from fleettune.device.examples import catching_up, from_0_1, saving, set_aside, spent, undone
+from fleettune.device.examples import catching_up, earlier_rounds, from_0_1, saving, set_aside, spent, undone
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
@@ -232,7 +232,12 @@ class Disk:
         return lacking_nights(self.database) if is_due else set()
 
     def train_in(
-        self, era: int, era_positions: Mapping[int, int], is_private: bool = False, left_out: Sequence[pb.Legs] = ()
+        self,
+        era: int,
+        era_positions: Mapping[int, int],
+        is_private: bool = False,
+        left_out: Sequence[pb.Legs] = (),
+        from_round: int = 0,
     ) -> None:
         """Goes back to where this disk's history and the ledger's part. Only the bookmark can tell what came after."""
         if self.is_private and not is_private:
@@ -243,6 +248,8 @@ class Disk:
             in_common = max(min(its_end, era_positions.get(each, 0)) for each, its_end in own)
             with self.database.writing() as db:
                 undone.keep(db, min(in_common, position), own)
+                if not min(in_common, position):
+                    earlier_rounds.leave_out(db, from_round)
                 set_aside.park_undone(db, min(in_common, position), era, left_out)
                 spent.rewind(db, min(in_common, position))
                 undone.bring_back(db, era_positions)

@@ -331,7 +331,13 @@ class Device:
 
     def _train(self, hello: pb.HelloReply) -> str:
         """Returns why there is no more to do."""
-        self._disk.train_in(hello.era, hello.era_positions, is_private=hello.is_private, left_out=hello.left_out)
+        self._disk.train_in(
+            hello.era,
+            hello.era_positions,
+            is_private=hello.is_private,
+            left_out=hello.left_out,
+            from_round=hello.from_round,
+        )
         self.progress, self._missing = {}, 0
         if hello.is_private:
             self._placing = PlacingByName(self._servers)

@@ -592,6 +592,32 @@ class PredictReply(_message.Message):
 Global___PredictReply: _TypeAlias = PredictReply  # noqa: Y015
 
 @_typing.final
+class AdapterLink(_message.Message):
+    """Where the ledger has a device's `adapter`."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    NUMBER_FIELD_NUMBER: _builtins.int
+    cluster: _builtins.str
+    """empty if it has none, or that cluster has no release left"""
+    number: _builtins.int
+    """of the record that put it there; 0 if only an earlier release's report did"""
+    def __init__(
+        self,
+        *,
+        cluster: _builtins.str = ...,
+        number: _builtins.int = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "number", b"number"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___AdapterLink: _TypeAlias = AdapterLink  # noqa: Y015
+
+@_typing.final
 class AdapterRequest(_message.Message):
     """Asks what the released adapter of the device's cluster is and, if it is the one with this hash, for a piece of it."""
 
@@ -604,6 +630,7 @@ class AdapterRequest(_message.Message):
     WORSE_SHA256_FIELD_NUMBER: _builtins.int
     FLOOR_FIELD_NUMBER: _builtins.int
     HELD_FIELD_NUMBER: _builtins.int
+    REPLACES_LINK_FIELD_NUMBER: _builtins.int
     sha256: _builtins.bytes
     offset: _builtins.int
     cluster: _builtins.str
@@ -614,6 +641,8 @@ class AdapterRequest(_message.Message):
     """of a release that it has found to be worse than that"""
     floor: _builtins.int
     """set if it means to download: the highest number that it has had, to renumber above"""
+    replaces_link: _builtins.int
+    """set to link `adapter` to `cluster`: the number of the latest link that it knows"""
     @_builtins.property
     def held(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
         """all that it has"""
@@ -628,14 +657,20 @@ class AdapterRequest(_message.Message):
         worse_sha256: _builtins.bytes = ...,
         floor: _builtins.int | None = ...,
         held: _abc.Iterable[Global___HeldBack] | None = ...,
+        replaces_link: _builtins.int | None = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_floor", b"_floor", "floor", b"floor"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_floor", b"_floor", "_replaces_link", b"_replaces_link", "floor", b"floor", "replaces_link", b"replaces_link"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_floor", b"_floor", "cluster", b"cluster", "floor", b"floor", "held", b"held", "kept_sha256", b"kept_sha256", "offset", b"offset", "sha256", b"sha256", "worse_sha256", b"worse_sha256"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_floor", b"_floor", "_replaces_link", b"_replaces_link", "cluster", b"cluster", "floor", b"floor", "held", b"held", "kept_sha256", b"kept_sha256", "offset", b"offset", "replaces_link", b"replaces_link", "sha256", b"sha256", "worse_sha256", b"worse_sha256"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__floor: _TypeAlias = _typing.Literal["floor"]  # noqa: Y015
     _WhichOneofArgType__floor: _TypeAlias = _typing.Literal["_floor", b"_floor"]  # noqa: Y015
+    _WhichOneofReturnType__replaces_link: _TypeAlias = _typing.Literal["replaces_link"]  # noqa: Y015
+    _WhichOneofArgType__replaces_link: _TypeAlias = _typing.Literal["_replaces_link", b"_replaces_link"]  # noqa: Y015
+    @_typing.overload
     def WhichOneof(self, oneof_group: _WhichOneofArgType__floor) -> _WhichOneofReturnType__floor | None: ...
+    @_typing.overload
+    def WhichOneof(self, oneof_group: _WhichOneofArgType__replaces_link) -> _WhichOneofReturnType__replaces_link | None: ...
 
 Global___AdapterRequest: _TypeAlias = AdapterRequest  # noqa: Y015
 
@@ -661,6 +696,8 @@ class AdapterReply(_message.Message):
     EXAMINED_FIELD_NUMBER: _builtins.int
     IS_UNCONFIRMED_FIELD_NUMBER: _builtins.int
     IS_SIDE_FIELD_NUMBER: _builtins.int
+    IS_CONFIRMED_FIELD_NUMBER: _builtins.int
+    LINK_FIELD_NUMBER: _builtins.int
     IS_RELEASED_FIELD_NUMBER: _builtins.int
     MODEL_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
@@ -699,6 +736,8 @@ class AdapterReply(_message.Message):
     """it was found after the first releases, and may be spoilt work"""
     is_side: _builtins.bool
     """it is a side cluster, whose first releases are hardly other than its parent's"""
+    is_confirmed: _builtins.bool
+    """the operator has named it, released it or given it an evaluation set"""
     is_released: _builtins.bool
     """it has a release, though perhaps under too low a number"""
     model: _builtins.str
@@ -721,6 +760,10 @@ class AdapterReply(_message.Message):
     @_builtins.property
     def examined(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """the live clusters that have an evaluation set"""
+
+    @_builtins.property
+    def link(self) -> Global___AdapterLink:
+        """after any move that the request asked for"""
 
     @_builtins.property
     def counted(self) -> _containers.RepeatedCompositeFieldContainer[Global___HeldBack]:
@@ -747,6 +790,8 @@ class AdapterReply(_message.Message):
         examined: _abc.Iterable[_builtins.str] | None = ...,
         is_unconfirmed: _builtins.bool = ...,
         is_side: _builtins.bool = ...,
+        is_confirmed: _builtins.bool = ...,
+        link: Global___AdapterLink | None = ...,
         is_released: _builtins.bool = ...,
         model: _builtins.str = ...,
         era: _builtins.int = ...,
@@ -757,9 +802,9 @@ class AdapterReply(_message.Message):
         usual_loss: _builtins.float = ...,
         round: _builtins.int = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["link", b"link"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "eras", b"eras", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_side", b"is_side", "is_unconfirmed", b"is_unconfirmed", "kept_version", b"kept_version", "label", b"label", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "round", b"round", "sha256", b"sha256", "size", b"size", "undone_sha256", b"undone_sha256", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "eras", b"eras", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_confirmed", b"is_confirmed", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_side", b"is_side", "is_unconfirmed", b"is_unconfirmed", "kept_version", b"kept_version", "label", b"label", "link", b"link", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "round", b"round", "sha256", b"sha256", "size", b"size", "undone_sha256", b"undone_sha256", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1389,6 +1434,7 @@ class HelloReply(_message.Message):
     LIST_NUMBER_FIELD_NUMBER: _builtins.int
     FILES_FIELD_NUMBER: _builtins.int
     LEFT_OUT_FIELD_NUMBER: _builtins.int
+    FROM_ROUND_FIELD_NUMBER: _builtins.int
     RETRAINS_FIELD_NUMBER: _builtins.int
     HELD_BACK_FIELD_NUMBER: _builtins.int
     STINTS_FIELD_NUMBER: _builtins.int
@@ -1401,6 +1447,7 @@ class HelloReply(_message.Message):
     REPLACE_FIELD_NUMBER: _builtins.int
     SERVING_FIELD_NUMBER: _builtins.int
     IN_USE_FIELD_NUMBER: _builtins.int
+    LINK_FIELD_NUMBER: _builtins.int
     MOVES_FIELD_NUMBER: _builtins.int
     LOCATION_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
@@ -1432,6 +1479,8 @@ class HelloReply(_message.Message):
     """that of its list's latest page. A disk that has another must fetch the list"""
     files: _builtins.str
     """how the fleet's applications write their followed files, if the operator has said"""
+    from_round: _builtins.int
+    """a rebase has no example trained again that was saved before this round"""
     held_back: _builtins.int
     """the most of tonight's new examples to keep out of training"""
     cluster: _builtins.str
@@ -1488,6 +1537,8 @@ class HelloReply(_message.Message):
         """the clusters of its adapters and of tonight's work, should it have lost its notes"""
 
     @_builtins.property
+    def link(self) -> Global___AdapterLink: ...
+    @_builtins.property
     def labels(self) -> _containers.ScalarMap[_builtins.str, _builtins.str]:
         """the operator's name for each of `released`, or an empty one"""
 
@@ -1514,6 +1565,7 @@ class HelloReply(_message.Message):
         list_number: _builtins.int = ...,
         files: _builtins.str = ...,
         left_out: _abc.Iterable[Global___Legs] | None = ...,
+        from_round: _builtins.int = ...,
         retrains: _abc.Iterable[Global___Retrain] | None = ...,
         held_back: _builtins.int = ...,
         stints: _abc.Iterable[Global___Stint] | None = ...,
@@ -1526,6 +1578,7 @@ class HelloReply(_message.Message):
         replace: _abc.Iterable[_builtins.str] | None = ...,
         serving: _abc.Iterable[_builtins.str] | None = ...,
         in_use: _builtins.str = ...,
+        link: Global___AdapterLink | None = ...,
         moves: _builtins.int = ...,
         location: _builtins.int = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
@@ -1534,9 +1587,9 @@ class HelloReply(_message.Message):
         has_centres: _builtins.bool = ...,
         old_sketches: _builtins.bool = ...,
     ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "other_term", b"other_term"]  # noqa: Y015
+    _HasFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "link", b"link", "other_term", b"other_term"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "list_number", b"list_number", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "other_term", b"other_term", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "from_round", b"from_round", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "link", b"link", "list_number", b"list_number", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "other_term", b"other_term", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__other_term: _TypeAlias = _typing.Literal["other_term"]  # noqa: Y015
     _WhichOneofArgType__other_term: _TypeAlias = _typing.Literal["_other_term", b"_other_term"]  # noqa: Y015

@@ -90,6 +90,7 @@ class CheckInService:
             old_sketches=state.old_sketches,
             has_centres=bool(state.grouping),
             era_positions=device.era_positions,
+            from_round=state.from_round,
             position=device.position,
             left_out=[
                 pb.Legs(cluster=x.cluster, start=x.start, stop=x.stop, is_back=x.is_back)
