@@ -72,7 +72,7 @@ groups:
 
       - alert: ExamplesLeftOut
         expr: >-
-          max by (kind) (fleettune_lines{kind=~"broken|skipped|trimmed"})
+          max by (kind) (fleettune_lines{kind=~"broken|skipped|trimmed|unknown_field"})
           > 0.05 * scalar(max(fleettune_lines{kind="usable"}))
         for: 10m
         labels: { severity: warning }
