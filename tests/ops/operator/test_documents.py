@@ -32,7 +32,7 @@ def check(tool: str, *arguments: object) -> str:
 def test_the_reference_lists_every_setting_and_no_other():
     settings = set()
     for name, schema in table_schema(Deployment, []).items():
-        path = [name, 0] if "items" in schema else [name] if "$ref" in schema else None
+        path = [name, 0] if "$ref" in schema.get("items", ()) else [name] if "$ref" in schema else None
         settings |= {f"{name}.{key}" for key in table_schema(Deployment, path)} if path else {name}
     assert rows("Settings") == settings
 
