@@ -71,8 +71,12 @@ TINY = {
     "data.chat_templates": Tiny("{inputs}"),
     "data.device_memory": Tiny("--model={model} --tokens=60 --examples=4"),
     "data.long_queue": Tiny("100"),
+    "quality.feedback": Tiny(
+        "{inputs}/task-specific-datasets/banking_data {out} --corrected=0.3", "DEVICES, LABELLED, NIGHT = 1, 200, 40"
+    ),
     "quality.fp8": Tiny("{model} {inputs}/workload --fp8"),
-    "quality.held_back": Tiny("{out} --nights=2 --examples=20 --unseen=8 --draws=1", "DEVICES = 1"),
+    "quality.marked_nights": Tiny("{out} --nights=2 --examples=20 --unseen=10", "DEVICES = ('depot',)"),
+    "quality.verdicts": Tiny("--fleets=1"),
     "quality.honest_nights": Tiny("{out} --nights=1 --devices=3 --examples=30"),
     "quality.labelling": Tiny("{out} --devices=2", "EXAMPLES = 20", WORDNET),
     "quality.morning": Tiny(f"{{out}} {FLEET}"),

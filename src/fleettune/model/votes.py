@@ -86,8 +86,10 @@ def ruined_night(rises_E: np.ndarray, nights_E: np.ndarray) -> int:
     """One device's first night on whose examples, alone or with all before, a version is surely far worse. Or 0."""
 
     def is_far_worse(some_E: np.ndarray) -> bool:
+        if len(some_E) < 2 or some_E.mean() <= FAR_WORSE:
+            return False
         mean, noise = _estimate([some_E], WIDEST_SPREAD)
-        return len(some_E) > 1 and mean - noise > FAR_WORSE
+        return mean - noise > FAR_WORSE
 
     for night in np.unique(nights_E).tolist():
         if is_far_worse(rises_E[nights_E == night]) or is_far_worse(rises_E[nights_E <= night]):
