@@ -33,7 +33,7 @@ class Settings:
     With true, a fleet of any size finds them. With false, none does, and all work joins the nearest cluster."""
     quorum: int = 3
     """The fewest devices in a step, or half of the cluster's if that is fewer. With 1, no device waits for company."""
-    held_back: int | None = 8
+    held_back: int | None = None
     """The most of a night's examples that a device keeps back to measure with: one in twenty, or one in ten if this is
     over 8. Unset, it is 16 in a fleet of under 40 devices, and 8 in others. With 0, every version is released."""
     download_mb_s: float = 100.0

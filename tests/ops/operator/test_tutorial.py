@@ -47,9 +47,9 @@ def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path, mo
     said = (tmp_path / "output").read_text()
     assert code == 0, said
     assert not left
-    assert "Round 1 has closed with 1,176 examples saved: every device is done." in said
-    assert said.count("392 examples saved, 8 held back to measure with, and 0 left") == 3
-    assert re.search(r"of damage is released: the devices vote it [\d.]+% better on 24 held-back examples", said)
+    assert "Round 1 has closed with 1,152 examples saved: every device is done." in said
+    assert said.count("384 examples saved, 16 held back to measure with, and 0 left") == 3
+    assert re.search(r"of damage is released: the devices vote it [\d.]+% better on 48 held-back examples", said)
     assert "of damage is in anna/adapter." in said
     assert {"repacking line", "drying room"} <= set(said.splitlines())
     base_loss, loss = (float(re.findall(rf"([\d.]+)  {what}", said)[-1]) for what in ("the base model", "version"))

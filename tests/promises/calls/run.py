@@ -92,7 +92,7 @@ class Run(Record):
         self.calls = {name: [c | {"device": name} for c in its if "call" in c] for name, its in files.records.items()}
         [fleet] = self.noted("devices")
         self.settings = dict(each.split("=", 1) for each in fleet.get("settings", ()))
-        self.held_back = int(self.settings.get("coordinator.held_back", 8))
+        self.held_back = int(self.settings.get("coordinator.held_back", 16))  # a small fleet's
         self.rank = int(self.settings.get("recipe.version_rank", 32))
         self.model, self.has_a_witness = Path(fleet["model"]), (folder / "witness").exists()
         self.devices = {name: {"slowdown": 10 if name in fleet["slow"] else 1} for name in fleet["devices"]}
