@@ -20,7 +20,7 @@ from tests.support.downloads import CONFIG, Coordinator, in_use, subscribed
 @pytest.fixture
 def coordinator(tmp_path, monkeypatch):
     monkeypatch.setattr(adapter_downloads, "PIECE_BYTES", 4096)
-    monkeypatch.setattr("fleettune.device.adapter.PIECE_BYTES", 4096)
+    monkeypatch.setattr("fleettune.device.adapter_install.PIECE_BYTES", 4096)
     monkeypatch.setattr(adapter_downloads, "REISSUE_GATHER_S", 0)
     return Coordinator(tmp_path)
 

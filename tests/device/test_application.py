@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from fleettune import hooks
-from fleettune.device import adapter_folder
+from fleettune.device import adapter_files
 from fleettune.device.adapter import Released, fetch_adapter
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.announcing import Announcer
@@ -61,7 +61,7 @@ def test_the_link_does_not_move_to_an_adapter_whose_gguf_found_no_room(coordinat
     fetch_adapter(coordinator.folder, gguf=True)
     coordinator.release("c1", 6)
     with monkeypatch.context() as full, pytest.raises(UserError, match="No space"):
-        full.setattr(adapter_folder, "require_room", Mock(side_effect=OSError(28, "No space")))
+        full.setattr(adapter_files, "require_room", Mock(side_effect=OSError(28, "No space")))
         fetch_adapter(coordinator.folder)
     assert in_use(coordinator) == version_in_gguf(coordinator) == 5
     assert coordinator.fetch() == version_in_gguf(coordinator) == 6

@@ -11,8 +11,8 @@ import pytest
 from msgspec.structs import replace
 
 from fleettune.coordinator.releases import adapter_downloads
-from fleettune.device import adapter, adapter_files
-from fleettune.device.adapter import Adapters, fetch_adapter
+from fleettune.device import adapter_files, adapter_install
+from fleettune.device.adapter import fetch_adapter
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.limits import Limits
 from fleettune.ledger.state import Version
@@ -29,16 +29,16 @@ def coordinator(tmp_path, monkeypatch):
 
 
 def test_a_whole_download_that_another_process_clears_away_is_no_error(coordinator, monkeypatch):
-    fetch_piece = Adapters._fetch_piece
+    fetch_piece = adapter_install.Installer._fetch_piece
 
     def overtaken_at_the_end(*arguments):
         if (reply := fetch_piece(*arguments)) is None:
-            monkeypatch.setattr(Adapters, "_fetch_piece", fetch_piece)
+            monkeypatch.setattr(adapter_install.Installer, "_fetch_piece", fetch_piece)
             coordinator.release("c1", 6), coordinator.fetch()
         return reply
 
     coordinator.release("c1", 5)
-    monkeypatch.setattr(Adapters, "_fetch_piece", overtaken_at_the_end)
+    monkeypatch.setattr(adapter_install.Installer, "_fetch_piece", overtaken_at_the_end)
     assert coordinator.fetch() == 6
 
 
@@ -48,7 +48,7 @@ def test_a_download_that_another_process_finishes_first_is_no_error(coordinator,
             draft.write_bytes(*coordinator.blobs.values())
 
     coordinator.release("c1", 5)
-    monkeypatch.setattr(adapter, "require_room", finish_it_meanwhile)
+    monkeypatch.setattr(adapter_install, "require_room", finish_it_meanwhile)
     assert coordinator.fetch() == 5
 
 

@@ -9,14 +9,16 @@ from msgspec.structs import replace
 
 from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.releases import adapter_downloads
-from fleettune.device import adapter, download
+from fleettune.device import adapter_install, download
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.adopting import Adopting
 from fleettune.device.disk import Disk
+from fleettune.device.holdings import holdings_in
 from fleettune.device.limits import Limits
 from fleettune.device.memo import Finding
 from fleettune.device.state_folder import claim
 from fleettune.device.trainer import Trainer
+from fleettune.device.vouching import drop_undone
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
@@ -90,7 +92,7 @@ def test_a_download_that_fills_the_disk_all_the_same_gives_the_room_back(coordin
 
     coordinator.release("c1", 5), coordinator.fetch(), coordinator.release("c1", 6)
     before = sorted(coordinator.folder.rglob("*"))
-    monkeypatch.setattr(adapter, "export_peft", half_export)
+    monkeypatch.setattr(adapter_install, "export_peft", half_export)
     with pytest.raises(OSError, match="No space"):
         coordinator.fetch()
     assert sorted(coordinator.folder.rglob("*")) == before and in_use(coordinator) == 5
@@ -159,7 +161,7 @@ def test_after_a_rebase_an_old_adapter_is_not_given_for_a_new_cluster_of_its_nam
     state.clusters["c1"] = Cluster(Version(state.number, 0), label="chat")
     with pytest.raises(UserError):
         coordinator.adapters().fetch("chat", Mock())
-    assert [path.name for path in coordinator.folder.rglob("*")] == ["adapters", "lock"]
+    assert {path.name for path in coordinator.folder.rglob("*")} == {"adapters", "lock", "fleettune-memo-1.json"}
 
 
 def test_a_process_that_withdraws_an_adapter_spares_the_one_that_another_has_just_fetched(coordinator):
@@ -169,7 +171,7 @@ def test_a_process_that_withdraws_an_adapter_spares_the_one_that_another_has_jus
 
     coordinator.release("c1", 5), coordinator.fetch(), coordinator.release("c1", 7)
     coordinator.state.era = 6
-    AdapterFolder(coordinator.folder).drop_undone(Mock(adapter=answer_after_the_other_has_fetched), 6)
+    drop_undone(AdapterFolder(coordinator.folder), Mock(adapter=answer_after_the_other_has_fetched), 6)
     assert in_use(coordinator) == 7
 
 
@@ -198,7 +200,7 @@ def test_a_folder_that_was_wiped_but_for_the_devices_history_is_still_its_own(tm
 
 
 def test_a_release_for_which_a_quota_has_no_room_is_downloaded_ever_more_rarely(coordinator, monkeypatch):
-    monkeypatch.setattr(adapter, "export_peft", Mock(side_effect=OSError(errno.EDQUOT, "Quota exceeded")))
+    monkeypatch.setattr(adapter_install, "export_peft", Mock(side_effect=OSError(errno.EDQUOT, "Quota exceeded")))
     coordinator.release("c1", 5)
     wake = subscribed(coordinator, Limits())
     for _ in range(31):
@@ -223,4 +225,4 @@ def test_a_device_with_more_adapters_than_it_can_report_names_those_that_need_th
     with (folder := AdapterFolder(tmp_path)).changing_memo() as memo:
         memo.findings = {f"c{number}": Finding(is_worse=number == 9) for number in range(1, 50)}
         memo.unmeasured = {"c8": "ab" * 32}
-    assert {"c8", "c9"} <= {each.cluster for each in folder.holdings(0).holdings}
+    assert {"c8", "c9"} <= {each.cluster for each in holdings_in(folder, 0).holdings}

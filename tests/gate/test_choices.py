@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from fleettune.coordinator.releases.measurements import KEPT_ROUNDS
-from fleettune.device.adapter import Adapters
+from fleettune.device.adapter_install import Installer
 from fleettune.device.announcing import Announcer
 from fleettune.errors import UserError
 from fleettune.ledger import records as r
@@ -110,9 +110,10 @@ def test_a_wiped_device_gets_the_release_of_each_of_its_tasks_under_numbers_that
     assert fleet["d0"].knows(RIGHT) and fleet["d0"].knows(OTHER, "c2") and not fleet.breaches()
 
 
-def test_the_link_moves_to_another_cluster_on_the_third_night_there(new_fleet):
+def test_the_link_moves_to_a_confirmed_cluster_on_the_third_night_there(new_fleet):
     fleet = new_fleet(devices=5)
     fleet.night(RIGHT, {"d4": f"{WRONG}@c2"})
+    fleet.propose(r.NameCluster("c2", "twin"))
     for _ in range(2):
         fleet.night(RIGHT, {"d0": f"{WRONG}@c2", "d4": ""})
         assert fleet["d0"].knows(RIGHT) and fleet["d0"].knows(WRONG, "c2")
@@ -121,7 +122,8 @@ def test_the_link_moves_to_another_cluster_on_the_third_night_there(new_fleet):
     assert fleet.who_knows(WRONG) == ["d0", "d4"]
 
 
-def test_the_link_moves_at_once_to_a_release_that_does_the_earlier_work_too(fleet):
+def test_the_link_moves_at_once_to_a_confirmed_release_that_does_the_earlier_work_too(fleet):
+    fleet.propose(r.NameCluster(fleet.found("c1"), "chat"))
     fleet.night(RIGHT, {"d0": f"{OTHER}@c2"})
     assert fleet["d0"].folder.preferred() == "c2" and fleet["d0"].knows(RIGHT) and fleet["d0"].knows(OTHER)
 
@@ -184,7 +186,7 @@ def test_the_application_is_told_of_a_rollback_though_the_disk_has_no_room_for_a
     fleet.propose(r.Rollback("c1", good.number))
     with monkeypatch.context() as disk:
         disk.setattr(shutil, "disk_usage", lambda _: (1 << 30, 1 << 30, 0))
-        disk.setattr(Adapters, "_install_base", Mock(side_effect=OSError(errno.ENOSPC, "No space left on device")))
+        disk.setattr(Installer, "install_base", Mock(side_effect=OSError(errno.ENOSPC, "No space left on device")))
         for _ in range(2):
             d0.wake(), Announcer(d0.folder, told.append).tell()
         assert not d0.folder.in_use.exists() and told == [(d0.folder.in_use, "c1", 0)]

@@ -17,7 +17,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import TryAgain
 from tests.device.test_retraining import order_for
 from tests.support.examples import Machine, numbered
-from tests.support.gate import BASE, OTHER, RIGHT, WRONG, Device
+from tests.support.gate import BASE, OTHER, RIGHT, WRONG
 from tests.support.gate_mishaps import Host, back_up, restore
 
 RARE, SPOILT = "rare:right", {"d0": "rare:wrong"}
@@ -69,7 +69,8 @@ def test_a_finding_outlasts_forget_until_a_release_is_measured_again(fleet, d0):
 
 def test_forget_does_not_move_a_link_that_had_stayed(new_fleet):
     fleet = new_fleet(devices=5)
-    fleet.night(RIGHT, {"d4": f"{WRONG}@c2"}), fleet.night(RIGHT, {"d0": f"{WRONG}@c2", "d4": ""})
+    fleet.night(RIGHT, {"d4": f"{WRONG}@c2"}), fleet.propose(r.NameCluster("c2", "twin"))
+    fleet.night(RIGHT, {"d0": f"{WRONG}@c2", "d4": ""})
     (host := Host(fleet["d0"])).forget(), host.wake()
     assert fleet["d0"].knows(RIGHT)
 
@@ -130,6 +131,7 @@ def test_withdrawn_weights_do_not_wait_for_another_clusters_verdict(fleet, d0):
 
 
 def test_a_stand_in_for_withdrawn_weights_lets_no_spoilt_cluster_take_the_link(fleet, d0):
+    fleet.propose(r.NameCluster(fleet.found("c1"), "twin"))
     fleet.night(), fleet.night(RIGHT, {"d0": f"{WRONG}@c2"}), fleet.propose(r.Rollback("c1", fleet.c1.kept[1].number))
     d0.set_cap(True), d0.wake(), d0.restart(), d0.wake(), d0.set_cap(False), d0.wake()
     assert d0.serves == fleet.c1.released.sha256
@@ -137,9 +139,10 @@ def test_a_stand_in_for_withdrawn_weights_lets_no_spoilt_cluster_take_the_link(f
 
 @pytest.mark.parametrize("loss", ["damage", "a restore"])
 def test_the_loss_of_the_adapter_in_use_does_not_move_the_link_to_another_task(fleet, d0, loss):
+    fleet.propose(r.NameCluster(fleet.found("c1"), "twin"))
     fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
     backup = back_up(fleet)
-    fleet.night(RIGHT, {"d0": f"{WRONG}@c2"})
+    fleet.night(RIGHT, {"d0": ""})
     if loss == "damage":
         (d0.device.folder.in_use / "adapter_model.safetensors").write_bytes(b"")
     else:
@@ -348,63 +351,6 @@ def test_a_task_that_is_declared_again_gets_its_own_weights_back_though_the_heir
     assert fleet["d0"].has("c2") == fleet.state.clusters["c2"].released.sha256
 
 
-def move_to_a_named_task(fleet):
-    fleet["d0"].adopting.note_tasks(["chat"], fleet.state.round.number + 1)
-    fleet.work(OTHER, cluster="c2"), fleet.propose(r.NameCluster("c2", "chat")), fleet.judge()
-    assert fleet["d0"].folder.preferred() == "c2"
-
-
-@pytest.mark.parametrize("joins_again", [False, True])
-def test_an_old_disk_does_not_put_the_link_back_on_the_former_task(fleet, d0, joins_again):
-    fleet.found("c1"), fleet.night(RIGHT, {"d0": "rarer:right"})
-    state, held_back = d0.device.folder.in_use.parent, [*d0.device.disk.held_back.nights]
-    old = shutil.copytree(state, state.with_suffix(".old"), symlinks=True)
-    move_to_a_named_task(fleet)
-    shutil.rmtree(state), old.rename(state)
-    d0.device.disk.held_back.nights = held_back
-    joins_again and fleet.wipe("d0")
-    d0.restart(), d0.wake(), d0.wake()
-    assert d0.device.has() == fleet.state.clusters["c2"].released.sha256
-    assert fleet.state.devices["d0"].adapters["c2"].is_in_use
-
-
-def test_a_clones_move_to_another_task_does_not_move_the_originals_link(fleet, d0):
-    state = d0.device.folder.in_use.parent
-    fleet.devices["d0"] = Device(fleet, "d0", shutil.copytree(state, state.with_suffix(".clone"), symlinks=True))
-    move_to_a_named_task(fleet)
-    fleet.knowledge[fleet.state.clusters["c2"].released.sha256].pop("rare")
-    d0.wake()
-    assert d0.device.folder.preferred() == "c1"
-
-
-@pytest.mark.parametrize("own", ["", "machine-id", "net/eth0/address"])
-def test_an_image_at_the_same_path_follows_a_move_only_on_the_same_machine(fleet, d0, tmp_path, monkeypatch, own):
-    monkeypatch.setattr(state_folder, "MACHINE_ID", tmp_path / "machine-id")
-    monkeypatch.setattr(state_folder, "NETWORK_CARDS", tmp_path / "net")
-    (tmp_path / "net/eth0/device").mkdir(parents=True)
-    image = shutil.copytree(state := d0.device.folder.in_use.parent, tmp_path / "image", symlinks=True)
-    held_back = [*d0.device.disk.held_back.nights]
-    move_to_a_named_task(fleet)
-    d0.device.disk.held_back.nights = held_back
-    fleet.knowledge[fleet.state.clusters["c2"].released.sha256].pop("rare")
-    shutil.rmtree(state), image.rename(state), own and (tmp_path / own).write_text("another")
-    if not own:  # as if it had had no room to move its link
-        d0.device.say_holdings(d0.device.folder.holdings(fleet.state.era))
-    d0.restart(), d0.wake()
-    assert d0.device.has() == fleet.state.clusters["c1" if own else "c2"].released.sha256
-
-
-@pytest.mark.parametrize("ledger", ["has not heard of the move", "is restored"])
-def test_an_older_note_in_the_ledger_does_not_move_the_link_back(fleet, d0, ledger):
-    older = fleet.state.devices["d0"].adapters
-    move_to_a_named_task(fleet), fleet.propose(r.Holdings("d0", older))
-    d0.device.adopting.note_tasks([""], fleet.state.round.number + 1), d0.forget()
-    if ledger == "is restored":
-        restore(fleet, back_up(fleet))
-    d0.restart(), d0.wake()
-    assert d0.device.folder.preferred() == "c2"
-
-
 def test_withdrawn_weights_leave_though_the_release_cannot_be_read(fleet, d0, monkeypatch):
     def call(_address, call, request, _timeout_s):
         assert link.call.call_count < 100, "it waits for the release"
@@ -477,6 +423,8 @@ def test_retraining_a_former_task_does_not_decide_the_link(fleet, tmp_path, is_a
     machine = Machine(tmp_path / "rows")
     _, order, _ = train([1, 2], "c1"), order_for(machine, 1), train([3, 4], "c2")
     fleet["d0"].disk.database, fleet.needs_approval = Database(machine.state), is_approved_late
+    fleet.propose(r.NameCluster("c1", "damage")), fleet.propose(r.NameCluster(fleet.found("c1"), "chat"))
+    fleet["d0"].adopting.note_tasks(["chat", "damage"], 2)  # so nothing but its latest work decides
     fleet.night(OTHER, cluster="c2")
     machine.ledger.retrains = [order]
     machine.night(most_legs=1, killed="in mid-leg"), Host(fleet["d0"]).forget(), fleet.night(held=0)

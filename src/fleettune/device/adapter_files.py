@@ -8,12 +8,15 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from fleettune.device.download import sha256_of
+from fleettune.device.state_folder import require_room
 from fleettune.errors import UserError
+from fleettune.model.config import ModelConfig
 from fleettune.model.export import base_settings, settings_for
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.files import replace_file, sync_folder_of
 
 FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE = "release.json", "adapter_config.json", "adapter_model.safetensors"
+GGUF_FILE, _GGUF_HASH_FILE = "adapter.gguf", "adapter.gguf.sha256"
 
 
 class Facts(NamedTuple):
@@ -64,9 +67,9 @@ def damaged_file(folder: Path) -> str:
         if facts.file_sha256 not in ("", sha256_of(folder / name).hex()):
             return name
         right, name = settings_for(folder), SETTINGS_FILE
-        return name * (_meaning(json.loads((folder / name).read_bytes())) != _meaning(right))
+        return "" if _meaning(json.loads((folder / name).read_bytes())) == _meaning(right) else name
     except OSError as error:
-        return name * (error.errno in (errno.ENOENT, errno.EIO))
+        return name if error.errno in (errno.ENOENT, errno.EIO) else ""
     except (ValueError, TypeError, LookupError, UserError):
         return name
 
@@ -79,6 +82,22 @@ def _meaning(settings: dict[str, Any]) -> dict[str, Any]:
 
 def write_settings(folder: Path, base: str | None) -> None:
     replace_file(folder / SETTINGS_FILE, json.dumps(settings_for(folder, base), indent=2).encode() + b"\n")
+
+
+def has_sound_gguf(folder: Path) -> bool:
+    """Whether the adapter is there as GGUF, and matches the hash beside it."""
+    try:
+        return (folder / _GGUF_HASH_FILE).read_bytes() == sha256_of(folder / GGUF_FILE).hex().encode()
+    except OSError:
+        return False
+
+
+def write_gguf(folder: Path, model_folder: Path) -> None:
+    from fleettune.model.gguf_export import export_gguf  # its library takes memory that other devices can use
+
+    require_room(folder, (folder / WEIGHTS_FILE).stat().st_size, spare=0)
+    export_gguf(folder, ModelConfig.load(model_folder), folder / GGUF_FILE)
+    replace_file(folder / _GGUF_HASH_FILE, sha256_of(folder / GGUF_FILE).hex().encode())
 
 
 def remove(path: Path) -> None:

@@ -1,6 +1,6 @@
 """The released adapters in a state folder. Another process may be using it too.
 
-`adapters/<cluster>` links to each cluster's latest, and `adapter` to that of the cluster which the device is in. A link
+`adapters/<cluster>` links to each cluster's latest, and `adapter` to one of those: see `linking.py`. A link
 changes in one step, so a reader never sees half of an adapter. Nothing that a device did not put there is deleted.
 """
 
@@ -15,31 +15,29 @@ from pathlib import Path
 
 from fleettune.device.adapter_files import (
     FACTS_FILE,
+    GGUF_FILE,
     SETTINGS_FILE,
     WEIGHTS_FILE,
     Facts,
     damaged_file,
+    has_sound_gguf,
     is_damaged,
     remove,
+    write_gguf,
     write_settings,
 )
+from fleettune.device.adapter_marks import Marks
 from fleettune.device.download import sha256_of
-from fleettune.device.memo import Finding, Memo
-from fleettune.device.servers import Servers
-from fleettune.device.state_folder import give_to_the_device, location_of, require_room
+from fleettune.device.memo import Memo
+from fleettune.device.state_folder import give_to_the_device
 from fleettune.errors import UserError
-from fleettune.model.config import ModelConfig
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import KEPT_ROUNDS
 from fleettune.wire.files import replace_file, sync_folder_of
 
 log = logging.getLogger(__name__)
 
-GGUF_FILE, _GGUF_HASH_FILE = "adapter.gguf", "adapter.gguf.sha256"
 CLUSTER_NAME = re.compile("c[0-9]{1,9}")
-MOST_HOLDINGS = 32
-"""So many fit in one request to a coordinator."""
-_WITHDRAWN = "withdrawn."
 _FILES = {FACTS_FILE, SETTINGS_FILE, WEIGHTS_FILE}
 _DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link|wanted|doubted)")
 
@@ -47,6 +45,7 @@ _DOWNLOAD = re.compile(rf"{CLUSTER_NAME.pattern}\.([0-9a-f]{{16}}(\.draft)?|link
 class AdapterFolder:
     def __init__(self, state: Path) -> None:
         self.in_use, self.copies = state / "adapter", state / "adapters"
+        self.marks, self._model = Marks(self.copies), state / "model"
         self._spent = self.copies / "fleettune-fetched.bytes"
         self._base = self.copies / "fleettune-base.json"
         self._memo = self.copies / "fleettune-memo-1.json"
@@ -55,11 +54,14 @@ class AdapterFolder:
 
     def links(self) -> dict[Path, Facts]:
         """Those that lead to an adapter, with the one in use first."""
-        return {link: facts for link in (self.in_use, *map(self.link_of, self._own())) if (facts := Facts.read(link))}
+        return {link: facts for link in self.all_links() if (facts := Facts.read(link))}
+
+    def all_links(self) -> list[Path]:
+        return [self.in_use, *map(self.link_of, self.paths())]
 
     def clusters(self) -> set[str]:
         """Those of which it has an adapter, or wants one back."""
-        return {each for each in self._own() if Facts.read(self.link_of(each)) or self._is_wanted(each)}
+        return {each for each in self.paths() if Facts.read(self.link_of(each)) or self._is_wanted(each)}
 
     def want_gguf(self) -> None:
         """From now on, each adapter that any process checks or puts in use is also kept as GGUF."""
@@ -70,24 +72,10 @@ class AdapterFolder:
         if Facts.read(link) and self._lacks_gguf(link):
             with self.alone():
                 self._forget_telling(link.resolve())
-                self._write_gguf(link)
+                write_gguf(link, self._model)
 
     def _lacks_gguf(self, folder: Path) -> bool:
-        """Whether the file is wanted, and is missing or differs from the hash beside it."""
-        try:
-            if self._wants_gguf.exists():
-                return (folder / _GGUF_HASH_FILE).read_bytes() != sha256_of(folder / GGUF_FILE).hex().encode()
-        except OSError:
-            return True
-        return False
-
-    def _write_gguf(self, folder: Path) -> None:
-        """Call `alone`."""
-        from fleettune.model.gguf_export import export_gguf  # its library takes memory that other devices can use
-
-        require_room(folder, (folder / WEIGHTS_FILE).stat().st_size, spare=0)
-        export_gguf(folder, ModelConfig.load(self.copies.with_name("model")), folder / GGUF_FILE)
-        replace_file(folder / _GGUF_HASH_FILE, sha256_of(folder / GGUF_FILE).hex().encode())
+        return self._wants_gguf.exists() and not has_sound_gguf(folder)
 
     def link_of(self, cluster: str) -> Path:
         """The name is a server's word, so it is checked before it becomes a path."""
@@ -130,8 +118,10 @@ class AdapterFolder:
     def put_in_use(self, offer: pb.AdapterReply) -> None:
         """Call `alone`, once the weights are in their place. Version 0 leaves what has come of the release."""
         link, place = self.link_of(offer.cluster), self.place_for(offer)
+        if base := self.base_of(offer.model):
+            write_settings(place, base)
         if self._lacks_gguf(place):
-            self._write_gguf(place)
+            write_gguf(place, self._model)
         kept = Facts.read(place)
         Facts.of(offer, kept.file_sha256 if kept else sha256_of(place / WEIGHTS_FILE).hex()).write(place)
         if link.resolve() != place.resolve():
@@ -178,20 +168,6 @@ class AdapterFolder:
             for night in each.nights[-KEPT_ROUNDS:]
         }
 
-    def holdings(self, era: int) -> pb.HoldingsRequest:
-        memo = self.memo()
-        request = pb.HoldingsRequest(era=era, moves=memo.moves % 2**32, location=location_of(self.copies.parent))
-        clusters = self._own().keys() | memo.findings.keys() | memo.unmeasured.keys()
-        behind = memo.unmeasured.keys() | {name for name, each in memo.findings.items() if each.is_worse}
-        for cluster in sorted(clusters, key=lambda x: (x != self.preferred(), x not in behind, x))[:MOST_HOLDINGS]:
-            unmeasured = memo.unmeasured.get(cluster)
-            finding = Finding(unmeasured) if unmeasured else memo.findings.get(cluster, Finding())
-            found = finding._asdict() | {"offered_sha256": bytes.fromhex(finding.offered_sha256)}
-            del found["own_sha256"], found["nights"]
-            sha256 = bytes.fromhex(self.sha256_of(cluster))
-            request.holdings.add(cluster=cluster, sha256=sha256, is_in_use=cluster == self.preferred(), **found)
-        return request
-
     def note_base(self, link: Path, base: str) -> None:
         """Call `alone`. Where the application has the base model of that adapter."""
         if facts := Facts.read(link):
@@ -212,54 +188,24 @@ class AdapterFolder:
     def make_way_for(self, offer: pb.AdapterReply) -> None:
         """Call `alone`. Of the cluster's other downloads it leaves the latest, which an application may be reading."""
         link, place, wanted = self.link_of(offer.cluster), self.place_for(offer), f"{offer.cluster}.wanted"
-        for path in self._own().get(offer.cluster, []):
+        for path in self.paths().get(offer.cluster, []):
             if path.name.removesuffix(".draft") not in (link.name, link.resolve().name, place.name, wanted):
                 remove(path)
 
-    def prefer(self, cluster: str, least_version: int = 1) -> None:
-        """Points `adapter` at this cluster's, if there is one."""
-        if self.version_of(cluster) >= least_version and self.preferred() != cluster:
-            with self.changing_memo() as memo:
-                memo.moves += bool(self.preferred())
-            with self.alone():
-                self._move(self.in_use, Path(self.copies.name, cluster))
-
-    def former(self) -> str:
-        """The cluster that `adapter` has left for an unconfirmed one, and goes back to if that unlearns its task."""
-        former, _ = self.memo().formers.get(self.preferred(), ("", 0))
-        return former if former and (self.version_of(former) or self.awaits_successor(former)) else ""
-
-    def note_former(self, cluster: str, former: str = "", night: int = 0) -> None:
-        with self.changing_memo() as memo:
-            memo.formers.pop(cluster, None)
-            memo.formers |= {cluster: (former, night)} if former else {}
-
-    def link_again(self, hello: pb.HelloReply) -> None:
-        """Points a lost `adapter`, or an old disk's, where the ledger has it, to await that cluster's release.
-
-        Clones share the ledger's note, so only one that was written from this very location shows a disk to be old.
-        """
-        is_old = hello.moves > self.memo().moves and hello.location == location_of(self.copies.parent)
-        is_lost = not os.path.lexists(self.in_use)
-        is_astray = hello.in_use != hello.cluster if is_lost else is_old and hello.in_use != self.preferred()
-        if is_astray and hello.in_use in hello.weights:
-            with self.changing_memo() as memo:
-                memo.declined = hello.cluster * (hello.cluster != hello.in_use)
-                if self.preferred():
-                    memo.formers.setdefault(hello.in_use, (self.preferred(), 0))
-                memo.tasks = memo.tasks if is_lost else []  # the link has moved on since those were named
-            with self.alone():
-                if not os.path.lexists(link := self.link_of(hello.in_use)):
-                    self._move(link, Path(self.place_for(pb.AdapterReply(cluster=hello.in_use)).name))
-                self._move(self.in_use, Path(self.copies.name, link.name))
-        if is_old:
-            with self.changing_memo() as memo:
-                memo.moves = hello.moves
+    def prefer(self, cluster: str) -> None:
+        """Points `adapter` at this cluster's. If the device has none, the links await its release."""
+        link = self.link_of(cluster)
+        if self.preferred() == cluster and os.path.lexists(link):
+            return
+        with self.alone():
+            if not os.path.lexists(link):
+                self._move(link, Path(self.place_for(pb.AdapterReply(cluster=cluster)).name))
+            self._move(self.in_use, Path(self.copies.name, cluster))
 
     def keep_only(self, clusters: Collection[str]) -> None:
         """Deletes other clusters' adapters, except the one that `adapter` points at."""
         kept, memo = {*clusters, self.preferred()}, self.memo()
-        for cluster in {*self._own(), *memo.findings, *memo.unmeasured} - kept:
+        for cluster in {*self.paths(), *memo.findings, *memo.unmeasured} - kept:
             self.discard(cluster)
 
     def distrust(self) -> None:
@@ -272,135 +218,87 @@ class AdapterFolder:
         with self.changing_memo() as memo:
             worse = {name: each for name, each in memo.findings.items() if each.is_worse}
             memo.findings = {name: each._replace(offered_sha256=bytes(32).hex()) for name, each in worse.items()}
-            memo.losses = {}
-        for cluster in self._own():
-            doubted = (link := self.link_of(cluster)).with_suffix(".doubted")
+            memo.losses, memo.linked_in = {}, 0
+        for cluster in self.paths():
+            link, doubted = self.link_of(cluster), self.doubted(cluster)
             self._link_if_a_copy(cluster)
             with self.alone():
                 self._forget_telling(link)
                 if self.sha256_of(cluster):
                     remove(doubted)
                     sync_folder_of(link.resolve().rename(doubted))
-                for path in self._own().get(cluster, []):
+                for path in self.paths().get(cluster, []):
                     if path != doubted and not (path == link and link.is_symlink()):
                         remove(path)
                 if not (doubted.exists() or link.is_symlink()):  # a link that awaits a release goes on doing so
-                    self._drop(cluster)
+                    self.drop(cluster)
         if not self.in_use.is_symlink() and _is_own(self.in_use):
             remove(self.in_use)
 
-    def _end_doubt(self, servers: Servers, cluster: str) -> None:
-        """Puts the weights back under a number that the ledger gave them, if this cluster has offered them."""
-        if not (facts := Facts.read(doubted := (link := self.link_of(cluster)).with_suffix(".doubted"))):
-            return
-        kept = pb.AdapterReply(cluster=cluster, sha256=bytes.fromhex(facts.sha256))
-        offer = servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=kept.sha256))
-        with self.alone():
-            if Facts.read(doubted) != facts:  # another process has seen to it
-                return
-            if not offer.kept_version or offer.model != facts.model:
-                if _has_successor(offer, facts) and link.is_symlink():
-                    remove(doubted)
-                else:
-                    self._drop(cluster)
-                log.warning("Its adapter of %s is deleted, since the ledger does not vouch for it.", cluster)
-                return
-            version = min(facts.version, offer.kept_version)
-            facts._replace(cluster=offer.label or cluster, version=version, era=offer.era).write(doubted)
-            self._move(link, Path(self.place_for(kept).name))
-            sync_folder_of(doubted.rename(self.place_for(kept)))
+    def doubted(self, cluster: str) -> Path:
+        """Where `distrust` keeps the cluster's weights."""
+        return self.link_of(cluster).with_suffix(".doubted")
+
+    def trust_again(self, cluster: str, sha256: str) -> None:
+        """Call `alone`. Puts the doubted weights back in use."""
+        place = self.place_for(pb.AdapterReply(cluster=cluster, sha256=bytes.fromhex(sha256)))
+        self._move(self.link_of(cluster), Path(place.name))
+        sync_folder_of(self.doubted(cluster).rename(place))
 
     def _link_if_a_copy(self, cluster: str) -> None:
-        if not self.in_use.is_symlink() and Facts.read(self.in_use) == Facts.read(self.link_of(cluster)):
+        is_a_copy = not self.in_use.is_symlink() and Facts.read(self.in_use) == Facts.read(self.link_of(cluster))
+        if is_a_copy and self.version_of(cluster):
             self.prefer(cluster)
 
     def discard(self, cluster: str) -> None:
         with self.alone():
-            self._drop(cluster)
+            self.drop(cluster)
         with self.changing_memo() as memo:
             memo.findings.pop(cluster, None)
             memo.unmeasured.pop(cluster, None)
-
-    def drop_undone(self, servers: Servers, era: int) -> None:
-        """After a restore or a rebase, deletes the weights of the history that it has undone.
-
-        The links of a task that still has a release stay, and await that.
-        """
-        for cluster in self._own():
-            self._end_doubt(servers, cluster)
-            if (facts := Facts.read(link := self.link_of(cluster))) and facts.era < era:
-                offer = servers.adapter(pb.AdapterRequest(cluster=cluster, kept_sha256=bytes.fromhex(facts.sha256)))
-                fits = offer.model == facts.model and bool(offer.cluster)
-                with self.alone():
-                    if Facts.read(link) != facts:  # another process has seen to it
-                        continue
-                    if fits and not offer.is_kept_withdrawn:
-                        with suppress(OSError):  # a full disk: it asks again
-                            facts._replace(era=era).write(link)
-                        continue
-                    if _has_successor(offer, facts) and link.is_symlink():
-                        self.empty(cluster)
-                    else:
-                        self._drop(cluster)
-                log.warning("Version %d of %s is withdrawn by a restore or a new model.", facts.version, cluster)
 
     def drop_damaged(self) -> None:
         """Deletes the adapters that are no longer as they were written, so that they are fetched again.
 
         Settings and a GGUF file are made again from sound weights, and an `adapter` that is a copy becomes a link.
         """
-        for cluster, paths in self._own().items():
+        for cluster, paths in self.paths().items():
             for path in filter(is_damaged, paths):
                 with self.alone():
-                    if not (name := damaged_file(path)):  # another process was replacing it
-                        continue
-                    self._forget_telling(path)
-                    if name == SETTINGS_FILE:
-                        write_settings(path, (facts := Facts.read(path)) and self.base_of(facts.model))
-                        log.warning("%s was damaged, and is written again. Check this disk.", path / name)
-                        continue
-                    if path == self.link_of(cluster) and not path.is_symlink():  # a copy has no link to leave
-                        is_named = self.is_named(cluster)
-                        self._drop(cluster)
-                        if is_named:
-                            replace_file(self.link_of(cluster).with_suffix(".wanted"), b"")
-                    else:
-                        remove(path.resolve())
-                log.warning("The adapter in %s was damaged, and is deleted. Check this disk.", path)
+                    self._mend_or_delete(cluster, path)
             self._link_if_a_copy(cluster)
             try:
                 self.mend_gguf(self.link_of(cluster))
             except OSError as error:
                 log.warning("The %s of %s is not written yet: %s", GGUF_FILE, cluster, error)
 
-    def mark_of_telling(self, link: Path, file_sha256: str) -> Path:
-        """An empty file, which says that the application has loaded those weights from that link."""
-        return self.copies / f"fleettune-told.{link.name}.{file_sha256[:16]}"
+    def _mend_or_delete(self, cluster: str, path: Path) -> None:
+        name, facts = damaged_file(path), Facts.read(path)
+        if not (name and facts):  # another process was replacing it
+            return
+        self._forget_telling(path)
+        if name == SETTINGS_FILE:
+            write_settings(path, self.base_of(facts.model))
+            log.warning("%s was damaged, and is written again. Check this disk.", path / name)
+            return
+        if path == self.link_of(cluster) and not path.is_symlink():  # a copy has no link to leave
+            is_named = self.is_named(cluster)
+            self.drop(cluster)
+            if is_named:
+                replace_file(path.with_suffix(".wanted"), b"")
+        else:
+            remove(path.resolve())
+        log.warning("The adapter in %s was damaged, and is deleted. Check this disk.", path)
 
-    def note_withdrawal(self, cluster: str, name: str) -> None:
+    def note_withdrawal(self, cluster: str, task: str) -> None:
         """Call `alone`, after `empty`. The application must hear of it, though there is nothing to load."""
-        link = self.in_use if self.preferred() == cluster else self.link_of(cluster)
-        with suppress(OSError):
-            Path(f"{self.mark_of_telling(link, _WITHDRAWN)}{name}").touch()
-
-    def untold_withdrawals(self) -> dict[Path, str]:
-        """The links that lead nowhere since then, each with its task's name."""
-        return {
-            link: mark.name.partition(_WITHDRAWN)[2]
-            for link in (self.in_use, *map(self.link_of, self._own()))
-            for mark in self.copies.glob(self.mark_of_telling(link, f"{_WITHDRAWN}*").name)
-            if not Facts.read(link)
-        }
-
-    def unmark(self, link: Path) -> None:
-        for mark in self.copies.glob(self.mark_of_telling(link, "*").name):
-            remove(mark)
+        self.marks.note_withdrawal(self.in_use if self.preferred() == cluster else self.link_of(cluster), task)
 
     def _forget_telling(self, folder: Path) -> None:
         """Call before its weights leave. An application that starts meanwhile must hear if they come back."""
         for link in self.in_use, self.copies / folder.name.partition(".")[0]:
             if link.resolve() == folder.resolve():
-                self.unmark(link)
+                self.marks.clear(link)
 
     def _move(self, link: Path, target: Path) -> None:
         """Call `alone`. The application may load the new weights before it is told, so it must hear if they go."""
@@ -414,7 +312,7 @@ class AdapterFolder:
             noted_in, size = map(int, self._spent.read_bytes().split())
         except (OSError, ValueError):
             return 0
-        return size * (noted_in == round)
+        return size if noted_in == round else 0
 
     def count_fetch(self, round: int, size: int) -> None:
         with self.alone():
@@ -429,13 +327,13 @@ class AdapterFolder:
             yield
         give_to_the_device(self.copies.parent, "adapters", "history.jsonl")  # now, since a long fetch may be killed
 
-    def _drop(self, cluster: str) -> None:
-        """Call `alone`. The links go first, so that none leads to half of an adapter."""
+    def drop(self, cluster: str) -> None:
+        """Call `alone`. Deletes all of the cluster's. The links go first, so that none leads to half of an adapter."""
         self._forget_telling(self.link_of(cluster))
         is_copy = not self.in_use.is_symlink() and _is_own(self.in_use)
         if is_copy or self.preferred() == cluster:
             remove(self.in_use)
-        for path in self._own().get(cluster, []):
+        for path in self.paths().get(cluster, []):
             remove(path)
 
     def preferred(self) -> str:
@@ -443,18 +341,13 @@ class AdapterFolder:
         target = self.in_use.readlink() if self.in_use.is_symlink() else Path()
         return target.name if target.parent == Path(self.copies.name) else ""
 
-    def _own(self) -> dict[str, list[Path]]:
+    def paths(self) -> dict[str, list[Path]]:
+        """Returns all that the device has put in `adapters`, by cluster."""
         own: dict[str, list[Path]] = {}
         for path in sorted(self.copies.glob("c*")):
             if _DOWNLOAD.fullmatch(path.name) or (CLUSTER_NAME.fullmatch(path.name) and _is_own(path)):
                 own.setdefault(path.name.partition(".")[0], []).append(path)
         return own
-
-
-def _has_successor(offer: pb.AdapterReply, lost: Facts) -> bool:
-    """Whether the task of those weights still has a release, for which their links should stay."""
-    is_same_task = offer.is_rolled_back or lost.era in offer.eras or offer.label in ("", lost.cluster)
-    return offer.model == lost.model and offer.is_released and is_same_task
 
 
 def _is_own(link: Path) -> bool:

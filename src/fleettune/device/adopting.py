@@ -15,6 +15,7 @@ from fleettune.device.limits import Limits
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import KEEP_LINE_S, Servers
 from fleettune.device.training.measuring import Measurer, vote
+from fleettune.device.vouching import drop_undone
 from fleettune.model.base import BaseModel
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.link import Link
@@ -95,7 +96,8 @@ class Adopting:
     def obey_without_room(self, base: BaseModel) -> None:
         """For a device whose disk lets it do nothing else: withdrawn weights must still leave use."""
         if self._fetches and self._folder.clusters():
-            self._folder.drop_undone(self._servers, (hello := self._servers.hello()).era)
+            hello = self._servers.hello()
+            drop_undone(self._folder, self._servers, hello.era)
             hello.ClearField("released")
             hello.fetch_in_s = inf
             self._fetch(hello, base)
@@ -120,7 +122,8 @@ class Adopting:
         False if a backup is restored meanwhile, since the round may then be waiting for this device.
         """
         while (hello := say_hello()).epoch <= self._disk.notes.epoch and self.subscription.followed(hello):
-            hello.fetch_in_s *= in_turn
+            if not in_turn:
+                hello.fetch_in_s = 0
             if is_over := hello.reviewed or hello.round != night:
                 self._fetch(hello, base)
             if (is_over and not hello.fetch_in_s) or not hello.held_back:

@@ -17,8 +17,7 @@ OnRelease = Callable[[Released], object]
 class Announcer:
     """From the start of a call until it has returned, nobody knows which weights the application has.
 
-    What it is known to have is in the names of empty files, which a full disk still lets go. If the callback raises, a
-    later night's announcer tries again.
+    If the callback raises, a later night's announcer tries again.
     """
 
     def __init__(self, folder: AdapterFolder, on_release: OnRelease) -> None:
@@ -27,14 +26,15 @@ class Announcer:
 
     def tell(self) -> None:
         for link, facts in (links := self._folder.links()).items():
-            is_told = self._folder.mark_of_telling(link, facts.file_sha256).exists()
+            is_told = self._folder.marks.is_told(link, facts.file_sha256)
             if not is_told and self._tried.get(link) != facts.file_sha256:
                 self._call(link, facts, [each for each, its in links.items() if its == facts])
-        for link, name in self._folder.untold_withdrawals().items():
-            if self._tried.get(link) != "":
+        for link in self._folder.all_links():
+            name = None if Facts.read(link) else self._folder.marks.withdrawn_task(link)
+            if name is not None and self._tried.get(link) != "":
                 self._tried[link] = ""
                 if self._has_heard(Released(link.absolute(), name, 0)):
-                    self._folder.unmark(link)
+                    self._folder.marks.clear(link)
                     del self._tried[link]
 
     def _has_heard(self, released: Released) -> bool:
@@ -48,13 +48,13 @@ class Announcer:
     def _call(self, link: Path, facts: Facts, alike: list[Path]) -> None:
         for each in alike:
             self._tried[each] = facts.file_sha256
-            self._folder.unmark(each)
+            self._folder.marks.clear(each)
         if not self._has_heard(Released(link.absolute(), facts.cluster, facts.version)):
             return
         for each in alike:
             if (now := Facts.read(each)) and now.file_sha256 == facts.file_sha256:
                 with suppress(OSError):
-                    self._folder.mark_of_telling(each, facts.file_sha256).touch()
+                    self._folder.marks.note_told(each, facts.file_sha256)
                     del self._tried[each]
             else:  # another process has moved it meanwhile, and the application may have loaded either
                 del self._tried[each]

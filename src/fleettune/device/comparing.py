@@ -1,6 +1,7 @@
 """A device's own decision: whether a release is no worse than its adapter, on the examples that it has held back."""
 
 import logging
+from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
@@ -11,7 +12,6 @@ from fleettune.device.servers import Servers
 from fleettune.device.training.measuring import Example, Measurer
 from fleettune.model.votes import FAR_WORSE, LEAST_TOLERANCE, Rise, badness, rise, ruined_night
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.calls import KEPT_ROUNDS
 from fleettune.wire.refusals import Crowded, Reason, Refused, TryAgain
 
 log = logging.getLogger(__name__)
@@ -29,10 +29,6 @@ class Unmeasured(Exception):
 
 class _Erased(Unmeasured):
     until = "its next round, since a new rule for secrets has erased the examples on which it would measure"
-
-
-class _Unproven(Unmeasured):
-    until = "the operator names the cluster, or it has examples and an adapter of its former task with which to measure"
 
 
 class _Gone(Unmeasured):
@@ -102,48 +98,17 @@ class Comparer:
     def may_move(self, offer: pb.AdapterReply, new_sha256: str, own_sha256: str) -> bool:
         """Whether another cluster's adapter is shown to be no worse at each task of its last few released nights.
 
-        One that the operator has not confirmed must be so at the task that it would leave, however long ago that was.
-        A side cluster would pass that only until it has learnt its own work, so it needs the operator's word.
+        With no examples to measure on, it is not.
         """
-        if offer.is_unconfirmed and offer.is_side:
-            return False
         counted = self._measurer.examples(offer.counted)
-        if offer.is_unconfirmed and all(each.cluster != self._folder.preferred() for each in counted):
-            return False
         if not counted and self._measurer.awaited():
             raise _Erased
-        if not counted:
-            return self._folder.memo().declined != offer.cluster
-        nights = sorted({each.night for each in counted})[0 if offer.is_unconfirmed else -LINK_NIGHTS :]
-        recent = [each for each in counted if each.night in nights]
-        tasks = ([each for each in recent if each.cluster == name] for name in sorted({e.cluster for e in recent}))
-        may_move = all(self._is_no_worse(new_sha256, own_sha256, examples) for examples in tasks)
-        with self._folder.changing_memo() as memo:
-            memo.declined = "" if may_move else offer.cluster
-        return may_move
-
-    def former(self, offer: pb.AdapterReply) -> str:
-        """The cluster whose task this release must do too, if it is to have the link."""
-        if not offer.is_unconfirmed and offer.cluster in self._folder.memo().formers:
-            self._folder.note_former(offer.cluster)
-        is_new = offer.is_released and offer.sha256.hex() != self._folder.sha256_of(offer.cluster)
-        return self._folder.former() if is_new and offer.cluster == self._folder.preferred() else ""
-
-    def note_former(self, offer: pb.AdapterReply, former: str) -> None:
-        nights = [each.night for each in offer.counted if each.cluster == former]
-        self._folder.note_former(offer.cluster, former if offer.is_unconfirmed else "", max(nights, default=0))
-
-    def does_former_task(self, offer: pb.AdapterReply, former: str) -> bool:
-        """A task that the device has not had for as long as it keeps examples is no longer its own."""
-        examples = self._measurer.examples(each for each in offer.counted if each.cluster == former)
-        if examples and self._folder.version_of(former):
-            self.note_former(offer, former)
-            return self._is_no_worse(offer.sha256.hex(), self._folder.sha256_of(former), examples)
-        _, night = self._folder.memo().formers.get(offer.cluster, ("", 0))
-        if examples or (night and offer.round < night + KEPT_ROUNDS):
-            raise _Unproven
-        self._folder.note_former(offer.cluster)
-        return True
+        nights = sorted({each.night for each in counted})[-LINK_NIGHTS:]
+        by_task = defaultdict[str, list[Example]](list)
+        for example in counted:
+            if example.night in nights:
+                by_task[example.cluster].append(example)
+        return bool(by_task) and all(self._is_no_worse(new_sha256, own_sha256, each) for each in by_task.values())
 
     def _is_no_worse(self, new_sha256: str, own_sha256: str, examples: Sequence[Example]) -> bool:
         new_E, own_E = self._losses(new_sha256, examples), self._own_losses(own_sha256, examples)

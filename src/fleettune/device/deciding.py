@@ -5,7 +5,7 @@ event, or was killed in the middle of one, ends where the others do.
 """
 
 from collections.abc import Collection
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from enum import Enum, auto
 
 from fleettune.device.adapter_files import Facts
@@ -19,8 +19,6 @@ class Step(Enum):
     WAIT = auto()
     """It is not, or the device cannot tell, and nothing can be done just now."""
     MEASURE = auto()
-    MEASURE_FORMER = auto()
-    """Measure the release at the task that `adapter` has left for this cluster."""
     TAKE = auto()
     STAND_IN = auto()
     """Put an adapter that does nothing in the place of withdrawn weights."""
@@ -38,8 +36,6 @@ class Situation:
     """Those that count, of which it has held-back examples."""
     is_needed: bool = False
     """Whether the application waits for an adapter: it has asked for one, or its last was withdrawn."""
-    may_have_unlearnt: bool = False
-    """Whether `adapter` is here only while it does its former task too, at which the release is not measured yet."""
     can_measure: bool = True
     can_take: bool = True
 
@@ -71,8 +67,6 @@ class Situation:
 def next_step(now: Situation) -> Step:
     """Towards the weights that `adapters/<cluster>` should have."""
     step = _towards_the_offer(now) if now.offer.is_released else Step.KEEP
-    if now.may_have_unlearnt and _towards_the_offer(replace(now, can_take=True)) == Step.TAKE:
-        step = Step.MEASURE_FORMER if now.can_measure else Step.WAIT if now.own else step
     return Step.STAND_IN if now.is_withdrawn and step in (Step.KEEP, Step.WAIT) else step
 
 
@@ -101,17 +95,17 @@ def _towards_the_offer(now: Situation) -> Step:
 
 
 def next_step_of_link(
-    offer: pb.AdapterReply, have: Facts | None, in_use: Facts | None, *, is_named: bool, awaits_other: bool
+    offer: pb.AdapterReply, sha256: str, *, is_first: bool, is_named: bool, awaits_other: bool
 ) -> Step:
-    """Whether `adapter`, which is another cluster's or none, should move to what it has of the device's own cluster.
+    """Whether `adapter` should move to these weights, which are a release of the cluster that the device is in.
 
-    A night of spoilt answers takes a device to another cluster too, so being there is not enough. `is_named` is whether
-    the application has named this task, and `awaits_other` whether withdrawn weights in use have no successor yet.
+    A night of spoilt answers takes a device to another cluster too, so being there is not enough. `is_first` is whether
+    it has no link yet, `is_named` whether the application has named this task, and `awaits_other` whether withdrawn
+    weights in use have no successor yet.
     """
-    if not (have and have.version):
-        return Step.KEEP
-    if is_named or (offer.moves_link and have.sha256 == offer.sha256.hex()):
+    is_ordered = offer.moves_link and sha256 == offer.sha256.hex()
+    if is_first or is_named or is_ordered:
         return Step.TAKE
-    if awaits_other:
-        return Step.WAIT
-    return Step.MEASURE if in_use and in_use.version else Step.TAKE
+    if not offer.is_confirmed:
+        return Step.KEEP
+    return Step.WAIT if awaits_other else Step.MEASURE

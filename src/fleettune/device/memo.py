@@ -30,10 +30,6 @@ class Memo:
     """By cluster."""
     unmeasured: dict[str, str] = field(default_factory=dict)
     """By cluster, the release that it could not measure. This is only for the operator to see."""
-    declined: str = ""
-    """The cluster to which `adapter` did not move, since that one's measured worse."""
-    formers: dict[str, tuple[str, int]] = field(default_factory=dict)
-    """By unconfirmed cluster: the one that `adapter` left for it, and the latest night of that one's examples."""
     tasks: list[str] = field(default_factory=list)
     """Those that the application named for its latest examples."""
     tasks_round: int = 0
@@ -42,8 +38,10 @@ class Memo:
     """The last row that its database had then."""
     seen_tasks: dict[str, list[int]] = field(default_factory=dict)
     """Every name that its queues had when it last looked, with those of them in which rows waited."""
-    moves: int = 0
-    """How often `adapter` has been pointed at another cluster. The ledger's count is higher if this disk is old."""
+    linked_in: int = 0
+    """The number of the ledger's record that `adapter` follows, or 0."""
+    loans: dict[str, str] = field(default_factory=dict)
+    """Only from release 0.3.0: by unconfirmed cluster, the one that `adapter` left for it."""
 
     def to_bytes(self) -> bytes:
         return json.dumps(asdict(self)).encode()
@@ -59,6 +57,10 @@ class Memo:
                 for cluster, each in findings.items()
                 if each[1]
             }
+        if "formers" in fields:
+            fields["loans"] = {cluster: left for cluster, (left, _) in fields["formers"].items()}
+        for outdated in "formers", "declined", "moves":
+            fields.pop(outdated, None)
         for sha256 in (*(each[0] for each in findings.values()), *fields.get("unmeasured", {}).values()):
             bytes.fromhex(sha256)  # raises if it is damaged
         return cls(**fields, findings={name: Finding._make([*e[:-1], tuple(e[-1])]) for name, e in findings.items()})

@@ -11,8 +11,10 @@ from fleettune.device.adapter_files import Facts
 from fleettune.device.adapter_folder import CLUSTER_NAME, AdapterFolder
 from fleettune.device.comparing import Unmeasured
 from fleettune.device.disk import Disk
+from fleettune.device.holdings import holdings_in
 from fleettune.device.limits import Limits
 from fleettune.device.servers import Servers
+from fleettune.device.vouching import drop_undone
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import FOLLOWED_NIGHTS, short_hash
@@ -51,7 +53,7 @@ class Subscription:
 
     def hear(self, hello: pb.HelloReply) -> None:
         """Takes each reply to a hello. The ledger remembers a device's clusters even if its notes are lost."""
-        self.folder.drop_undone(self._servers, hello.era)
+        drop_undone(self.folder, self._servers, hello.era)
         for cluster in [] if self._disk.notes.clusters else filter(CLUSTER_NAME.fullmatch, hello.serving):
             self.follow(cluster, hello.round)
 
@@ -59,7 +61,7 @@ class Subscription:
         """An application may load any named task's adapter."""
         kept = (each for each in self.folder.clusters() if each in hello.weights or self.folder.version_of(each))
         named = filter(self.folder.is_named, kept)
-        own = hello.cluster, self.folder.preferred(), self.folder.former()
+        own = hello.cluster, self.folder.preferred()
         return set(filter(CLUSTER_NAME.fullmatch, [*self._disk.notes.clusters, *own, *named]))
 
     def fetch(self, hello: pb.HelloReply, adapters: Adapters) -> bool:
@@ -69,9 +71,9 @@ class Subscription:
         """
         folder, has = self.folder, self.folder.version_of
         adapters.commanded_in = self.commanded_in = max(self.commanded_in, hello.commanded_in)
-        adapters.may_spend_all = not hello.open
+        adapters.installer.may_spend_all = not hello.open
         with suppress(OSError, UserError):  # what stops this is reported when it stops the download
-            folder.link_again(hello)
+            adapters.linker.follow(hello.link)
         followed = self.followed(hello)
         offered = followed.intersection(hello.released)
         if self._period != (period := (hello.era, hello.round, hello.reviewed)):
@@ -83,13 +85,13 @@ class Subscription:
                 if offered:
                     folder.keep_only(followed)
         folder.save_memo()
-        # In rising order no release needs a new number. Under a cap, the one that has waited longest goes first.
-        order = (lambda each: hello.released.get(each, 0)) if self._limits.bytes_a_night is None else has
-        clusters = sorted(sorted(offered | folder.clusters()), key=order)
+        clusters = sorted(sorted(offered | folder.clusters()), key=has)  # under a cap, the longest wait goes first
+        if self._limits.bytes_a_night is None:  # in rising order no release needs a new number
+            clusters.sort(key=lambda each: hello.released.get(each, 0))
         reached = [self._update(hello, cluster, adapters, cluster in offered) for cluster in clusters]
         if hello.cluster in offered and hello.cluster != folder.preferred():
             reached.append(self._link(hello, adapters))
-        holdings = folder.holdings(hello.era)
+        holdings = holdings_in(folder, hello.era)
         if clusters and holdings != self._reported and self._servers.say_holdings(holdings):
             self._reported = holdings
         return all(reached)
@@ -105,17 +107,27 @@ class Subscription:
             return True
         # A new number in mid-round has every head renumbered, so a device that trains in it asks only if it must.
         trains = hello.open and hello.round in notes.clusters.values()
-        can_wait = not is_offered or bool(trains and have and have.version and number < notes.highest_version)
+        keeps_numbers = bool(trains and have and have.version)
 
         def note(offer: pb.AdapterReply) -> None:
             self._disk.record_fetch(hello.round, offer)
             notes.highest_version = max(notes.highest_version, offer.version)
 
         def update() -> bool:
-            options = {"may_download": not hello.fetch_in_s, "only_commands": can_wait}
-            return adapters.update(cluster, note, notes.highest_version, announced=weights, **options)
+            return adapters.update(
+                cluster,
+                note,
+                notes.highest_version,
+                announced=weights,
+                may_download=not hello.fetch_in_s,
+                only_commands=not is_offered,
+                may_renumber=not keeps_numbers,
+            )
 
-        return self._pursue(hello, cluster, lambda: (number, weights, can_wait, Facts.read(link)), update, adapters)
+        def premises() -> object:
+            return number, weights, is_offered, keeps_numbers, Facts.read(link)
+
+        return self._pursue(hello, cluster, premises, update, adapters)
 
     def _link(self, hello: pb.HelloReply, adapters: Adapters) -> bool:
         def premises() -> object:
@@ -143,7 +155,7 @@ class Subscription:
             goal.calls_to_skip = max(0, goal.calls_to_skip - 1)
             return goal.is_reached
         title, trouble = cluster or hello.cluster, ""
-        adapters.has_downloaded = adapters.has_discarded = False
+        adapters.installer.has_downloaded = adapters.installer.has_discarded = False
         try:
             goal.is_reached = attempt()
         except Unmeasured as unmeasured:
@@ -152,12 +164,14 @@ class Subscription:
             if isinstance(error, Refused) and error.reason != Reason.BYTE_CAP:
                 raise
             trouble = f"The release of {title} is not fetched yet: {error}"
-            if adapters.has_downloaded and adapters.has_discarded:  # a quota shows only once the bytes are spent
+            if (
+                adapters.installer.has_downloaded and adapters.installer.has_discarded
+            ):  # a quota shows only once the bytes are spent
                 goal.calls_to_skip, goal.wasted_downloads = 2**goal.wasted_downloads - 1, goal.wasted_downloads + 1
         before, goal.premises = goal.premises, (self.commanded_in, premises())
         if trouble and trouble != goal.trouble:
             log.warning("%s", trouble)
-        if goal.is_reached or adapters.has_downloaded or (before, goal.trouble) != (goal.premises, trouble):
+        if goal.is_reached or adapters.installer.has_downloaded or (before, goal.trouble) != (goal.premises, trouble):
             self._settle(hello.round)
         goal.trouble = trouble
         return goal.is_reached

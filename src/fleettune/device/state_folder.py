@@ -5,7 +5,6 @@ import fcntl
 import os
 import re
 import shutil
-import zlib
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import IO
@@ -22,22 +21,10 @@ OWN_NAMES = {
     "outbox", "sketches", "strays", "term",
 }  # fmt: skip
 """All that a device writes there, with any suffix."""
-MACHINE_ID = Path("/etc/machine-id")
-NETWORK_CARDS = Path("/sys/class/net")
 SPARE_BYTES = 64 << 20
 """What a download leaves free, or a tenth of a smaller disk."""
 
 _claims = set[IO[bytes]]()
-
-
-def location_of(folder: Path) -> int:
-    """A number that an old copy keeps if it is put back, and that a clone, at another path or machine, does not."""
-    parts = [os.fsencode(folder.resolve()), os.fsencode(os.uname().nodename)]
-    cards = sorted(each.with_name("address") for each in NETWORK_CARDS.glob("*/device"))  # which no image copies
-    for path in MACHINE_ID, *cards:
-        with suppress(OSError):
-            parts.append(path.read_bytes())
-    return zlib.crc32(b"\0".join(parts))
 
 
 def adopt(folder: Path) -> None:

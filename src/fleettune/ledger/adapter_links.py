@@ -8,9 +8,10 @@ from fleettune.ledger.state import State
 
 
 def is_confirmed(state: State, name: str) -> bool:
-    """Whether the operator has named it, given it an evaluation set or released it, or one that was retired into it."""
-    own = (cluster for other, cluster in state.clusters.items() if name in (other, state.heir(other)))
-    return any(each.label or each.evaluation_set or each.is_released_by_hand for each in own)
+    """Whether the operator has named it, given it an evaluation set, released it, or retired another into it."""
+    cluster = state.clusters[name]
+    is_heir = any(each.into == name for each in state.clusters.values())
+    return bool(cluster.label or cluster.evaluation_set or cluster.is_released_by_hand or is_heir)
 
 
 def linked_cluster(state: State, device: str) -> str:

@@ -57,10 +57,7 @@ def join(state: State, record: Join) -> str | None:
     state.names[record.key] = record.device
     if known := state.devices.get(record.device):  # it has forgotten what it fetched, and none may come under less
         known.highest_version = max(known.highest_version, state.highest_release)
-        known.adapters = {
-            name: Holding(is_in_use=each.is_in_use, moves=each.moves, location=each.location)
-            for name, each in known.adapters.items()
-        }
+        known.adapters = dict.fromkeys(known.adapters, Holding())
     replace_key(state, state.devices.setdefault(record.device, Device(joined=state.number)), record.key)
     if record.serial:
         folder_terms.give_serial(state, record.device, record.serial)

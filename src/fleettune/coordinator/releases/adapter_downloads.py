@@ -2,12 +2,14 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from itertools import pairwise
+from contextlib import suppress
 from random import Random, uniform
 
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.coordinator.releases.measurements import of_fresh_nights, of_passed_nights
 from fleettune.coordinator.rounds.timing import crowding
+from fleettune.ledger.adapter_links import is_confirmed, linked_cluster, why_not_link
+from fleettune.ledger.records import AdapterLink
 from fleettune.ledger.release_records import Reissue
 from fleettune.ledger.releases import is_undone, is_withdrawn, latest_command
 from fleettune.ledger.review import UNIT
@@ -26,10 +28,6 @@ REISSUE_GATHER_S = 0.5
 VERDICT_S = 60.0
 
 
-def _in_use(device: Device) -> str:
-    return next((name for name, each in device.adapters.items() if each.is_in_use), "")
-
-
 class AdapterDownloads:
     """Holds the adapters that are on offer, each once a device has asked for it."""
 
@@ -40,6 +38,7 @@ class AdapterDownloads:
         self._blobs: dict[str, asyncio.Task[bytes]] = {}
         self._reissues: dict[tuple[str, int], asyncio.Task[None]] = {}
         self._limiter = RateLimiter(burst=8, every_s=10.0)
+        self._links = RateLimiter(burst=8, every_s=10.0)
 
     def announce(self, hello: pb.HelloReply, device: str, config: ModelConfig, mb_s: float) -> pb.HelloReply:
         """Each device has its own turn, so that the whole fleet's downloads stay under `mb_s`.
@@ -49,9 +48,8 @@ class AdapterDownloads:
         state, own, now = self._state, self._state.devices[device], self._ledger.now()
         hello.cluster, hello.reviewed = own.cluster or "", state.reviewed
         hello.serving.extend(own.adapters.keys() | own.pulls.keys())
-        hello.commanded_in, hello.in_use = latest_command(state), _in_use(own)
-        if linked := own.adapters.get(hello.in_use):
-            hello.moves, hello.location = linked.moves, linked.location
+        hello.commanded_in = latest_command(state)
+        hello.link.CopyFrom(self._link_of(device))
         for name, cluster in state.clusters.items():
             if (version := state.clusters[state.serving(name)].offered_to(device)).number:
                 hello.weights[name] = short_hash(version.sha256)
@@ -71,33 +69,41 @@ class AdapterDownloads:
 
     async def fetch(self, device: str, request: pb.AdapterRequest) -> pb.AdapterReply:
         asker, state = await self._enrolled(device), self._state
-        wanted = request.cluster or asker.cluster or _in_use(asker)
+        wanted = request.cluster or asker.cluster or asker.linked_cluster
         asked = next((name for name, each in state.clusters.items() if wanted in (name, each.label or name)), "")
         name = asked and state.serving(asked)
         if name and request.HasField("floor"):
             await self._reissue_above(max(request.floor, asker.highest_version), name, device)
+        if request.HasField("replaces_link"):
+            await self._record_link(AdapterLink(device, asked, request.replaces_link))
         reply = self._offer(device, request, name) if name in state.clusters else pb.AdapterReply()
         if name != asked:
             reply.cluster, reply.label, reply.heir = asked, state.clusters[asked].label, name
         reply.model, reply.era = state.terms.model if state.terms else "", state.era
         reply.commanded_in = latest_command(state)
+        reply.is_confirmed = bool(asked) and is_confirmed(state, asked)
+        reply.link.CopyFrom(self._link_of(device))
         if kept := request.kept_sha256.hex():
             reply.is_rolled_back = is_withdrawn(state, kept)
             is_known = reply.is_rolled_back or any(each.has_offered(kept) for each in state.clusters.values())
             reply.is_kept_withdrawn = not is_known
             if asked and not reply.is_rolled_back:
                 reply.kept_version = max(state.clusters[each].offered_numbers.get(kept, 0) for each in {asked, name})
-            if asked and not is_known:
-                reply.eras.extend(self._eras_of(asked, asker))
         if reply.version and reply.sha256 and request.sha256 == reply.sha256:
             blob = await self._read(state.clusters[name].offered_to(device).weights)
             reply.size, reply.data = len(blob), blob[request.offset : request.offset + PIECE_BYTES]
         return reply
 
-    def _eras_of(self, name: str, asker: Device) -> list[int]:
-        """Those that led to this one, and at whose end the cluster had had a night."""
-        first = min((each.version for each in self._state.clusters[name].reviews), default=self._state.era)
-        return [era for era, end in pairwise(sorted({*asker.era_positions, self._state.era})) if first < end]
+    def _link_of(self, device: str) -> pb.AdapterLink:
+        if cluster := linked_cluster(self._state, device):
+            return pb.AdapterLink(cluster=cluster, number=self._state.devices[device].linked_in)
+        return pb.AdapterLink()
+
+    async def _record_link(self, record: AdapterLink) -> None:
+        """A device whose link is not recorded sees so in the reply, and asks again."""
+        if not why_not_link(self._state, record) and self._links.take(record.device, self._ledger.now()):
+            with suppress(StoreUnavailable):
+                await self._ledger.propose(record)
 
     def _offer(self, device: str, request: pb.AdapterRequest, name: str) -> pb.AdapterReply:
         state, cluster, asker = self._state, self._state.clusters[name], self._state.devices[device]
@@ -118,7 +124,6 @@ class AdapterDownloads:
             is_base=not version.weights and bool(version.number or (cluster.parent and cluster.reviews)),
             is_fallback=bool(request.kept_sha256) and cluster.falls_back(request.kept_sha256.hex(), version),
             counted=counted,
-            is_unconfirmed=cluster.is_unconfirmed,
             is_ordered=is_held_on_trial or version.weights == cluster.imposed,
             moves_link=is_held_on_trial or (version.weights == cluster.ordered_weights and not has_trained_since),
         )

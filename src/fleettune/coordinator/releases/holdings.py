@@ -32,9 +32,8 @@ class HoldingsService:
     async def report(self, name: str, request: pb.HoldingsRequest) -> pb.HoldingsReply:
         device, ledger = await self._enrolled(name), self._view.ledger
         known = (each for each in request.holdings if each.cluster in ledger.state.clusters)
-        adapters = {each.cluster: _holding(each, request) for each in known}
-        is_old_disk = any(e.location == request.location and e.moves > request.moves for e in device.adapters.values())
-        if request.era == ledger.state.era and adapters != device.adapters and not is_old_disk:
+        adapters = {each.cluster: _holding(each, device) for each in known}
+        if request.era == ledger.state.era and adapters != device.adapters:
             if not self._limiter.take(name, ledger.now()):
                 raise TryAgain("this device's adapters change too often")
             try:
@@ -44,18 +43,16 @@ class HoldingsService:
         return pb.HoldingsReply()
 
 
-def _holding(said: pb.Holding, request: pb.HoldingsRequest) -> Holding:
+def _holding(said: pb.Holding, device: Device) -> Holding:
     if {len(said.sha256), len(said.offered_sha256)} - {0, 32}:
         raise Refused(Reason.MALFORMED, "an adapter is named by its SHA-256")
     return Holding(
         sha256=said.sha256.hex(),
-        is_in_use=said.is_in_use,
+        is_in_use=said.cluster == device.linked_cluster,
         offered_sha256=said.offered_sha256.hex(),
         examples=min(said.examples, MOST_MEASURED),
         loss=bounded(said.loss),
         former_loss=bounded(said.former_loss),
         is_worse=said.is_worse,
         is_answered_badly=said.is_answered_badly,
-        moves=request.moves * said.is_in_use,
-        location=request.location * said.is_in_use,
     )

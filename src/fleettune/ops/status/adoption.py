@@ -5,6 +5,7 @@ from statistics import fmean
 
 from msgspec import Struct
 
+from fleettune.ledger.adapter_links import is_confirmed
 from fleettune.ledger.release_records import Holding
 from fleettune.ledger.releases import followers
 from fleettune.ledger.review import UNIT, Loss
@@ -44,6 +45,8 @@ class Adoption(Struct):
     answered_badly: Some
     linked_elsewhere: Some
     """They are in this cluster, and their `adapter` is still another's."""
+    is_confirmed: bool
+    """Whether the operator has confirmed the cluster. Until then, those devices wait."""
 
     @property
     def is_lacked(self) -> bool:
@@ -68,9 +71,7 @@ def _adoption(state: State, name: str, version: Version, share: float) -> Adopti
     findings = {each: own for each, own in holdings.items() if own.offered_sha256 == version.sha256 != ""}
     measured = [each for each in findings.values() if each.examples]
     kept = {each: own for each, own in findings.items() if own.sha256 != version.sha256}
-    guests = (
-        each for each, own in holdings.items() if devices[each].cluster == name and own.sha256 and not own.is_in_use
-    )
+    guests = (each for each, own in holdings.items() if devices[each].cluster == name and own.sha256)
     return Adoption(
         version=version.number,
         share=share,
@@ -82,12 +83,13 @@ def _adoption(state: State, name: str, version: Version, share: float) -> Adopti
         unmeasured_on=Some.of(each for each, own in kept.items() if not own.examples),
         answered_badly=Some.of(each for each, own in findings.items() if own.is_answered_badly),
         linked_elsewhere=Some.of(each for each in guests if _uses_another_task(state, each, name)),
+        is_confirmed=is_confirmed(state, name),
     )
 
 
 def _uses_another_task(state: State, device: str, cluster: str) -> bool:
-    adapters = state.devices[device].adapters
-    return any(own.is_in_use and state.heir(name) != cluster for name, own in adapters.items())
+    linked = state.devices[device].linked_cluster
+    return bool(linked) and cluster not in (linked, state.heir(linked))
 
 
 def _mean(measured: Sequence[Holding]) -> Loss:
@@ -109,6 +111,13 @@ def in_words(adoption: Adoption, is_trial: bool) -> str:
 def warnings(adoption: Adoption, task: str) -> list[str]:
     version, order = f"version {adoption.version} of {task}", f"`fleettune release {task} --version {adoption.version}`"
     overriding = f"If the right answers have changed, {order} overrides that."
+    if adoption.is_confirmed:
+        why_not_linked = f"since {task} has not measured as well there. If it is their work now, {order} moves it"
+    else:
+        why_not_linked = (
+            f"until you confirm {task}. If it is a task, run `fleettune name {task} NAME`, and they move once it "
+            f"measures no worse there, or {order} to move them at once"
+        )
     sentences = (
         (adoption.worse_on, f"Nothing changed on {{}}, where {version} measures worse. {overriding}"),
         (
@@ -123,8 +132,7 @@ def warnings(adoption: Adoption, task: str) -> list[str]:
         ),
         (
             adoption.linked_elsewhere,
-            f"`adapter` is still another task's on {{}}. If {task} is their work now, {order} moves it "
-            "at once. If their answers are spoilt, mend those.",
+            f"`adapter` is still another task's on {{}}, {why_not_linked}. If their answers are spoilt, mend those.",
         ),
     )
     return [sentence.replace("{}", str(some)) for some, sentence in sentences if some.devices]
@@ -141,7 +149,8 @@ def holding_in_words(state: State, device: str) -> list[str]:
             if own.sha256
             else "no version"
         )
-        sentence = f"It has {has} of {cluster.label or name}{', as its `adapter`' * own.is_in_use}."
+        use = ", as its `adapter`" if name == state.devices[device].linked_cluster else ""
+        sentence = f"It has {has} of {cluster.label or name}{use}."
         if own.examples and own.offered_sha256 == offered.sha256:
             sentence += f" On {plural(own.examples, 'example')} of its own, version {offered.number} has a loss of"
             sentence += f" {own.loss:.3f} {UNIT} (before: {own.former_loss:.3f})."
