@@ -29,6 +29,7 @@ COMMANDS = {
     **dict.fromkeys(("enroll", "revoke", "open", "close"), "fleettune.ops.operator.commands.fleet"),
     **dict.fromkeys(("versions", "export", "rollback", "evaluate"), "fleettune.ops.operator.commands.adapters"),
     "epochs": "fleettune.ops.operator.commands.epochs",
+    "secrets": "fleettune.ops.operator.commands.secrets",
     **dict.fromkeys(("name", "release", "ask", "export-base"), "fleettune.ops.operator.commands.adapters"),
     **dict.fromkeys(("task", "retire"), "fleettune.ops.operator.commands.tasks"),
     **dict.fromkeys(("backup", "restore", "scrub", "trim", "vouch"), "fleettune.ops.operator.commands.store"),

@@ -1,6 +1,5 @@
 """A device's examples stay private and usable on a disk that is full, shared or mostly read-only."""
 
-import errno
 import os
 import sqlite3
 from unittest.mock import patch
@@ -10,21 +9,11 @@ import pytest
 from fleettune.device.disk import Disk
 from fleettune.device.examples.database import Database, one
 from fleettune.errors import UserError
-from tests.support.examples import Machine, held_back_in, hold_back, numbered
-
-
-def test_no_process_uses_examples_that_were_held_back_before_a_rule_though_the_disk_is_too_full_to_erase(tmp_path):
-    hold_back(disk := Disk(tmp_path), 1, "c1", [([1, 2], 1, ())])
-    with patch.object(Database, "reading", side_effect=OSError(errno.ENOSPC, "full")):
-        disk.hear_of_rules(["phone"])
-    assert not held_back_in(tmp_path)
-    disk.start_replacing([])
-    hold_back(disk, 2, "c1", [([1, 2], 1, ())])
-    assert [night.number for night in held_back_in(tmp_path)] == [2]
+from tests.support.examples import Machine, numbered
 
 
 def test_other_users_cannot_read_a_rule_that_spells_out_a_secret(tmp_path):
-    Disk(tmp_path).start_replacing(["(?:Ada Byron)"])
+    Disk(tmp_path).note_own_rules(["(?:Ada Byron)"])
     assert not (tmp_path / "notes.json").stat().st_mode & 0o077
 
 

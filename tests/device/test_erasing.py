@@ -75,16 +75,6 @@ def test_forgetting_makes_no_file_outside_the_state_folder(tmp_path):
     assert machine.night() == list(range(50, 200))
 
 
-async def test_a_device_that_starts_with_a_new_rule_erases_what_it_held_back_before_any_call(tmp_path):
-    async with running_servers(tmp_path) as servers:
-        await servers.start_all(held_back=4)
-        await servers.open_round(["a"])
-        await asyncio.to_thread(servers.device("a", sums(40), replace=["email"]).night)
-        for rules in ["email"], ["email", "phone"]:
-            servers.device("a", [], replace=rules)
-            assert bool(held_back_in(tmp_path / "a")) == ("phone" not in rules)
-
-
 class Forgetter:
     """Runs `forget --all` once, and notes the passes that the device makes afterwards."""
 
@@ -132,15 +122,18 @@ async def test_examples_that_are_forgotten_are_not_rehearsed(tmp_path):
         assert (forgetter.erased, forgetter.passes) == (16, [])
 
 
-async def test_examples_that_were_held_back_under_fewer_rules_measure_no_release(tmp_path, monkeypatch):
+async def test_held_back_examples_measure_a_release_under_a_rule_that_came_later(tmp_path, monkeypatch):
     def call(link, address, call, *rest):
         reply = usual(link, address, call, *rest)
-        made.append(call)
         if call is calls.HELLO:
             reply.replace.extend(rules)
         return reply
 
-    state, usual, made, rules = tmp_path / "a", GrpcLink.call, [], []
+    def measure(link, base, ticket, examples, *rest):
+        measured.extend(tuple(ids) for ids, *_ in examples)
+        return losses_under(link, base, ticket, examples, *rest)
+
+    state, usual, measured, rules = tmp_path / "a", GrpcLink.call, [], []
     async with running_servers(tmp_path) as servers:
         await servers.start_all(held_back=4)
         await servers.open_round(["a"])
@@ -150,21 +143,21 @@ async def test_examples_that_were_held_back_under_fewer_rules_measure_no_release
         (state / "coordinators").write_text(servers.contexts["coordinator"].address)
         shutil.copytree(servers.base.folder, state / "model")
         monkeypatch.setattr(GrpcLink, "call", call)
-        for rules[:] in [], ["phone"]:
+        monkeypatch.setattr("fleettune.device.training.measuring.losses_under", measure)
+        unreplaced = {tuple(ids) for night in held_back_in(state) for ids, *_ in night.examples}
+        for rules[:] in [], [r"(?:Parcel)"]:
             for fetch in lambda: fetch_adapter(state), lambda: device.morning(in_turn=False):
                 shutil.rmtree(state / "adapters")
                 (state / "adapter").unlink(missing_ok=True)
                 device._adopting.subscription._period = None
-                made.clear()
+                measured.clear()
                 await asyncio.to_thread(fetch)
-                assert (state / "adapter").exists() and (calls.PREDICT in made) == (not rules)
+                assert (state / "adapter").exists() and measured and unreplaced.isdisjoint(measured) == bool(rules)
 
 
 @pytest.mark.parametrize("moment", ["it has read", "it has handed in", "it has finished"])
 async def test_a_rule_that_is_added_in_mid_round_holds_for_all_later_legs_and_votes(tmp_path, monkeypatch, moment):
     def after(call, reply):
-        if rules and call in (calls.FORWARD, calls.PREDICT):
-            assert not held_back() & unreplaced
         if rules and call is calls.FORWARD:
             replaced.add(max(each.get("replaced", 0) for each in history(servers, "a", "read")))
         moments = {"it has read": call is calls.CHECK_IN, "it has handed in": call is calls.HAND_IN}
@@ -226,32 +219,6 @@ async def test_a_device_that_must_read_again_and_again_stops_at_its_cap(tmp_path
         assert device._sources.call_count == 1
 
 
-async def test_after_a_new_rule_a_release_waits_for_the_examples_that_are_held_back_again(tmp_path, caplog):
-    async def night(examples, rules):
-        await servers.open_round(["a"])
-        device = servers.device("a", sums(examples), replace=rules)
-        await asyncio.to_thread(device.night, state.round.number - 1)
-        await servers.until(lambda: state.reviewed)
-        return device
-
-    async with running_servers(tmp_path) as servers:
-        await servers.start_all(held_back=4)
-        state, folder = servers.ledger.state, AdapterFolder(tmp_path / "a")
-        await asyncio.to_thread((await night(40, [])).morning, in_turn=False)
-        await night(80, [])
-        assert (own := folder.sha256_of("c1")) not in ("", state.clusters["c1"].released.sha256)
-        device = servers.device("a", sums(80), replace=["email"])
-        (hello := await asyncio.to_thread(device._hello)).fetch_in_s = 0
-        while not hello.released:
-            (hello := await asyncio.to_thread(device._hello)).fetch_in_s = 0
-        await asyncio.to_thread(device._adopting.fetch_if_due, hello, servers.base)
-        assert not held_back_in(tmp_path / "a") and folder.sha256_of("c1") == own
-        assert "until its next round, since a new rule" in caplog.text and "until a split server" not in caplog.text
-        await night(160, ["email"])
-        assert state.clusters["c1"].reviews[-1].losses["earlier"].examples == 4
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1430: examples are read again only in a round")
 async def test_a_release_reaches_a_device_between_rounds_after_a_new_rule(tmp_path):
     async with running_servers(tmp_path) as servers:
         await servers.start_all(held_back=4)

@@ -1,11 +1,7 @@
 """What a device holds back is never trained, whatever happens to its files and notes, and the rest is trained once."""
 
 import asyncio
-import gc
-import re
 import shutil
-import weakref
-from functools import lru_cache, partial
 
 import numpy as np
 import pytest
@@ -145,7 +141,7 @@ def test_after_a_restore_the_backups_nights_are_held_back_again_unless_forgotten
     machine.queue.erase() if is_forgotten else Disk(machine.state).held_back.erase()
     machine.ledger.restore(backup), machine.night(most_legs=0)
     for _ in range(2):
-        hold_again(Disk(machine.state).database, machine.ledger.era, machine.ledger.night, machine.backlog.tokens_of)
+        hold_again(Disk(machine.state).database, machine.ledger.era, machine.ledger.night, machine.backlog.to_hold)
         assert held_back_in(machine.state) == ([] if is_forgotten else held)
 
 
@@ -158,155 +154,15 @@ def test_examples_that_come_after_forget_hold_back_only_their_own_share(tmp_path
         machine.queue.erase()
 
 
-def finder(body: str):
-    exec(f"def find(text):\n    return [word for word in text.split() if word in {body}]", made := {})
-    return made["find"]
-
-
-@pytest.mark.parametrize(("names", "kept"), [('{"Ann", "Bob"}', 1), ('{"Ann", "Bob", "Cleo"}', 0)])
-def test_held_back_examples_are_erased_once_a_functions_code_changes_under_the_same_name(tmp_path, names, kept):
-    (disk := Disk(tmp_path)).start_replacing([finder('{"Ann", "Bob"}')])
-    hold_back(disk, 1, "c1", [([1, 2], 1)])
-    Disk(tmp_path).start_replacing([finder(names)])
-    assert len(held_back_in(tmp_path)) == kept
-
-
-@pytest.mark.parametrize("wrap", [lru_cache, partial, lambda find: lambda text: find(text.strip())])
-def test_an_edit_is_seen_through_whatever_wraps_the_function(tmp_path, wrap):
-    (disk := Disk(tmp_path)).start_replacing([wrap(wrap(finder('{"Ann"}')))])
-    hold_back(disk, 1, "c1", [([1, 2], 1)])
-    for names, kept in ('{"Ann"}', 1), ('{"Ann", "Bob"}', 0):
-        Disk(tmp_path).start_replacing([wrap(wrap(finder(names)))])
-        assert len(held_back_in(tmp_path)) == kept
-
-
-def hold_again_if_due(machine: Machine, rules: list[str]) -> None:
-    """As the next round does."""
-    (disk := Disk(machine.state)).start_replacing(rules)
-    machine.night(most_legs=0)
-    hold_again(disk.database, 0, machine.ledger.night, machine.backlog.tokens_of, disk.notes.holds_again)
-
-
-@pytest.mark.parametrize("files", ["append", "unique"])
-def test_after_a_new_rule_lines_are_held_back_again_from_a_later_export(tmp_path, files):
-    (machine := Machine(tmp_path, held_back=8, files=files)).write("all.jsonl", range(200))
-    _, held = machine.night(), held_back_in(machine.state)
-    machine.write("all.jsonl", [200, *range(200)])
-    hold_again_if_due(machine, ["phone"])
+def test_after_a_restore_lines_are_held_back_again_from_a_later_export(tmp_path):
+    (machine := Machine(tmp_path, held_back=8)).write("all.jsonl", range(200))
+    machine.night()
+    held, backup = held_back_in(machine.state), machine.ledger.backup()
+    Disk(machine.state).held_back.erase()
+    (machine.data / "all.jsonl").unlink()
+    machine.ledger.restore(backup), machine.night(most_legs=0)
+    database, ledger = Disk(machine.state).database, machine.ledger
+    sought = hold_again(database, ledger.era, ledger.night, machine.backlog.to_hold)
+    machine.write("all.jsonl", [200, *range(200)]), machine.night(most_legs=0)
+    assert not hold_again(database, 0, ledger.night, machine.backlog.to_hold, sought)
     assert held and held_back_in(machine.state) == held
-
-
-def test_a_rule_that_is_taken_out_before_the_next_round_costs_no_held_back_examples(tmp_path):
-    (machine := Machine(tmp_path, held_back=8)).queue.add(numbered(range(200)))
-    _, held = machine.night(), held_back_in(machine.state)
-    Disk(machine.state).hear_of_rules(["phone"])
-    assert not held_back_in(machine.state) and Disk(machine.state).awaited_nights() == {(1, "c1")}
-    hold_again_if_due(machine, [])
-    assert held and held_back_in(machine.state) == held
-
-
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1433: only code in its own module is hashed")
-
-
-@pytest.mark.parametrize(
-    "module",
-    [
-        "def known(word): return word in NAMES\ndef find(text): return [w for w in text.split() if known(w)]",
-        "class Finder:\n def known(self, word): return word in NAMES\n"
-        " def __call__(self, text): return filter(self.known, text.split())\nfind = Finder()",
-        "class Finder:\n @staticmethod\n def known(word): return word in NAMES\n"
-        " def find(self, text): return filter(self.known, text.split())\nfind = Finder().find",
-        "find = partial(lambda text, known: filter(known, text.split()), known=lambda word: word in NAMES)",
-        "def find(text, known=lambda word: word in NAMES): return filter(known, text.split())",
-        "class Proxy:\n def __getattr__(self, name): return Proxy()\n def __call__(self, text): return []\n"
-        "server = Proxy()\ndef find(text): return [word for word in server(text) if word in NAMES]",
-        "class Finder:\n def known(self, word): return word in NAMES\n"
-        "finder = Finder()\ndef find(text): return filter(finder.known, text.split())",
-        "class Known:\n def __call__(self, word): return word in NAMES\n"
-        "known = Known()\ndef find(text): return filter(known, text.split())",
-        "def logged(inner): return lambda word: inner(word)\n@logged\n@logged\ndef known(word): return word in NAMES\n"
-        "def find(text): return filter(known, text.split())",
-        pytest.param("names = NAMES\ndef find(text): return names & {*text.split()}", marks=UNSEEN),
-    ],
-    ids=[
-        "a helper",
-        "a method",
-        "a static method",
-        "a partial's argument",
-        "a default",
-        "beside a proxy",
-        "a global's method",
-        "a global that is called",
-        "a decorated helper",
-        "a list",
-    ],
-)
-def test_an_edit_is_seen_in_what_the_function_uses(tmp_path, module):
-    def start(names):
-        exec(module.replace("NAMES", names), made := {"partial": partial, "__name__": "finders"})
-        (disk := Disk(tmp_path)).start_replacing([made["find"]])
-        return disk
-
-    hold_back(start('{"Ann"}'), 1, "c1", [([1, 2], 1)])
-    for names, kept in ('{"Ann"}', 1), ('{"Ann", "Bob"}', 0):
-        start(names)
-        assert len(held_back_in(tmp_path)) == kept
-
-
-@pytest.mark.parametrize("first", [r"KF-\d+", re.compile(r"KF-\d+")], ids=["text", "compiled"])
-def test_a_patterns_new_flag_is_a_new_rule(tmp_path, first):
-    (disk := Disk(tmp_path)).start_replacing([first])
-    hold_back(disk, 1, "c1", [([1, 2], 1)])
-    for flags, kept in (0, 1), (re.IGNORECASE, 0):
-        Disk(tmp_path).start_replacing([re.compile(r"KF-\d+", flags)])
-        assert len(held_back_in(tmp_path)) == kept
-
-
-def test_a_function_that_loads_its_detector_at_its_first_call_is_not_taken_for_an_edited_one(tmp_path):
-    def start():
-        def find(text):
-            nonlocal detector
-            detector = detector or finder('{"Ann"}')
-            return detector(text)
-
-        detector = None
-        (disk := Disk(tmp_path)).start_replacing([find])
-        return disk, find
-
-    hold_back(start()[0], 1, "c1", [([1, 2], 1)])
-    disk, find = start()
-    assert find("Ann") and not disk.hear_of_rules([find]) and len(held_back_in(tmp_path)) == 1
-
-
-def test_a_function_that_loads_its_detector_into_a_global_is_not_taken_for_an_edited_one(tmp_path):
-    module = "class Detector:\n def __call__(self, text): return [text]\ndetector = None\n"
-    module += "def find(text):\n global detector\n detector = detector or Detector()\n return detector(text)"
-    exec(module, made := {"__name__": "finders"})
-    (disk := Disk(tmp_path)).start_replacing([partial(made["find"])])
-    hold_back(disk, 1, "c1", [([1, 2], 1)])
-    assert made["find"]("Ann")
-    Disk(tmp_path).start_replacing([partial(made["find"])])
-    assert len(held_back_in(tmp_path)) == 1
-
-
-def test_a_finder_that_the_application_has_dropped_is_freed(tmp_path):
-    class Customers:
-        def find(self, text):
-            return []
-
-    customers = Customers()
-    Disk(tmp_path).start_replacing([customers.find, (lambda own: lambda text: own.find(text))(customers)])
-    kept = weakref.ref(customers)
-    del customers
-    gc.collect()
-    assert kept() is None
-
-
-async def test_after_a_new_rule_lines_are_held_back_again_though_their_file_is_away_for_a_night(tmp_path):
-    async with running_servers(tmp_path) as servers:
-        await servers.start_all(held_back=4)
-        for after, (pairs, rules) in enumerate([(sums(40), []), ([], ["phone"]), (sums(40), ["phone"])]):
-            await servers.open_round(["a"])
-            await asyncio.to_thread(servers.device("a", pairs, replace=rules).night, after)
-            await servers.until(lambda: servers.ledger.state.reviewed)
-    assert held_back_in(tmp_path / "a")

@@ -72,8 +72,9 @@ def test_a_misspelt_kind_is_not_taken_for_a_pattern(rule):
         Replacer([rule])
 
 
-def test_a_rule_that_is_given_twice_is_no_new_rule():
-    assert Replacer(["phone", "phone"]).names == Replacer(["phone"]).names
+def test_a_rule_that_is_given_twice_replaces_as_if_given_once():
+    example = {"prompt": "Ring 415 555 0134", "completion": "Yes"}
+    assert Replacer(["phone", "phone"]).replace(example) == Replacer(["phone"]).replace(example) != example
 
 
 def test_what_an_application_finds_once_is_replaced_everywhere():

@@ -273,17 +273,6 @@ def test_a_rule_that_repeats_too_often_to_compile_is_refused_in_one_line():
         Replacer(["a{99999999999}"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1077: a Brazilian mobile number has that shape")
-def test_the_default_rules_leave_a_postal_code_on_which_the_answer_depends():
-    assert replaced("Which depot serves 96123-4567?", "North")[0] == "Which depot serves 96123-4567?"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1231: a French or a Danish number has that shape")
-@pytest.mark.parametrize("text", ["06.12.27 14.30", "3234.5678"])
-def test_a_date_with_a_dotted_time_and_a_decimal_of_four_places_stay(text):
-    assert replaced(f"It was {text} then")[0] == f"It was {text} then"
-
-
 @pytest.mark.parametrize(
     "text",
     ["01.01.2027-05.01.2027", "2027/01/01-2027/01/05", "12. 11. 2027", "January 4 2027 10 am", "Sept. 14 2027 9PM"],

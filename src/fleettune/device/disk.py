@@ -5,12 +5,13 @@ A file that is damaged, or of an unknown format, is refused with a `UserError`, 
 
 import json
 import os
+import secrets
 import sqlite3
 import time
-from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -22,12 +23,11 @@ from fleettune.device.examples import catching_up, earlier_rounds, from_0_1, sav
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
-from fleettune.device.examples.finder_code import code_hashes
+from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import HeldBack
-from fleettune.device.examples.holding_again import lacking_nights
 from fleettune.device.examples.realigning import pass_on
-from fleettune.device.examples.replacing import Replacer, Rule
+from fleettune.device.examples.replacing import Replacer, Rule, label_of
 from fleettune.device.queue import Queue
 from fleettune.device.state_folder import require_room
 from fleettune.wire import fleet_pb2 as pb
@@ -66,11 +66,11 @@ class Notes:
     began: tuple[int, int] = (0, 0)
     """A round, and the position from which the device has saved examples in it."""
     replacing: list[str] = field(default_factory=list)
-    """The kinds of secret that are replaced in all of the held-back examples."""
-    finders: list[int] = field(default_factory=list)
-    """Hashes of their code, or of their text and flags. Release 0.2.0 noted none."""
-    holds_again: bool = False
-    """Whether a new rule has erased held-back examples, which the next reading makes again under it."""
+    """The rules for secrets under which releases before 0.4.0 held examples back."""
+    own_rules: list[str] = field(default_factory=list)
+    """The application's own kinds and patterns of secrets, which a `fetch` must use too."""
+    own_finders: list[str] = field(default_factory=list)
+    """The names of its functions and compiled patterns, which a `fetch` must be given."""
     unheld: list[int] = field(default_factory=list)
     """The nights whose held-back examples could not be made again, since their files were away."""
 
@@ -100,6 +100,10 @@ def _checked(path: Path, stored: bytes) -> dict[str, Any]:
     return fields
 
 
+def _finders_among(rules: Sequence[Rule]) -> list[str]:
+    return sorted(label_of(rule) for rule in rules if not isinstance(rule, str))
+
+
 class Disk:
     def __init__(self, folder: Path, bookmark_key: bytes = b"") -> None:
         folder.mkdir(parents=True, exist_ok=True)
@@ -109,6 +113,7 @@ class Disk:
         self.fingerprint, self.model = folder / "fingerprint", folder / "model"
         self.database, self._bookmark_key = Database(folder), bookmark_key
         self.held_back = HeldBack(self.database)
+        self.held_back.replaced_before, self.held_back.encoder = self.notes.replacing, partial(encoder, self.model)
 
     def prepare(self) -> None:
         """Checks each file, and converts those of release 0.1.0. Only the process that has claimed the folder may."""
@@ -206,30 +211,20 @@ class Disk:
             self.notes.model = identity
             self.save_notes()
 
-    def hear_of_rules(self, rules: Sequence[Rule]) -> bool:
-        """Takes the kinds of secret to replace. Returns whether any is new, which voids all that was read before."""
-        was_known = self.held_back.may_have_secrets
-        edited = self.notes.finders and {*code_hashes(rules)}.difference(self.notes.finders)
-        self.held_back.may_have_secrets = bool(edited or Counter(Replacer(rules).names) - Counter(self.notes.replacing))
-        if self.held_back.may_have_secrets and not was_known:
-            self.held_back.withdraw()
-        return self.held_back.may_have_secrets
-
-    def start_replacing(self, rules: Sequence[Rule]) -> None:
-        """Call before a night's examples are read. What was held back under fewer rules is erased."""
+    def note_own_rules(self, rules: Sequence[Rule]) -> None:
+        """Call as the device starts, with the application's rules for secrets."""
+        written = [rule for rule in rules if isinstance(rule, str)]
+        if (written, _finders_among(rules)) != (self.notes.own_rules, self.notes.own_finders):
+            self.notes.own_rules, self.notes.own_finders = written, _finders_among(rules)
+            self.save_notes()
         self.hear_of_rules(rules)
-        if self.held_back.may_have_secrets or self.held_back.is_withdrawn:
-            self.notes.holds_again = True
-            self.save_notes()
-            self.held_back.erase()
-        if (known := (Replacer(rules).names, code_hashes(rules))) != (self.notes.replacing, self.notes.finders):
-            (self.notes.replacing, self.notes.finders), self.held_back.may_have_secrets = known, False
-            self.save_notes()
 
-    def awaited_nights(self) -> set[tuple[int, str]]:
-        """Those whose held-back examples a new rule has erased for now, each with its cluster."""
-        is_due = self.notes.holds_again or self.held_back.may_have_secrets or self.held_back.is_withdrawn
-        return lacking_nights(self.database) if is_due else set()
+    def hear_of_rules(self, rules: Sequence[Rule]) -> None:
+        """Has the held-back examples searched by these rules for secrets, and by the application's own."""
+        rules = [*rules, *(rule for rule in self.notes.own_rules if rule not in rules)]
+        if rules != self.held_back.replacer.rules:
+            self.held_back.replacer = Replacer(rules, secrets.token_bytes())
+        self.held_back.lacks_rules = not set(self.notes.own_finders) <= set(_finders_among(rules))
 
     def train_in(
         self,

@@ -17,7 +17,7 @@ from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.database import Files
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.erasing import Erased
+from fleettune.device.examples.erasing import Erased, void_permits
 from fleettune.device.examples.following import MOST_READINGS, follow
 from fleettune.device.examples.holding_again import hold_again
 from fleettune.device.examples.inbox import Inbox
@@ -111,9 +111,12 @@ class Device:
         self._legs = Legs(self._servers, link, self._disk, self._limits, self._adopting.subscription)
         self._servers.keep_up = lambda number: self._adopting.keep_up(number, getattr(self, "_base", None))
         self._own_rules, self._replacing_key = replace, derive_key(credentials.key_pem, "replacing secrets")
-        self._disk.hear_of_rules(replace)  # it may be paused for long, and `fetch` does not know its rules
-        self._servers.on_rules = lambda rules: self._disk.hear_of_rules([*rules, *replace])
+        self._disk.note_own_rules(replace)
+        if base:
+            self._disk.held_back.encoder = partial(encoder, base.folder)
+        self._servers.on_rules = self._hear_of_rules
         self._replacer: Replacer | None = None
+        """Under which the examples in memory were read."""
         self._night = self._token_limit = self._missing = 0
         self.progress: dict[str, Progress] | None = None
         """How far each source that it read has got, once it has been in an open round."""
@@ -159,6 +162,7 @@ class Device:
             self._legs.deliver()
         self._night, epoch = after + 1, self._notes.epoch
         self._legs.begin_night()
+        self._replacer = None
         try:
             hello = self._wait_for_round(after)
             self._night, self._token_limit, self._servers.era = hello.round, hello.token_limit, hello.era
@@ -168,7 +172,7 @@ class Device:
             if is_again:  # the application may forget at any rate
                 self._limits.require(0)
             self._adopting.begin(hello)
-            self._start_replacing([*hello.replace, *self._own_rules])
+            self._replacer = Replacer([*hello.replace, *self._own_rules], self._replacing_key)
             self._check_model(hello)
             self._fetch_if_due(hello)
             why = self._train(hello) if hello.open else "the round has closed"
@@ -221,9 +225,14 @@ class Device:
     def _fetch_if_due(self, hello: pb.HelloReply) -> None:
         self._adopting.fetch_if_due(hello, getattr(self, "_base", None))
 
-    def _start_replacing(self, rules: Sequence[Rule]) -> None:
-        self._replacer = Replacer(rules, self._replacing_key) if rules else None
-        self._disk.start_replacing(rules)
+    def _hear_of_rules(self, deployments: Sequence[str]) -> bool:
+        """Returns whether the examples in memory were read under fewer rules for secrets. None may then be used."""
+        self._disk.hear_of_rules([*deployments, *self._own_rules])
+        is_stale = self._replacer is not None and any(rule not in self._replacer.rules for rule in deployments)
+        if is_stale:
+            with suppress(OSError):  # a leg is refused anyway, and the night begins again
+                void_permits(self._disk.database)
+        return is_stale
 
     def _wait_for_round(self, after: int) -> pb.HelloReply:
         """Waits for a later round. After a restore any counts, since what was finished may have been lost."""
@@ -353,9 +362,8 @@ class Device:
             self._catch_up(reply, backlog)
         self._adopting.note_new_examples(self._night)
         if self._adopting.most_held_back:
-            due = self._notes.holds_again, self._notes.unheld
-            self._notes.unheld = hold_again(self._disk.database, hello.era, self._night, backlog.tokens_of, *due)
-        self._notes.holds_again = False
+            sought = self._notes.unheld
+            self._notes.unheld = hold_again(self._disk.database, hello.era, self._night, backlog.to_hold, sought)
         self._legs.recall(backlog)
         backlog.place(None)
         placed_by, is_due = None, True
@@ -456,6 +464,7 @@ class Device:
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),
             unknown_fields=some_names(name for name, _ in backlog.unknown_fields.most_common(3)),
             feedback=[pb.Feedback(task=task, **ratings) for task, ratings in sorted(backlog.feedback.items())],
+            rule_counts=backlog.rule_counts,
             for_other_clusters=sum(backlog.waiting[name] for name in others if name),
             can_put_off=bool(others - spent),
             taught=backlog.taught if is_private or backlog.taught.leg or backlog.has_an_unfinished_leg() else None,

@@ -54,7 +54,7 @@ class Servers:
         """Is given the `commanded_in` of each reply in a round. Returns a number that no ticket may be below."""
         self.before_check_in: Callable[[], None] = lambda: None
         """Is called before each try, and raises if the request no longer holds, as it may not after a pause."""
-        self.on_rules: Callable[[Sequence[str]], bool] = lambda _: False
+        self.on_rules: Callable[[Sequence[str]], bool | None] = lambda _: False
         """Is given `privacy.replace` whenever a coordinator says it. Returns whether examples were read under fewer."""
         self.on_round: Callable[[int, int], None] = lambda *_: None
         """Is given the latest round whenever a reply names it, and the bytes of that call."""

@@ -108,7 +108,7 @@ class Trainer:
                 if (self._folder / TRAINING_LOCK_FILE).exists():
                     claim(self._folder, TRAINING_LOCK_FILE).close()
                 (disk := Disk(self._folder)).prepare()
-                disk.hear_of_rules(self._replace)  # `fetch` does not know them, and may come before any training
+                disk.note_own_rules(self._replace)  # `fetch` does not know them, and may come before any training
                 if gguf:
                     AdapterFolder(self._folder).want_gguf()
                 self._start_as(self._identify())

@@ -26,6 +26,9 @@ KEPT_ROUNDS = 30
 """It keeps none for longer."""
 FOLLOWED_NIGHTS = 7
 """A device follows a cluster that has no name until it has trained for so many nights without it."""
+LONGEST_RULE_LABEL = 40
+MOST_COUNTED_RULES = 8
+"""The rules for secrets whose counts one check-in gives."""
 MOST_MEASURED = 128
 """The most examples in one device's measurement."""
 

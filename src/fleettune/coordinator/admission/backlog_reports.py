@@ -6,7 +6,7 @@ from contextlib import nullcontext, suppress
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
 from fleettune.ledger import twins
 from fleettune.ledger.company import HERE_S
-from fleettune.ledger.records import BacklogReport, Feedback, LineCounts, Paused, TwinCalled
+from fleettune.ledger.records import BacklogReport, Feedback, LineCounts, Paused, RuleCount, RuleCounts, TwinCalled
 from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -59,6 +59,7 @@ class BacklogReporter:
             request.is_stray,
             home=request.home if request.home in self._ledger.state.centres else "",
             nonce=request.nonce,
+            rule_counts=_rule_counts(request),
             unknown_tasks=some_names(request.unknown_tasks),
             memory_bytes=request.memory_bytes,
             unknown_fields=some_names(request.unknown_fields),
@@ -116,6 +117,7 @@ def is_news(device: Device, request: pb.CheckInRequest, cluster: str | None) -> 
         or twins.is_twin(device, request.nonce)
         or seen.is_stray != request.is_stray
         or seen.total != backlog.total
+        or seen.rule_counts != _rule_counts(request)
         or has_new_counts(device, request)
         or cluster != device.cluster
     )
@@ -133,6 +135,11 @@ def _feedback(device: Device, request: pb.CheckInRequest) -> tuple[Feedback, ...
         for each in request.feedback[:MOST_RATED_TASKS]
     )
     return given or (device.backlog_report.feedback if device.backlog_report else ())
+
+
+def _rule_counts(request: pb.CheckInRequest) -> RuleCounts:
+    counts = request.rule_counts
+    return RuleCounts(counts.examples, tuple(RuleCount(each.rule, each.changed, each.answers) for each in counts.rules))
 
 
 def _line_counts(device: Device, request: pb.CheckInRequest) -> LineCounts:

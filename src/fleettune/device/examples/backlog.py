@@ -7,6 +7,7 @@ import sqlite3
 from array import array
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import groupby
 from typing import NamedTuple
@@ -22,10 +23,11 @@ from fleettune.device.examples.erasing import Permit
 from fleettune.device.examples.feedback import Rating
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.following import Followed, settle_alike
-from fleettune.device.examples.held_back import IS_CONFIRMED, hold, how_many
+from fleettune.device.examples.held_back import IS_CONFIRMED, Held, hold, how_many
 from fleettune.device.examples.progress import Progress, none_of
-from fleettune.device.examples.replacing import Replacer
+from fleettune.device.examples.replacing import Changes, Replacer
 from fleettune.device.examples.retention import retrain, tidy
+from fleettune.device.examples.rule_counts import count_rules
 from fleettune.device.examples.set_aside import note_unsaved_passes
 from fleettune.device.examples.spent import park_batches, park_unseen
 from fleettune.device.examples.texts import Text, Texts
@@ -33,6 +35,7 @@ from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.model.batch import Tokens
 from fleettune.model.broken import Broken, ThumbsDown, UnknownField
 from fleettune.model.fields import Fields
+from fleettune.model.shapes import Example
 from fleettune.model.tokens import Encoded, Encoder, Unusable
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import MAX_EXAMPLES
@@ -65,7 +68,9 @@ class _Reading(NamedTuple):
     """Empty for a thumbs-down, which is no fault."""
     rating: Rating | None = None
     unknown_fields: Sequence[str] = ()
-    has_secrets: bool = False
+    example: Example | None = None
+    """With its secrets replaced."""
+    changes: Changes | None = None
 
 
 @dataclass
@@ -105,7 +110,13 @@ class Backlog:
         self._database = database = followed.database
         self.permit = Permit(database)
         """For all of its examples."""
-        self.followed, self._night, self._encoder, self._replacer = followed, night, encoder, replacer
+        self.followed, self._night, self._encoder, self._replacer = followed, night, encoder, replacer or Replacer()
+        self.rule_counts = pb.RuleCounts()
+        """What the rules for secrets have done to `examples`."""
+        self._changes = dict[int, Changes]()
+        """The same, for each row that was last loaded."""
+        self._held_texts: tuple[list[int], list[Held]] = [], []
+        """The rows that the next leg holds back, and what is kept of them."""
         self._texts, self._most_rows = Texts(database, followed.sources), min(WINDOW_ROWS, WINDOW_TOKENS // token_limit)
         self._window, self._held, self._cached = Window(), Window(), Window()
         self.first = self.total = 0
@@ -231,6 +242,9 @@ class Backlog:
         if self.is_replay:
             middle = set(self._was_to_hold)
         self._window, self._held = window.only(set(window.rows) - middle) if middle else window, window.only(middle)
+        self.rule_counts = count_rules([self._changes[row] for row in self._window.rows])
+        if (rows := self._held.rows.tolist()) != self._held_texts[0]:
+            self._held_texts = rows, self.to_hold(rows)
         return True
 
     def _count_vanished(self, db: sqlite3.Connection) -> None:
@@ -303,7 +317,7 @@ class Backlog:
             saving.commit_leg(db, leg)
             if not ticket.is_replay:
                 saving.note_rows(db, leg.number, start=position, rows=rows, held_back=leg.held_back)
-            hold(db, night, ticket.cluster, position, held.examples.some(0, len(held.rows)))
+            hold(db, night, ticket.cluster, position, self._held_texts[1] if held.rows else [])
             lines = db.execute(
                 "SELECT coalesce(name, ''), seq, queue FROM rows JOIN queues ON queues.id = queue "
                 "WHERE rows.id IN (SELECT value FROM json_each(?)) ORDER BY rows.id",
@@ -331,6 +345,17 @@ class Backlog:
         encoder = self._encoder()
         encoded = (self._encode(text, encoder).encoded for text in self._texts.of(rows))
         return [each.as_tokens() for each in encoded if isinstance(each, Encoded)]
+
+    def to_hold(self, rows: Sequence[int]) -> list[Held]:
+        """What is kept of these rows if they are held back. Any whose text has gone is left out."""
+        if not rows:
+            return []
+        held, encoder = [], self._encoder()
+        for text in self._texts.of(rows):
+            if example := self._encode(text, encoder).example:
+                with suppress(Unusable):
+                    held.append(Held.of(example, self._replacer, encoder))
+        return held
 
     def summary(self, position: int) -> pb.Backlog:
         return pb.Backlog(
@@ -371,6 +396,7 @@ class Backlog:
         if (wanted := set(rows)) <= set(self._cached.rows):
             return self._cached if len(wanted) == len(self._cached.rows) else self._cached.only(wanted)
         self._cached, encoder, unusable = Window(), self._encoder(), list[tuple[Text, str]]()
+        self._changes = {}
         ratings, waiting = list[tuple[int, Rating]](), list[int]()
         for text in self._texts.of(rows):
             reading, is_new = self._encode(text, encoder), not self._is_counted[text.row]
@@ -379,7 +405,8 @@ class Backlog:
             if encoded := reading.encoded:
                 self._cached.add(text.row, encoded, text.digest, text.task, hash(text.source))
                 self.counts["trimmed"] += encoded.trimmed and is_new
-                self.counts["replaced"] += reading.has_secrets and is_new
+                self.counts["replaced"] += bool(reading.changes) and is_new
+                self._changes[text.row] = reading.changes or {}
             elif reading.unknown_fields:
                 waiting.append(text.row)
                 if is_new:
@@ -410,7 +437,7 @@ class Backlog:
             return _Reading(why_not=_ERASED)
         try:
             line = self._fields.read(text.record, is_queued=not text.is_of_a_file)
-            example = self._replacer.replace(line.example, text.chain) if self._replacer else line.example
+            example, changes = self._replacer.replace_and_tell(line.example, text.chain)
             encoded = encoder.encode_or_explain(example)
         except ThumbsDown:
             return _Reading(rating=Rating.DOWN)
@@ -418,7 +445,7 @@ class Backlog:
             return _Reading(why_not=str(why), unknown_fields=why.names)
         except (Broken, Unusable) as why:
             return _Reading(why_not=str(why))
-        return _Reading(encoded, rating=Rating.of(line.verdict), has_secrets=example is not line.example)
+        return _Reading(encoded, rating=Rating.of(line.verdict), example=example, changes=changes)
 
     def _parts(self, which: str, *values: object) -> Iterator[list[int]]:
         """These rows in windows of equal size, since a short last one would say little of its task."""

@@ -31,9 +31,13 @@ def erasing(database: Database) -> Iterator[sqlite3.Connection]:
     The lock file's length counts these. That takes no room to change, and no writer keeps a pass waiting to read it.
     """
     with database.reading() as db, transaction(db, "EXCLUSIVE"):
-        with database.path.with_name(LOCK_FILE).open("ab") as count:
-            os.ftruncate(count.fileno(), count.tell() + 1)
+        void_permits(database)
         yield db
+
+
+def void_permits(database: Database) -> None:
+    with database.path.with_name(LOCK_FILE).open("ab") as count:
+        os.ftruncate(count.fileno(), count.tell() + 1)
 
 
 class Permit:

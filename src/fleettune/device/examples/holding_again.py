@@ -1,4 +1,4 @@
-"""Makes held-back tokens again from their text: after a restore to their nights, or a new rule for secrets."""
+"""Holds examples back again from their files or the queue, after a restore to their nights."""
 
 import json
 import sqlite3
@@ -6,8 +6,7 @@ from collections.abc import Callable, Collection, Sequence
 from itertools import groupby
 
 from fleettune.device.examples.database import AMONG, OF_GONE_FILES, OF_PRESENT_FILES, Database, Row, one
-from fleettune.device.examples.held_back import hold
-from fleettune.model.batch import Tokens
+from fleettune.device.examples.held_back import Held, hold
 from fleettune.wire.calls import KEPT_ROUNDS
 
 _LACKS_TOKENS = f"""state = {Row.HELD_BACK} AND leg > 0 AND cluster != ''
@@ -15,26 +14,19 @@ _LACKS_TOKENS = f"""state = {Row.HELD_BACK} AND leg > 0 AND cluster != ''
 """A row has no leg once it is forgotten, or if only a bookmark tells of it, in which case it may have been trained."""
 
 
-def lacking_nights(database: Database) -> set[tuple[int, str]]:
-    """Those that it would make again, each with its cluster."""
-    with database.reading() as db:
-        return set(db.execute(f"SELECT round, cluster FROM rows WHERE {_LACKS_TOKENS}"))
-
-
 def hold_again(
     database: Database,
     era: int,
     night: int,
-    tokens_of: Callable[[Sequence[int]], list[Tokens]],
-    is_due: bool = False,
+    to_hold: Callable[[Sequence[int]], list[Held]],
     sought: Collection[int] = (),
 ) -> list[int]:
-    """It is due anyway until a leg is saved in a new era. The next vote erases the nights that do not count.
+    """It is due until a leg is saved in a new era. The next vote erases the nights that do not count.
 
     Returns the nights whose text it did not find. Give them as `sought` in the next round, when a file may be back.
     """
     with database.reading() as db:
-        is_due = is_due or bool(era and not one(db, "SELECT 1 FROM rows WHERE leg > ? ORDER BY id DESC", era))
+        is_due = bool(era and not one(db, "SELECT 1 FROM rows WHERE leg > ? ORDER BY id DESC", era))
         if not (is_due or sought):
             return []
         recent = f"SELECT round, cluster, since, id FROM rows WHERE {_LACKS_TOKENS} AND round > ? ORDER BY 1, 2, 3, 4"
@@ -42,13 +34,13 @@ def hold_again(
         equals = _in_present_files(db, [row[3] for row in lacking])
     by_leg = groupby(lacking, key=lambda row: row[:3])
     legs = {place: [equals.get(row[3], row[3]) for row in rows] for place, rows in by_leg}
-    tokens = {place: tokens_of(rows) for place, rows in legs.items()}
+    examples = {place: to_hold(rows) for place, rows in legs.items()}
     with database.writing() as db:
         unforgotten = {row[:3] for row in db.execute(recent, [night - KEPT_ROUNDS])}
-        for place in tokens.keys() & unforgotten:
+        for place in examples.keys() & unforgotten:
             number, cluster, position = place
-            hold(db, number, cluster, position, tokens[place])
-    return sorted({number for (number, _, _), found in tokens.items() if not found})
+            hold(db, number, cluster, position, examples[place])
+    return sorted({number for (number, _, _), found in examples.items() if not found})
 
 
 def _in_present_files(db: sqlite3.Connection, rows: list[int]) -> dict[int, int]:

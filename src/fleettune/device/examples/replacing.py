@@ -1,9 +1,10 @@
 """Swaps the secrets in an example for made-up ones of the same shape, before anything is computed from it."""
 
+import hashlib
 import hmac
 import re
 from array import array
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from random import Random
@@ -11,16 +12,19 @@ from string import ascii_lowercase, digits
 from typing import Any
 
 from fleettune.device.examples.digest import digest_of
-from fleettune.device.examples.secret_kinds import DATE_OR_TIME, KINDS, Span
+from fleettune.device.examples.secret_kinds import DATE_OR_TIME, KINDS, Span, phones_in
 from fleettune.device.examples.spelling import Spelling
 from fleettune.errors import UserError
 from fleettune.model.shapes import Example
 from fleettune.model.tokens import Unusable
+from fleettune.wire.calls import LONGEST_RULE_LABEL
 
 Finder = Callable[[str], Iterable[str]]
 """Given a text, gives the secrets in it."""
 Rule = str | re.Pattern[str] | Finder
 """A name from `KINDS`, a regular expression, or a function. In an expression, the group `secret` narrows the match."""
+Changes = dict[str, bool]
+"""The label of each rule that has changed an example, and whether that was in an answer that is no copy."""
 _Search = Callable[[Spelling], Iterator[Span | str]]
 """Gives each secret's place in the plain text, or the secret itself where a rule knows no place."""
 
@@ -35,6 +39,8 @@ _FRAME = {"system", "prompt", "completion", "text", "messages", "options", "tool
 _FRAME |= {"type", "function", "name", "arguments", "id", "tool_call_id", "description", "parameters", "properties"}
 """The keys that templates look for."""
 _ROLES = ("system", "developer", "user", "assistant", "tool")
+_PHONES_IN = "phone:"
+"""Begins the rule for the phone numbers of some regions, as in `phone:US,GB`."""
 _NAMES = re.compile(r"[\w\s,;:/&-]*|(?i:[\W_]*+(?:(?:phone|e-?mail|card)s?[\W_]*+)+)")
 """A rule of plain words, or of the kinds' names, was meant as a name. As a pattern it would find no secret."""
 
@@ -42,9 +48,9 @@ _NAMES = re.compile(r"[\w\s,;:/&-]*|(?i:[\W_]*+(?:(?:phone|e-?mail|card)s?[\W_]*
 class Replacer:
     def __init__(self, rules: Iterable[Rule] = (), key: bytes = b"") -> None:
         """Whoever knows the `key` can test a guess at a secret against its replacement."""
-        self._key = key
-        self._searches = list(map(_named_search, rules := list(rules)))
-        self.names = sorted(_full_name(rule) for at, rule in enumerate(rules) if rule not in rules[:at])
+        self.rules, self._key = list(rules), key
+        self._searches = list(map(_named_search, self.rules))
+        self._labels = {name: label_of(rule) for (name, _), rule in zip(self._searches, self.rules, strict=True)}
 
     def find(self, example: Example) -> dict[str, str]:
         """Each secret in its plain spelling, and the name of the last rule that found it."""
@@ -56,9 +62,13 @@ class Replacer:
         Each example, and each `copy` of one, has replacements of its own. They are the same at every reading, or the
         example would pass for a new one, and enter a second fingerprint.
         """
+        return self.replace_and_tell(example, copy)[0]
+
+    def replace_and_tell(self, example: Example, copy: int = 0) -> tuple[Example, Changes]:
+        """As `replace`, and says what each rule has changed."""
         secrets, places = self._search(example)
         if not secrets:
-            return example
+            return example, {}
         if len(secrets) > MOST_SECRETS or sum(map(len, secrets)) > MOST_CHARACTERS:
             raise Unusable(_TOO_MANY)
         seed = hmac.digest(self._key, b"%d/%d" % (digest_of(example), copy), "sha256")
@@ -67,7 +77,11 @@ class Replacer:
         fakes = _made_up(essences.values(), seed)
         swapped = {text.written: _swap(text, spans, essences, fakes) for text, spans in places.items()}
         self._check_none_is_left(swapped.values(), secrets)
-        return example | _mapped(_content(example), swapped.__getitem__)
+        replaced = example | _mapped(_content(example), swapped.__getitem__)
+        changes = {self._labels[name]: False for name in secrets.values()}
+        for secret in _only_in_answers(example, replaced, essences):
+            changes[self._labels[secrets[secret]]] = True
+        return replaced, changes
 
     def _check_none_is_left(self, texts: Iterable[str], secrets: Mapping[str, str]) -> None:
         """A function gives no places. If it finds Tom in a longer word, nothing tells Tomsmith from Tomorrow."""
@@ -77,7 +91,9 @@ class Replacer:
                     raise Unusable(f"{name} finds a secret inside a longer word or number (have it give whole ones)")
 
     def _search(self, example: Example) -> tuple[dict[str, str], dict[Spelling, list[Span]]]:
-        places: dict[Spelling, list[Span]] = {Spelling(text): [] for text in _texts(example) if self._searches}
+        if not self._searches:
+            return {}, {}
+        places: dict[Spelling, list[Span]] = {Spelling(text): [] for text in _texts(example)}
         secrets = {}
         for name, search in self._searches:
             for text, spans in places.items():
@@ -91,11 +107,49 @@ class Replacer:
         return secrets, places
 
 
-def _full_name(rule: Rule) -> str:
+def label_of(rule: Rule) -> str:
+    """What the servers and the operator call a rule. A pattern may spell out its secret, so it goes by a short hash."""
+    name, _ = _named_search(rule)
     if callable(rule):
-        named = rule if hasattr(rule, "__qualname__") else type(rule)
-        return f"{getattr(named, '__module__', '')}:{named.__qualname__}"
-    return rule if isinstance(rule, str) else rule.pattern
+        return re.sub(r"\W", "", name, flags=re.ASCII)[:LONGEST_RULE_LABEL] or "function"
+    return name if name in KINDS else f"pattern-{hashlib.sha256(ascii(name).encode()).hexdigest()[:4]}"
+
+
+def in_regions(rules: Iterable[str], regions: Sequence[str]) -> list[str]:
+    """The same rules, of which `phone` takes only the numbers of these regions, if any are given."""
+    return [_PHONES_IN + ",".join(regions) if regions and rule == "phone" else rule for rule in rules]
+
+
+def _only_in_answers(example: Example, replaced: Example, essences: Mapping[str, str]) -> list[str]:
+    """The secrets that were replaced in an answer, and that nothing before that answer has. Plain text has none."""
+    if "text" in example:
+        return []
+    (turns, scored), (new_turns, _) = _turns(example), _turns(replaced)
+    before, found = _letters_of({key: example.get(key) for key in ("system", "options", "tools")}), []
+    for at, (turn, new_turn) in enumerate(zip(turns, new_turns, strict=True)):
+        letters = _letters_of(turn)
+        if at in scored and turn != new_turn:
+            known = [essence for essence in essences.values() if essence in before]
+            left = _letters_of(new_turn)
+            changed = (secret for secret, essence in essences.items() if letters.count(essence) > left.count(essence))
+            found += [secret for secret in changed if not any(each in essences[secret] for each in known)]
+        before += letters
+    return found
+
+
+def _turns(example: Example) -> tuple[list[Any], Sequence[int]]:
+    """Its prompts and answers in their order, and the places of the answers that are scored."""
+    if "messages" not in example:
+        return [example.get("prompt"), example.get("completion")], [1]
+    turns = example["messages"]
+    answers = (at for at, turn in enumerate(turns) if turn["role"] == "assistant")
+    return turns, [
+        at for at in answers if at >= example.get("prompt_turns", 0) and at not in example.get("unscored", ())
+    ]
+
+
+def _letters_of(part: Any) -> str:
+    return " ".join(_essence(Spelling(text).plain) for text in _texts({"content": part})) + " "
 
 
 def _named_search(rule: Rule) -> tuple[str, _Search]:
@@ -104,6 +158,9 @@ def _named_search(rule: Rule) -> tuple[str, _Search]:
         return name, partial(_by_function, rule, name)
     if isinstance(rule, str) and (kind := KINDS.get(rule)):
         return rule, lambda text: kind(text.plain)
+    if isinstance(rule, str) and rule.startswith(_PHONES_IN):
+        find = phones_in(rule.removeprefix(_PHONES_IN).split(","))
+        return "phone", lambda text: find(text.plain)
     if isinstance(rule, str) and _NAMES.fullmatch(rule):
         raise UserError(
             f"There is no kind of secret named {rule!r}: choose from {', '.join(KINDS)}, or give a pattern. "

@@ -1,7 +1,7 @@
 """Finds phone numbers, addresses and cards in a plain text (see `Spelling`), in linear time."""
 
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 
 Span = tuple[int, int]
 
@@ -93,6 +93,14 @@ def _within_a_sentence(text: str, start: int, stop: int) -> Span:
     if len(after) == 1 and len(before) <= 2 and text[start - 1 : start] != "+" and before[0] != "0":
         return stop - len(after[0]), stop
     return start, stop
+
+
+def phones_in(regions: Sequence[str]) -> Callable[[str], Iterator[Span]]:
+    """The kind `phone`, without the numbers that those regions' numbering plans rule out."""
+    from fleettune.device.examples.numbering_plans import Plans  # which only a fleet with regions has to load
+
+    plans = Plans(regions)
+    return lambda text: (span for span in KINDS["phone"](text) if plans.may_have_a_phone(text, *span))
 
 
 KINDS: dict[str, Callable[[str], Iterator[Span]]] = {

@@ -33,6 +33,8 @@ class Example(NamedTuple):
     """How many of its tokens are."""
     key: str
     permit: Permit
+    may_have_secrets: bool
+    """Whether the rules for secrets could not be run over it. Its losses may then be recalled, and not measured."""
 
 
 class Measurer:
@@ -50,7 +52,8 @@ class Measurer:
         return [pb.HeldBack(night=night, cluster=cluster) for night, cluster in groups[-MOST_MEASURED:]]
 
     def awaited(self) -> set[tuple[int, str]]:
-        return self._disk.awaited_nights()
+        """None are, since a new rule for secrets no longer erases any."""
+        return set()
 
     def erase(self, groups: Iterable[pb.HeldBack], tonight: int) -> None:
         """But for those that show why it has turned a release down."""
@@ -59,12 +62,20 @@ class Measurer:
 
     def examples(self, groups: Iterable[pb.HeldBack]) -> list[Example]:
         """The newest first."""
-        permit = Permit(self._disk.database)
-        return [
-            Example(night, group.cluster, tokens, int(Batch.of([tokens]).scored_A.sum()), self._key(tokens), permit)
-            for group in sorted(groups, key=lambda each: -each.night)
-            for night, tokens in self._disk.held_back.within(self._token_limit, [(group.night, group.cluster)])
-        ]
+        permit, held_back, examples = Permit(self._disk.database), self._disk.held_back, []
+        for group in sorted(groups, key=lambda each: -each.night):
+            for night, tokens in held_back.within(self._token_limit, [(group.night, group.cluster)]):
+                example = Example(
+                    night=night,
+                    cluster=group.cluster,
+                    tokens=tokens,
+                    scored=int(Batch.of([tokens]).scored_A.sum()),
+                    key=self._key(tokens),
+                    permit=permit,
+                    may_have_secrets=held_back.may_have_secrets,
+                )
+                examples.append(example)
+        return [each for each in examples if not each.may_have_secrets] or examples
 
     def recall(self, sha256: str, examples: Sequence[Example]) -> np.ndarray:
         """The loss of each whole answer under these weights, or NaN where it has not measured that."""
@@ -77,6 +88,8 @@ class Measurer:
         version = ticket.versions[index]
         losses = self._folder.memo().losses.get(sha256 := version.weights[-64:], {})
         if missing := [each for each in examples if each.key not in losses]:
+            if any(each.may_have_secrets for each in missing):
+                raise TryAgain("the rules for secrets cannot be run over its examples")
             tokens = [each.tokens for each in missing]
             one = pb.EvaluationTicket(codec=ticket.codec, versions=[version])
             self._limits.require(measuring_bytes(self._base.config, one, tokens))

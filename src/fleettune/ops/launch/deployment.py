@@ -16,7 +16,7 @@ from pydantic import BaseModel, ConfigDict, Field, field_validator, model_valida
 
 from fleettune.aggregator.settings import Settings as AggregatorSettings
 from fleettune.coordinator.settings import Settings as CoordinatorSettings
-from fleettune.device.examples.replacing import Replacer
+from fleettune.device.examples.replacing import Replacer, in_regions
 from fleettune.device.examples.secret_kinds import KINDS
 from fleettune.errors import UserError
 from fleettune.model import hub
@@ -183,6 +183,10 @@ class Privacy(_Section):
     # A new deployment has every kind: see `new_settings`. An older file without the key keeps its meaning.
     replace: list[str] = []
     """What devices swap for made-up text before they train: "phone", "email", "card", or regular expressions."""
+    # Spares the codes that cannot be phone numbers there. Off, since only you know where your devices work. Give them
+    # if your examples have order numbers, postal codes or the like (journal/numbering-plans.md).
+    regions: list[str] = []
+    """Where the fleet works, such as ["US", "CA"]. "phone" then takes only what may be a phone number there."""
     # Bounds what all adapters together can tell of any one example. Off, since only a task with about a million
     # examples a night learns well through the noise. Set it where you must prove such a bound, once `fleettune plan
     # --epsilon` says that the fleet can afford it (journal/differential-privacy.md).
@@ -194,6 +198,22 @@ class Privacy(_Section):
     @property
     def guarantee(self) -> Guarantee | None:
         return Guarantee(self.epsilon, self.delta) if self.epsilon else None
+
+    @property
+    def rules(self) -> list[str]:
+        """As devices are given them."""
+        return in_regions(self.replace, self.regions)
+
+    @field_validator("regions", mode="before")
+    @classmethod
+    def _as_regions(cls, regions: Any) -> Any:
+        return re.findall(r"\w+", regions) if isinstance(regions, str) else regions
+
+    @field_validator("regions")
+    @classmethod
+    def _are_regions(cls, regions: list[str]) -> list[str]:
+        Replacer(in_regions(["phone"], regions))
+        return regions
 
     @field_validator("replace", mode="before")
     @classmethod
@@ -218,7 +238,7 @@ def new_settings(machines: list[dict[str, Any]]) -> dict[str, Any]:
 def read_privacy(deployment_file: Path) -> tuple[list[str], Guarantee | None]:
     """Its rules and its guarantee, whatever mistakes its other tables have."""
     privacy = validated(Privacy, read_toml(deployment_file).get("privacy", {}), str(deployment_file))
-    return privacy.replace, privacy.guarantee
+    return privacy.rules, privacy.guarantee
 
 
 class Releases(_Section):

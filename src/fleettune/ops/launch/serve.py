@@ -159,7 +159,7 @@ def context_of(deployment: Deployment, server: Server, wiring: Wiring, store: St
         recipe=deployment.recipe,
         token_limit=deployment.token_limit,
         stopping=asyncio.Event(),
-        replace=tuple(deployment.privacy.replace),
+        replace=tuple(deployment.privacy.rules),
         ignore_fields=tuple(deployment.ignore_fields),
         guarantee=deployment.privacy.guarantee,
         coordinators=tuple(each.name for each in deployment.of_role("coordinator")),

@@ -72,7 +72,7 @@ def check(
 
         deployment = Deployment.load(deployment_file or Path("cluster.toml"))
         model, token_limit = model or deployment.model, token_limit or deployment.token_limit
-        replace += tuple(deployment.privacy.replace)
+        replace += tuple(deployment.privacy.rules)
         fields = fields.ignoring(deployment.ignore_fields)
         guarantee = deployment.privacy.guarantee
     downloaded = path / ".fleettune" / "model"
