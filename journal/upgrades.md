@@ -86,3 +86,11 @@ The table above says that a machine swaps "when it sees a whole ledger". That wa
 | **The new nodes name the blobs' place only to the upgrade** | Every writer lists snapshots first, so it holds from the node's first instant, and for 0.2.0's programs too. It ends with the process, so nothing is left to clear. Chosen. |
 
 A wrong guess: that the fixture's writer needed no change. It left out `*.log`, which in 0.2.0 are the ledger's own segments. The old gate refused to start on that first fixture.
+
+## From 0.3.0
+
+Release 0.3.0 is commit 31694c16. Its rules were locked and its fixture was written by its own programs, before anything changed, and it is upgraded in the same way.
+Every earlier release's state now passes through its converter too, so a field that this release drops is converted in one place.
+
+A wrong guess: that a release which runs from a folder also runs from an archive. This one starts its children through a module that it names by its path,
+and Python takes such a path inside a zip file for a folder. Its store nodes never came up. The archive now has a copy of that module where Python looks for it.
