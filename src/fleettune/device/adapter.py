@@ -1,6 +1,6 @@
 """Fetches released adapters: no worse than the device's own, checked by hash, and never under a lower number."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from enum import Enum, auto
@@ -16,6 +16,7 @@ from fleettune.device.comparing import Comparer, Unmeasured
 from fleettune.device.deciding import Situation, Step, next_step
 from fleettune.device.disk import Disk
 from fleettune.device.download import Download, has_damage
+from fleettune.device.examples.replacing import Rule
 from fleettune.device.examples.tasks import home_after_retraining
 from fleettune.device.folder_term import Fenced, is_fenced
 from fleettune.device.holdings import holdings_in
@@ -43,7 +44,9 @@ class Released(NamedTuple):
     version: int
 
 
-def fetch_adapter(state: Path | str, base: str | None = None, task: str = "", gguf: bool = False) -> Released:
+def fetch_adapter(
+    state: Path | str, base: str | None = None, task: str = "", gguf: bool = False, replace: Sequence[Rule] = ()
+) -> Released:
     """Fetches the released adapter for the device whose state folder this is, even while it trains.
 
     It waits for a coordinator as long as it takes. The device keeps the adapter that it has if the release is worse on
@@ -53,8 +56,11 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "", gg
     name it too. With `gguf`, this adapter and later ones also have an adapter.gguf, for llama.cpp. `task` names a
     cluster other than the one that the device is in. This is the application's own request, so the cap never refuses
     it, but it leaves the device that much less.
+
+    If the device has functions for secrets, give them in `replace`. Without them no example is sent, so the device
+    takes only a release that it has measured already.
     """
-    with calling(state := Path(state)) as (servers, link, disk, limits):
+    with calling(state := Path(state), replace) as (servers, link, disk, limits):
         if has_damage(state / "model"):
             Download(servers, state / "model").complete(1, disk.notes.model)
         model, folder = BaseModel(state / "model"), AdapterFolder(state)
@@ -77,7 +83,7 @@ def fetch_adapter(state: Path | str, base: str | None = None, task: str = "", gg
 
 
 @contextmanager
-def calling(state: Path) -> Iterator[tuple[Servers, GrpcLink, Disk, Limits]]:
+def calling(state: Path, replace: Sequence[Rule] = ()) -> Iterator[tuple[Servers, GrpcLink, Disk, Limits]]:
     """For the application's own calls, beside a device that may be running. They count against its cap."""
     if not ((state / "model").is_dir() and (state / "coordinators").exists()):
         raise UserError(f"No device has trained with {state} as its state folder: run `fleettune device` first.")
@@ -88,7 +94,8 @@ def calling(state: Path) -> Iterator[tuple[Servers, GrpcLink, Disk, Limits]]:
     try:
         disk = Disk(state)
         servers = Servers(link, (state / "coordinators").read_text().split(), credentials.name)
-        servers.on_rules, rounds = disk.hear_of_rules, [disk.notes.spending[0]]
+        rounds = [disk.notes.spending[0]]
+        servers.on_rules = lambda rules: disk.hear_of_rules([*rules, *replace])
         servers.on_round = lambda round, _: rounds.append(round)
         servers.erasing_if_revoked = disk.erasing_if_revoked
         try:

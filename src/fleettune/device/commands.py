@@ -267,12 +267,13 @@ _state_option = click.option(
     help="Where this device has the whole base model, for AutoPeftModelForCausalLM to find.",
 )
 @_gguf_option
+@finder_option
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
-def fetch(state: Path, task: str, base: str | None, gguf: bool, as_json: bool) -> None:
+def fetch(state: Path, task: str, base: str | None, gguf: bool, finders: list[Any], as_json: bool) -> None:
     """Download the released adapter now, as a PEFT folder. `fleettune device` does so by itself, in its own time."""
     from fleettune.device.adapter import fetch_adapter
 
-    folder, cluster, version = fetch_adapter(state, base, task, gguf=gguf)
+    folder, cluster, version = fetch_adapter(state, base, task, gguf=gguf, replace=finders)
     facts = {"cluster": cluster, "version": version, "folder": str(folder)}
     what = (
         f"Version {version} of {cluster}" if version else f"{cluster} has no release, so an adapter that does nothing"

@@ -22,13 +22,13 @@ LINK_NIGHTS = 3
 
 
 class Unmeasured(Exception):
-    """No split server would measure for the device just now, or it has yet to read its examples again."""
+    """No split server would measure for the device just now, or it cannot search its examples for secrets."""
 
     until = "a split server lets it measure"
 
 
-class _Erased(Unmeasured):
-    until = "its next round, since a new rule for secrets has erased the examples on which it would measure"
+class _Unsearched(Unmeasured):
+    until = "it is run with the device's own functions for secrets, and those do not raise"
 
 
 class _Gone(Unmeasured):
@@ -51,13 +51,11 @@ class Comparer:
 
     def held(self) -> list[pb.HeldBack]:
         """The nights of its examples, and of its findings, which last though their examples are erased."""
-        return self._measurer.held(self._folder.objections() | self._measurer.awaited())
+        return self._measurer.held(self._folder.objections())
 
     def nights(self, offer: pb.AdapterReply) -> set[int]:
-        """Those on whose examples it can compare the release, now or once it has read them again."""
-        awaited = self._measurer.awaited() if self._folder.version_of(offer.cluster) else set()
-        awaited &= {(each.night, offer.cluster) for each in offer.counted}
-        return {each.night for each in self._examples(offer)} or {night for night, _ in awaited}
+        """Those on whose examples it can compare the release."""
+        return {each.night for each in self._examples(offer)}
 
     def _examples(self, offer: pb.AdapterReply) -> list[Example]:
         return self._measurer.examples(each for each in offer.counted if each.cluster == offer.cluster)
@@ -65,8 +63,6 @@ class Comparer:
     def compare(self, offer: pb.AdapterReply, own_sha256: str) -> None:
         """Notes how the release measures beside these weights."""
         if not (examples := self._examples(offer)):
-            if self._measurer.awaited():
-                raise _Erased
             return
         new_E, own_E = self._losses(offer.sha256.hex(), examples), self._own_losses(own_sha256, examples)
         tokens_E, nights_E = np.array([(each.scored, each.night) for each in examples]).T
@@ -101,8 +97,6 @@ class Comparer:
         With no examples to measure on, it is not.
         """
         counted = self._measurer.examples(offer.counted)
-        if not counted and self._measurer.awaited():
-            raise _Erased
         nights = sorted({each.night for each in counted})[-LINK_NIGHTS:]
         by_task = defaultdict[str, list[Example]](list)
         for example in counted:
@@ -125,6 +119,8 @@ class Comparer:
     def _losses(self, sha256: str, examples: Sequence[Example]) -> np.ndarray:
         if not np.isnan(losses_E := self._measurer.recall(sha256, examples)).any():
             return losses_E
+        if any(each.may_have_secrets for each in examples):
+            raise _Unsearched
         for failures in range(TRIES_IN_A_CROWD):
             reply = self._servers.compare(pb.CompareRequest(sha256=bytes.fromhex(sha256)))
             if reply.is_gone:

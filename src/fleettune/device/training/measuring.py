@@ -51,10 +51,6 @@ class Measurer:
         groups = sorted({*also, *((each.number, each.cluster) for each in self._disk.held_back.nights if each.cluster)})
         return [pb.HeldBack(night=night, cluster=cluster) for night, cluster in groups[-MOST_MEASURED:]]
 
-    def awaited(self) -> set[tuple[int, str]]:
-        """None are, since a new rule for secrets no longer erases any."""
-        return set()
-
     def erase(self, groups: Iterable[pb.HeldBack], tonight: int) -> None:
         """But for those that show why it has turned a release down."""
         kept = {(night, cluster) for night, cluster in self._folder.objections() if night > tonight - KEPT_ROUNDS}

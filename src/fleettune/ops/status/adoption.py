@@ -122,8 +122,8 @@ def warnings(adoption: Adoption, task: str) -> list[str]:
         (adoption.worse_on, f"Nothing changed on {{}}, where {version} measures worse. {overriding}"),
         (
             adoption.unmeasured_on,
-            f"Nothing has changed on {{}}, which could not measure {version} yet. That takes a split server, and after "
-            "`forget` or a new rule for secrets, another round.",
+            f"Nothing has changed on {{}}, which could not measure {version} yet. That takes a split server, and on a "
+            "device with functions for secrets, a run that has them.",
         ),
         (
             adoption.answered_badly,
