@@ -127,8 +127,8 @@ def test_a_turn_is_trained_as_it_is_written_while_it_is_the_last(tmp_path):
     encoder = encoder_that("keeps reasoning since the last question", tmp_path)
     asked, header = "<|turn|>user\nWet?<|end|>\n", "<|turn|>assistant\n"
     assert trained(encoder, {"messages": say("Wet?", "<think>Damp.</think>Yes", "Wet?", "No")}) == [
-        (asked + header, "<think>\nDamp.\n</think>\n\nYes<|end|>"),
-        (f"{asked}{header}Yes<|end|>\n{asked}{header}", "<think>\n\n</think>\n\nNo<|end|>"),
+        (asked + header, "<think>\nDamp.\n</think>\n\nYes<|end|>\n"),
+        (f"{asked}{header}Yes<|end|>\n{asked}{header}", "<think>\n\n</think>\n\nNo<|end|>\n"),
     ]
 
 
@@ -136,7 +136,7 @@ def test_a_turn_is_trained_as_it_is_written_while_it_is_the_last(tmp_path):
 def test_reasoning_goes_on_from_a_prompt_that_has_opened_it(tmp_path, opening):
     encoder = encoder_that("opens reasoning and cuts it", tmp_path)
     [(prompt, answer)] = trained(encoder, {"instruction": "Wet?", "output": f"{opening}Damp.</think>Yes"})
-    assert (prompt, answer) == (encoder.decode(encoder.prompt("Wet?"), special=True), "Damp.</think>Yes<|end|>")
+    assert (prompt, answer) == (encoder.decode(encoder.prompt("Wet?"), special=True), "Damp.</think>Yes<|end|>\n")
 
 
 def test_check_shows_each_turn_after_its_own_prompt(tmp_path):
@@ -145,7 +145,7 @@ def test_check_shows_each_turn_after_its_own_prompt(tmp_path):
     report = json.loads(CliRunner().invoke(main, ["check", str(path), "--model", str(folder), "--json"]).stdout)
     [shown] = report["shown"].values()
     assert report["usable"] == 1 and shown.count("Wet?") == 2
-    assert re.findall("⟦<think>\\s*</think>\\s*(.*?)⟧", shown) == ["Yes<|end|>", "No<|end|>"]
+    assert re.findall("⟦<think>\\s*</think>\\s*(.*?)⟧", shown, re.S) == ["Yes<|end|>\n", "No<|end|>\n"]
 
 
 def test_turns_that_the_template_keeps_are_one_sequence(tmp_path):
@@ -181,7 +181,7 @@ def test_a_conversation_with_more_rewritten_turns_than_a_pass_takes_is_reported_
 def test_a_greeting_that_opens_a_conversation_is_only_context(tmp_path):
     messages = [{"role": "assistant", "content": "Hello"}, *say("Wet?", "No")]
     [(prompt, answer)] = trained(encoder_that("keeps every turn", tmp_path), {"messages": messages})
-    assert "Hello" in prompt and answer == "No<|end|>"
+    assert "Hello" in prompt and answer == "No<|end|>\n"
 
 
 def test_an_answer_that_a_server_would_stop_inside_is_skipped(tmp_path):

@@ -104,6 +104,7 @@ def faults(encoder: Encoder, theirs, record: dict) -> set[str]:
             found.add("content that is not scored")
         if any(each.strip() in text for each in (*ASKED[:4], *RESULTS[:1], "Be brief.")):
             found.add("another's turn is scored")
-        if [each in encoder.end_ids() for each in answer] != [False] * (len(answer) - 1) + [True]:
+        ends = [place for place, each in enumerate(answer) if each in encoder.end_ids()]
+        if len(ends) != 1 or theirs.decode(answer[ends[0] + 1 :]).strip():
             found.add("an answer that does not end at its one end token")
     return found

@@ -207,7 +207,9 @@ def _is_written(content: str, prompt: str, answer: str) -> bool:
 
 
 def _through_first(ends: Sequence[str], text: str) -> str:
-    return text[: min((text.index(end) + len(end) for end in ends if end in text), default=None)]
+    """With the white space after that end, which stored centres and losses count (journal/served-tokens.md)."""
+    stop = min((text.index(end) + len(end) for end in ends if end in text), default=len(text))
+    return text[: len(text) - len(text[stop:].lstrip())]
 
 
 def _assistant(content: str) -> Message:

@@ -83,7 +83,7 @@ class Conversations:
     def _exchange_ids(
         self, prompt: str, answer: str, ids_of: Callable[[str], list[int]]
     ) -> tuple[list[int], list[int]]:
-        """The answer's ids end in an end token, whether or not the template writes one."""
+        """The answer's ids have an end token, whether or not the template writes one."""
         prompt_ids = ids_of(prompt)
         # The prompt's last token may merge with the answer's first. The model cannot write that, so the answer is
         # then cut as it would be after a character that it does not merge with. Alone, it might gain a space.
@@ -91,8 +91,7 @@ class Conversations:
             before_ids, whole_ids = ids_of(before), ids_of(before + answer)
             if whole_ids[: len(before_ids)] == before_ids:
                 answer_ids = whole_ids[len(before_ids) :]
-                is_ended = bool(answer_ids) and answer_ids[-1] in self.end_ids
-                return prompt_ids, answer_ids if is_ended else [*answer_ids, self._eos_id]
+                return prompt_ids, [*answer_ids, self._eos_id] if self.end_ids.isdisjoint(answer_ids) else answer_ids
         raise Unwritten("the model's tokenizer cannot begin the answer where its prompt ends")
 
     def _in_reach(self, messages: Sequence[Message], scored: list[int]) -> list[int]:
