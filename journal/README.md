@@ -103,6 +103,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 ## Security and operation
 
 - [Real data on a scanner](real-data.md): chat templates without marks, long examples, and a tokenizer that doubled the memory.
+- [Training on the tokens that are served](served-tokens.md): a prompt for each turn under 222 templates, branches of one example, and end tokens that a frozen head cannot learn.
 - [Data that trained wrongly](data-read-rightly.md): which lines and files are read, and which are refused.
 - [Reading every field](reading-every-field.md): which fields may be passed over, digests that stay, a pair's start token, and 1,024 tokens.
 - [Evaluation sets](evaluation-sets.md): marking on split servers, and a rule for a collapsed label that holds no sound night.

@@ -12,7 +12,7 @@ they run the template in Jinja's sandbox themselves.
 | --- | --- |
 | Ship a marked template for each family, as TRL does | A list to keep up, and no help for a user's own. |
 | Render each prefix of the conversation, and take the differences | Wrong for Qwen 3, which writes a turn otherwise once it is not the last. |
-| **Prefixes where they hold; else swap the turn's content for a stand-in and see where the text changes** | Chosen. |
+| **Prefixes where they hold; else swap the turn's content for a stand-in and see where the text changes** | Chosen, and later replaced by [a prompt for each turn](served-tokens.md). |
 
 On the 220 templates in TRL 1.16 and three conversations (`benchmarks/data/chat_templates.py`), all 626 texts that transformers
 renders equal ours, and so do all 360 marked spans. In the 266 unmarked cases our turns hold every answer and none of the

@@ -783,3 +783,6 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1981 | [A server's second loss cut the vote short](1981-a-servers-second-loss-cut-the-vote-short.md) | mended |
 | 1982 | [With logrotate, an id by `--field` still left repeats unsure on every night](1982-an-id-field-left-rotated-repeats-unsure-every-night.md) | mended |
 | 1983 | [An untrained earlier state made every line of a file common](1983-an-untrained-earlier-state-made-every-line-common.md) | mended |
+| 2001 | [An answer was trained after a prompt that is never served](2001-an-answer-was-trained-after-a-prompt-that-is-never-served.md) | mended |
+| 2002 | [An untrained end token gave a release that never stops](2002-an-untrained-end-token-gave-a-release-that-never-stops.md) | mended |
+| 2004 | [A template cut an answer's reasoning in silence](2004-a-template-cut-reasoning-in-silence.md) | mended |
