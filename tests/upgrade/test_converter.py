@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from fleettune.errors import UserError
+from fleettune.ledger.adapter_links import is_confirmed
 from fleettune.ledger.rebasing import rebase
 from fleettune.ledger.records import Rebase, Terms
 from fleettune.ledger.recovery import needed_blobs
@@ -146,3 +147,16 @@ def test_a_rebase_does_not_train_a_held_night_of_which_the_old_ledger_has_no_tra
     assert not rebase(state, Rebase(Terms("another model", 32)))
     van = state.devices["van"]
     assert (van.position, van.bookmark, van.era_positions) == (4000, b"forty nights", {0: 4000})
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"], indirect=True)
+def test_each_devices_last_report_becomes_its_link_and_a_cluster_in_doubt_stays_unconfirmed(release, old_state):
+    old = old_state()
+    in_use = {(name, own) for name, each in old.devices.items() for own, its in each.adapters.items() if its.is_in_use}
+    first = min(cluster for _, cluster in in_use)
+    old.clusters[first].label = old.clusters[first].evaluation_set = ""
+    state = release.convert(old)
+    assert {(name, each.linked_cluster) for name, each in state.devices.items() if each.linked_cluster} == in_use
+    assert is_confirmed(state, first) and not any(each.linked_in for each in state.devices.values())
+    old.clusters[first].is_late = True
+    assert not is_confirmed(release.convert(old), first)

@@ -80,9 +80,6 @@ class Holding(msgspec.Struct, frozen=True, array_like=True, gc=False):
     former_loss: float = 0.0
     is_worse: bool = False
     is_answered_badly: bool = False
-    moves: int = 0
-    location: int = 0
-    """These two are the request's, and only the adapter in use has them."""
 
 
 class Holdings(Record, frozen=True):

@@ -103,8 +103,6 @@ class Versions(Struct):
     """The number of the operator's latest command that overrides devices' own measurements."""
     ordered_weights: str | None = None
     """Those to which that command moves devices from other clusters, until the next review."""
-    is_late: bool = False
-    """Whether its first night came after another cluster's release, and the operator has not released it since."""
     is_released_by_hand: bool = False
     """Whether the operator has ever run `release` on it, which confirms that it is a task."""
     evaluation_set: str = ""
@@ -126,13 +124,6 @@ class Versions(Struct):
     """Weights that have taken a lost baseline's place. They lack what it had learnt, so to beat them is not enough."""
     former_labels: tuple[str, ...] = ()
     """The deployment file may still name it by one of these."""
-    forgotten_reviews: tuple[int, int, int] = (0, 0, 0)
-    """What `last_change` makes of the reviews that it no longer keeps."""
-
-    @property
-    def is_unconfirmed(self) -> bool:
-        """Whether it may be another task's spoilt work, which only the operator can tell from a new task."""
-        return self.is_late and not (self.label or self.evaluation_set)
 
     @property
     def baseline(self) -> Version:
@@ -214,16 +205,6 @@ class Versions(Struct):
         """Of the nights that have passed since the answers last changed, the latest first."""
         since = max((at for at, each in enumerate(self.reviews) if each.outdates_earlier), default=0)
         return [each for each in reversed(self.reviews[since:]) if each.has_passed]
-
-    def last_change(self, reviews: list[Review]) -> tuple[int, int, int]:
-        """By the end of its oldest reviews: the version that was reviewed just before the answers last changed, the
-        opening of the round in which they did, and the version reviewed last. A version's legs have lower numbers."""
-        outdated, opened_in, last = self.forgotten_reviews
-        for each in reviews:
-            if each.outdates_earlier and last:
-                outdated, opened_in = last, each.opened_in
-            last = each.version
-        return outdated, opened_in, last
 
     def fresh_nights(self, tonight: int) -> set[int]:
         """The nights in question: tonight until it has its verdict, and the unmeasured ones that it builds on."""

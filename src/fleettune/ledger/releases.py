@@ -37,8 +37,7 @@ def apply(state: State, record: r.AboutReleases) -> str | None:
             return _review(state, cluster, record.review)
         case r.Release():
             if not (why_not := _release_by_hand(state, cluster, record)):
-                cluster.is_late, cluster.commanded_in = False, state.number
-                cluster.is_released_by_hand = True
+                cluster.is_released_by_hand, cluster.commanded_in = True, state.number
             return why_not
         case r.Rollback():
             return _roll_back(state, cluster, record)
@@ -113,7 +112,6 @@ def begin_measuring(state: State) -> None:
         is_new = cluster.head.weights != cluster.baseline.weights or state.is_unfinished(cluster)
         if cluster.unreviewed and is_new and not cluster.ended:
             cluster.measuring = panel.draw(state, name)
-            cluster.is_late |= bool(state.highest_release) and not (cluster.reviews or cluster.released.number)
             if cluster.head.number < highest:  # or its release would be reissued at once
                 cluster.head = cluster.kept[state.round.number] = replace(cluster.head, number=state.number)
 
@@ -183,8 +181,7 @@ def _review(state: State, cluster: Cluster, review: Review) -> str | None:
     elif review.outcome == "released":
         _hand_out(state, cluster, cluster.head)
     cluster.measuring, cluster.is_chosen_by_hand, cluster.ordered_weights = None, False, None
-    reviews = [*cluster.reviews, replace(review, opened_in=state.round.opened_in)]
-    cluster.forgotten_reviews, cluster.reviews = cluster.last_change(reviews[:-KEPT_REVIEWS]), reviews[-KEPT_REVIEWS:]
+    cluster.reviews = [*cluster.reviews, review][-KEPT_REVIEWS:]
     if review.has_passed:
         _add_voters(state, cluster, cluster.unreviewed, review.round)
     if review.outcome != "unmeasured":

@@ -57,8 +57,6 @@ class Review(msgspec.Struct, frozen=True):
     """For each of those, the nights whose examples show it together."""
     is_back: bool = False
     """Of a change that was withdrawn: whether a rollback to a later night has put it behind the head again."""
-    opened_in: int = 0
-    """The number of the record that opened its round. Every cluster's legs of earlier nights have lower ones."""
     doubt: Doubt = ""
     unheard: tuple[str, ...] = ()
     """The voters whose silence counts as an objection, with those whose silence the operator has overruled."""

@@ -2,8 +2,6 @@
 
 from types import SimpleNamespace
 
-import msgspec
-
 from fleettune.ledger.enrollment import name_keys
 from fleettune.ledger.records import Legs
 from fleettune.ledger.state import Cluster, State
@@ -19,21 +17,11 @@ def convert(old: SimpleNamespace) -> State:
     state = from_rules_6.convert(old)
     for name, cluster in state.clusters.items():
         _name_weights_of_orders(cluster)
-        _date_changes(state, cluster)
         state.left_out += _forgotten_stints(name, cluster)
     name_keys(state, revoked_keys={})
     for invitation in state.invitations.values():
         invitation.ends_on = state.store_time + invitation.expires_at - state.time
     return state
-
-
-def _date_changes(state: State, cluster: Cluster) -> None:
-    """The old rules did not note when a reviewed round had opened. The last version before it stands in for that."""
-    reviews = [each for own in state.clusters.values() for each in own.reviews]
-    for at, review in enumerate(cluster.reviews):
-        if review.is_change:
-            before = max((each.version for each in reviews if each.round < review.round), default=0)
-            cluster.reviews[at] = msgspec.structs.replace(review, opened_in=before)
 
 
 def _forgotten_stints(name: str, cluster: Cluster) -> list[Legs]:

@@ -11,7 +11,9 @@ import msgspec
 from fleettune.ledger.state import State
 
 NOT_COPIED: dict[str, set[str]] = {
-    "Cluster": {"members"},
+    "Holding": {"is_in_use", "moves", "location"},
+    "Cluster": {"members", "is_late", "forgotten_reviews"},
+    "Review": {"opened_in"},
     "Device": {"unplaced_nights"},
 }
 """By the struct that took their place: the old fields that `convert` moves elsewhere, or that nothing needs."""
@@ -22,4 +24,21 @@ def convert(old: SimpleNamespace) -> State:
     for cluster in old.clusters.values():
         if cluster.measuring:
             cluster.measuring.reports = [vote for _came_at, vote in cluster.measuring.reports]
-    return msgspec.convert(old, State, from_attributes=True)
+    state = msgspec.convert(old, State, from_attributes=True)
+    _keep_links(old, state)
+    return state
+
+
+def _keep_links(old: SimpleNamespace, state: State) -> None:
+    """Each device's last report stands for its link, until it reports that again.
+
+    A cluster to which the old rules let links move stays confirmed.
+    """
+    for name, device in old.devices.items():
+        for cluster, holding in device.adapters.items():
+            if getattr(holding, "is_in_use", False):
+                state.devices[name].linked_cluster = cluster
+    for name, cluster in old.clusters.items():
+        was_in_doubt = getattr(cluster, "is_late", False)
+        was_side = bool(getattr(cluster, "members", ())) and not cluster.commanded_in
+        state.clusters[name].is_released_by_hand = bool(cluster.released.number) and not (was_in_doubt or was_side)

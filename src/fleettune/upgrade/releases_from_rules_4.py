@@ -9,13 +9,13 @@ from fleettune.ledger.state import State
 def prepare(old: SimpleNamespace) -> list[str]:
     """Gives the old state the new fields. Returns the clusters whose verdicts are awaited."""
     for device in old.devices.values():
-        device.adapters = {}
+        device.adapters, device.linked_cluster = {}, device.uses or ""
     for name, cluster in old.clusters.items():
         cluster.voters = cluster.left | cluster.served
         cluster.former_releases = [*{each.weights: each for each in cluster.withheld.values() if each.weights}.values()]
         cluster.ordered_in = cluster.released.number * cluster.is_chosen_by_hand
         for each, kept in cluster.withheld.items():  # what any other device has is unknown until it says
-            old.devices[each].adapters[name] = [kept.weights[-64:], old.devices[each].uses == name]
+            old.devices[each].adapters[name] = [kept.weights[-64:]]
         cluster.spares = {old.round.number: cluster.spare} if cluster.spare else {}
         if cluster.stands_in:
             cluster.former_releases.append(cluster.released)

@@ -692,10 +692,7 @@ class AdapterReply(_message.Message):
     IS_FALLBACK_FIELD_NUMBER: _builtins.int
     UNDONE_SHA256_FIELD_NUMBER: _builtins.int
     KEPT_VERSION_FIELD_NUMBER: _builtins.int
-    ERAS_FIELD_NUMBER: _builtins.int
     EXAMINED_FIELD_NUMBER: _builtins.int
-    IS_UNCONFIRMED_FIELD_NUMBER: _builtins.int
-    IS_SIDE_FIELD_NUMBER: _builtins.int
     IS_CONFIRMED_FIELD_NUMBER: _builtins.int
     LINK_FIELD_NUMBER: _builtins.int
     IS_RELEASED_FIELD_NUMBER: _builtins.int
@@ -732,10 +729,6 @@ class AdapterReply(_message.Message):
     """`worse_sha256`, if all that it had over the kept weights is withdrawn"""
     kept_version: _builtins.int
     """the highest number under which this cluster has offered the kept weights, or 0"""
-    is_unconfirmed: _builtins.bool
-    """it was found after the first releases, and may be spoilt work"""
-    is_side: _builtins.bool
-    """it is a side cluster, whose first releases are hardly other than its parent's"""
     is_confirmed: _builtins.bool
     """the operator has named it, released it or given it an evaluation set"""
     is_released: _builtins.bool
@@ -753,10 +746,6 @@ class AdapterReply(_message.Message):
     """in nats per token, as the cluster's devices measured these weights; 0 if none did"""
     round: _builtins.int
     """the latest, against whose byte cap this call counts"""
-    @_builtins.property
-    def eras(self) -> _containers.RepeatedScalarFieldContainer[_builtins.int]:
-        """earlier ones in which `cluster` is known to have been this very cluster"""
-
     @_builtins.property
     def examined(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """the live clusters that have an evaluation set"""
@@ -786,10 +775,7 @@ class AdapterReply(_message.Message):
         is_fallback: _builtins.bool = ...,
         undone_sha256: _builtins.bytes = ...,
         kept_version: _builtins.int = ...,
-        eras: _abc.Iterable[_builtins.int] | None = ...,
         examined: _abc.Iterable[_builtins.str] | None = ...,
-        is_unconfirmed: _builtins.bool = ...,
-        is_side: _builtins.bool = ...,
         is_confirmed: _builtins.bool = ...,
         link: Global___AdapterLink | None = ...,
         is_released: _builtins.bool = ...,
@@ -804,7 +790,7 @@ class AdapterReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["link", b"link"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "eras", b"eras", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_confirmed", b"is_confirmed", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "is_side", b"is_side", "is_unconfirmed", b"is_unconfirmed", "kept_version", b"kept_version", "label", b"label", "link", b"link", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "round", b"round", "sha256", b"sha256", "size", b"size", "undone_sha256", b"undone_sha256", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "commanded_in", b"commanded_in", "counted", b"counted", "data", b"data", "era", b"era", "examined", b"examined", "heir", b"heir", "is_base", b"is_base", "is_confirmed", b"is_confirmed", "is_fallback", b"is_fallback", "is_kept_withdrawn", b"is_kept_withdrawn", "is_ordered", b"is_ordered", "is_released", b"is_released", "is_rolled_back", b"is_rolled_back", "kept_version", b"kept_version", "label", b"label", "link", b"link", "model", b"model", "moves_link", b"moves_link", "rank", b"rank", "round", b"round", "sha256", b"sha256", "size", b"size", "undone_sha256", b"undone_sha256", "usual_loss", b"usual_loss", "version", b"version"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -870,7 +856,6 @@ class Holding(_message.Message):
 
     CLUSTER_FIELD_NUMBER: _builtins.int
     SHA256_FIELD_NUMBER: _builtins.int
-    IS_IN_USE_FIELD_NUMBER: _builtins.int
     OFFERED_SHA256_FIELD_NUMBER: _builtins.int
     EXAMPLES_FIELD_NUMBER: _builtins.int
     LOSS_FIELD_NUMBER: _builtins.int
@@ -880,8 +865,6 @@ class Holding(_message.Message):
     cluster: _builtins.str
     sha256: _builtins.bytes
     """empty if it has no adapter"""
-    is_in_use: _builtins.bool
-    """its `adapter` link points here"""
     offered_sha256: _builtins.bytes
     """the release that the rest is about"""
     examples: _builtins.int
@@ -899,7 +882,6 @@ class Holding(_message.Message):
         *,
         cluster: _builtins.str = ...,
         sha256: _builtins.bytes = ...,
-        is_in_use: _builtins.bool = ...,
         offered_sha256: _builtins.bytes = ...,
         examples: _builtins.int = ...,
         loss: _builtins.float = ...,
@@ -909,7 +891,7 @@ class Holding(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "examples", b"examples", "former_loss", b"former_loss", "is_answered_badly", b"is_answered_badly", "is_in_use", b"is_in_use", "is_worse", b"is_worse", "loss", b"loss", "offered_sha256", b"offered_sha256", "sha256", b"sha256"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "examples", b"examples", "former_loss", b"former_loss", "is_answered_badly", b"is_answered_badly", "is_worse", b"is_worse", "loss", b"loss", "offered_sha256", b"offered_sha256", "sha256", b"sha256"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -921,13 +903,7 @@ class HoldingsRequest(_message.Message):
 
     HOLDINGS_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
-    MOVES_FIELD_NUMBER: _builtins.int
-    LOCATION_FIELD_NUMBER: _builtins.int
     era: _builtins.int
-    moves: _builtins.int
-    """how often its `adapter` has been pointed at another cluster"""
-    location: _builtins.int
-    """a hash of its machine's identity and its state folder's path"""
     @_builtins.property
     def holdings(self) -> _containers.RepeatedCompositeFieldContainer[Global___Holding]: ...
     def __init__(
@@ -935,12 +911,10 @@ class HoldingsRequest(_message.Message):
         *,
         holdings: _abc.Iterable[Global___Holding] | None = ...,
         era: _builtins.int = ...,
-        moves: _builtins.int = ...,
-        location: _builtins.int = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["era", b"era", "holdings", b"holdings", "location", b"location", "moves", b"moves"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["era", b"era", "holdings", b"holdings"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
@@ -1446,10 +1420,7 @@ class HelloReply(_message.Message):
     FETCH_IN_S_FIELD_NUMBER: _builtins.int
     REPLACE_FIELD_NUMBER: _builtins.int
     SERVING_FIELD_NUMBER: _builtins.int
-    IN_USE_FIELD_NUMBER: _builtins.int
     LINK_FIELD_NUMBER: _builtins.int
-    MOVES_FIELD_NUMBER: _builtins.int
-    LOCATION_FIELD_NUMBER: _builtins.int
     LABELS_FIELD_NUMBER: _builtins.int
     IS_PRIVATE_FIELD_NUMBER: _builtins.int
     IGNORE_FIELDS_FIELD_NUMBER: _builtins.int
@@ -1491,11 +1462,6 @@ class HelloReply(_message.Message):
     """rises with each release by hand, rollback, restore and rebase"""
     fetch_in_s: _builtins.float
     """until this device's turn to download them"""
-    in_use: _builtins.str
-    """and the one at which it last said that `adapter` points"""
-    moves: _builtins.int
-    """as in that HoldingsRequest"""
-    location: _builtins.int
     is_private: _builtins.bool
     """privacy.epsilon is set"""
     has_centres: _builtins.bool
@@ -1577,10 +1543,7 @@ class HelloReply(_message.Message):
         fetch_in_s: _builtins.float = ...,
         replace: _abc.Iterable[_builtins.str] | None = ...,
         serving: _abc.Iterable[_builtins.str] | None = ...,
-        in_use: _builtins.str = ...,
         link: Global___AdapterLink | None = ...,
-        moves: _builtins.int = ...,
-        location: _builtins.int = ...,
         labels: _abc.Mapping[_builtins.str, _builtins.str] | None = ...,
         is_private: _builtins.bool = ...,
         ignore_fields: _abc.Iterable[_builtins.str] | None = ...,
@@ -1589,7 +1552,7 @@ class HelloReply(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "link", b"link", "other_term", b"other_term"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "from_round", b"from_round", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "in_use", b"in_use", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "link", b"link", "list_number", b"list_number", "location", b"location", "model", b"model", "moves", b"moves", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "other_term", b"other_term", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_other_term", b"_other_term", "aggregators", b"aggregators", "call_again_s", b"call_again_s", "cluster", b"cluster", "commanded_in", b"commanded_in", "epoch", b"epoch", "era", b"era", "era_positions", b"era_positions", "fetch_in_s", b"fetch_in_s", "files", b"files", "from_round", b"from_round", "has_centres", b"has_centres", "held_back", b"held_back", "ignore_fields", b"ignore_fields", "is_private", b"is_private", "labels", b"labels", "left_out", b"left_out", "link", b"link", "list_number", b"list_number", "model", b"model", "next_round_s", b"next_round_s", "old_sketches", b"old_sketches", "open", b"open", "other_term", b"other_term", "position", b"position", "protocol", b"protocol", "released", b"released", "replace", b"replace", "retrains", b"retrains", "reviewed", b"reviewed", "round", b"round", "serving", b"serving", "stints", b"stints", "token_limit", b"token_limit", "weights", b"weights"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__other_term: _TypeAlias = _typing.Literal["other_term"]  # noqa: Y015
     _WhichOneofArgType__other_term: _TypeAlias = _typing.Literal["_other_term", b"_other_term"]  # noqa: Y015

@@ -9,6 +9,7 @@ from collections.abc import Collection
 from fleettune.coordinator.releases.polls import Poll, Votes
 from fleettune.coordinator.releases.verdict import UNUSABLE_SET, Verdict
 from fleettune.ledger import secret_rules
+from fleettune.ledger.adapter_links import is_confirmed
 from fleettune.ledger.review import UNIT, Review
 from fleettune.ledger.state import Cluster, State
 from fleettune.model.votes import CLIPPED, TOLERANCE, Rise, Tally, badness, consensus, vote_in_words
@@ -51,6 +52,8 @@ def review(
     objections = votes.objections() if waits_for_devices else {}
     both = votes.both()
     polls = {"all": both, **both.groups(), "tonight": votes.tonight(), "earlier": votes.earlier()}
+    others_began = (each.reviews[0].round for each in state.clusters.values() if each.reviews)
+    is_new = not cluster.reviews and any(night < state.round.number for night in others_began)
     return Review(
         cluster=name,
         round=state.round.number,
@@ -58,7 +61,7 @@ def review(
         weights=cluster.head.weights,
         outcome="passed" if needs_approval and verdict.outcome == "released" else verdict.outcome,
         doubt=verdict.doubt,
-        why=verdict.why + (UNCONFIRMED if cluster.is_unconfirmed and not cluster.reviews else ""),
+        why=verdict.why + (UNCONFIRMED if is_new and not is_confirmed(state, name) else ""),
         devices=len(both.reports),
         losses={group: poll.loss() for group, poll in polls.items() if poll.reports},
         scores=verdict.scores,

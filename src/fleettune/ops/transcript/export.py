@@ -237,7 +237,7 @@ def _happenings(
         case records.Reviewed(Review(cluster)):
             facts = msgspec.to_builtins(state.clusters[cluster].reviews[-1])
             told = facts.keys() - {"round", "weights", "drift", "is_change", "unit", "usual_loss", "token_limit"}
-            told -= {"ruined_nights", "is_back", "opened_in"}
+            told -= {"ruined_nights", "is_back"}
             yield lines.Review(**{name: facts[name] for name in told}, **place)
         case records.Release(cluster, version, share):
             whom = f" to {100 * share:g}% of the devices" if share < 1 else ""
