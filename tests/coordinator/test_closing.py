@@ -12,7 +12,6 @@ from fleettune.coordinator.rounds.leader import Leader
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records as r
 from fleettune.ledger import rules
-from fleettune.ledger.company import HERE_S
 from fleettune.ledger.state import Round
 from fleettune.ops.operator import fleet as operator
 from fleettune.wire.enrollment import name_in_depot
@@ -123,18 +122,12 @@ async def test_a_quiet_ledger_is_told_the_time():
     view.ledger.propose.assert_called_with(r.Tick())
 
 
-def test_the_claim_of_a_disk_that_was_replaced_by_an_old_one_holds_the_round_only_while_it_could_be_a_clones():
+def test_the_claim_of_a_disk_that_was_replaced_by_an_old_one_does_not_hold_the_round():
     script = Script("a")
-    for nonce, total in (1, 900), (2, 0):
-        rules.apply(
-            script.state,
-            script.state.sequence + 1,
-            0,
-            r.Envelope(r.BacklogReport("a", 1, "box", total, None, nonce=nonce), 0, 5),
-        )
-    assert why_close(script, 5) is None
-    script.state.time += HERE_S
-    assert why_close(script, script.state.time)
+    for term, total in (1, 900), (2, 0):
+        script.write(r.FolderTerm(device="a", term=term, former=0, replaces=term - 1))
+        script.write(r.BacklogReport("a", 1, "box", total, None, folder_term=term))
+    assert why_close(script, 5)
 
 
 @pytest.mark.parametrize("has_reported", [False, True])
@@ -170,24 +163,6 @@ def test_a_first_upgraded_device_with_nothing_to_train_does_not_close_the_round_
     for name in upgraded:
         script.write(r.BacklogReport(name, 2, "scanner", examples, None))
     assert why_close(script, 600)
-
-
-def test_a_round_does_not_close_on_a_clone_that_has_fallen_silent():
-    script = Script("a")
-    for nonce, total in (1, 900), (2, 0):
-        script.write(r.BacklogReport("a", 1, "box", total, None, nonce=nonce))
-    script.write(r.TwinCalled("a", 1, nonce=1, left=900))
-    script.state.time += HERE_S
-    assert why_close(script, script.state.time) is None
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 404: it makes the very calls of a replaced disk")
-def test_a_round_does_not_close_on_a_clone_that_fell_silent_before_its_twin_first_called():
-    script = Script("a")
-    for nonce, total in (1, 900), (2, 0):
-        script.write(r.BacklogReport("a", 1, "box", total, None, nonce=nonce))
-    script.state.time += HERE_S
-    assert why_close(script, script.state.time) is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 474: a device at its cap may lose its idle line")

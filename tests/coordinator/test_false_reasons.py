@@ -85,13 +85,12 @@ async def test_a_device_that_died_in_mid_leg_replays_once_its_own_limit_is_raise
     assert coordinator.assign("van", is_replay=True, examples=8)
 
 
-@pytest.mark.parametrize("is_its_own", [True, False])
-async def test_a_device_waits_for_a_clones_leg_and_not_for_its_own_whose_ticket_was_lost(is_its_own):
+async def test_a_device_does_not_wait_for_its_own_leg_whose_ticket_was_lost():
     coordinator = Coordinator(van=300)
     allowance = coordinator.call_roll()
-    lost = coordinator.assign("van", allowance=allowance, examples=8).number
-    coordinator.assign("van", allowance=allowance, examples=8, lost_leg=lost if is_its_own else 0)
-    assert await is_queued(coordinator, "van", lost_leg=lost) == is_its_own
+    for _ in range(2):
+        coordinator.assign("van", allowance=allowance, examples=8)
+    assert await is_queued(coordinator, "van")
 
 
 async def test_a_stop_at_the_byte_cap_is_acknowledged_only_once_the_ledger_has_it():

@@ -1,4 +1,4 @@
-"""Clones whose calls are held do not lock out the others of their name."""
+"""Calls that are held do not lock out the others of their name."""
 
 import asyncio
 from unittest.mock import Mock
@@ -13,27 +13,27 @@ from tests.coordinator.test_check_in import Coordinator
 from tests.support.servers import running_servers
 
 
-async def test_a_fifth_clone_is_answered_while_four_stand_by(tmp_path, monkeypatch):
+async def test_a_fifth_call_of_a_name_is_answered_while_four_stand_by(tmp_path, monkeypatch):
     others_at_work = Mock(working=3, wants_rehearsal=lambda slots: False)
     monkeypatch.setattr(companions.Companions, "_may_rehearse", lambda *_: {"c1": others_at_work})
-    monkeypatch.setattr(companions, "HOLD_S", 600)  # a real clone calls again at once
+    monkeypatch.setattr(companions, "HOLD_S", 600)  # a real device calls again at once
     async with running_servers(tmp_path) as servers:
         address = (await servers.start("coordinator", "coordinator")).address
         await servers.open_round(["a", "keeps-it-open"])
 
-        def call(nonce, **more):
-            request = pb.CheckInRequest(round=1, kind="scanner", memory_bytes=1 << 25, nonce=nonce, **more)
+        def call(**more):
+            request = pb.CheckInRequest(round=1, kind="scanner", memory_bytes=1 << 25, **more)
             return asyncio.create_task(asyncio.to_thread(servers.link("a").call, address, calls.CHECK_IN, request, 600))
 
-        while (await call(1, wants_bookmark=True)).finished:  # until the coordinator has heard of the round
+        while (await call(wants_bookmark=True)).finished:  # until the coordinator has heard of the round
             await asyncio.sleep(0.05)
-        four = {nonce: call(nonce, rehearses=["c1"], stays=True) for nonce in range(1, 5)}
+        four = [call(rehearses=["c1"], stays=True) for _ in range(4)]
         try:
-            await servers.until(lambda: sum(each.done() for each in four.values()) == 3)
-            await asyncio.wait([fifth := call(5, wants_bookmark=True)])
+            await servers.until(lambda: sum(each.done() for each in four) == 3)
+            await asyncio.wait([fifth := call(wants_bookmark=True)])
         finally:
             monkeypatch.setattr(companions.Companions, "_may_rehearse", lambda *_: {})
-            await asyncio.gather(*four.values())
+            await asyncio.gather(*four)
     assert fifth.result().HasField("position")
 
 

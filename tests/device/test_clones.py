@@ -17,6 +17,7 @@ from fleettune.device.trainer import Trainer
 from fleettune.device.training import fingerprint
 from fleettune.errors import UserError
 from fleettune.ledger import records
+from fleettune.ops.status.data_health import problems
 from fleettune.wire import calls
 from tests.support.limited import limited
 from tests.support.nights import history, night
@@ -50,6 +51,7 @@ async def test_a_clone_that_starts_in_anothers_leg_loses_no_leg_and_the_other_st
             limited(servers, "a", 90)
         await servers.ledger.up_to_date()
         assert not history(elsewhere, "a", "abandoned") and servers.ledger.state.devices["a"].position == 60
+        assert problems(servers.ledger.state)["fenced"].worst == {"a": 1}
 
 
 async def test_of_clones_that_never_run_at_once_one_is_refused_at_its_second_start(tmp_path):
@@ -126,6 +128,7 @@ def fence(site, name: str, tmp_path: Path) -> Path:
 
 def test_a_fenced_folder_keeps_its_examples_and_trains_only_the_unsaved_ones_under_its_own_name(site, tmp_path):
     folder = fence(site, "van", tmp_path)
+    assert "which was refused: van." in site.run("status")
     for command in "device", "fetch":
         assert "Another state folder has the name van" in site.run(command, "--state", folder, code=1)
     assert Queue(folder).counts()[""]["waiting"] == 7
@@ -135,6 +138,7 @@ def test_a_fenced_folder_keeps_its_examples_and_trains_only_the_unsaved_ones_und
     with Trainer(tmp_path / "clone/state") as clone:
         train(clone, 1, seed=300)
     assert (saved_by(site, "van"), saved_by(site, "lorry")) == (16, 7)
+    assert "another state folder" not in site.run("status", "--device", "van")
 
 
 def test_only_a_new_token_gives_a_fenced_folder_its_name_back(site, tmp_path):

@@ -160,3 +160,10 @@ def test_each_devices_last_report_becomes_its_link_and_a_cluster_in_doubt_stays_
     assert is_confirmed(state, first) and not any(each.linked_in for each in state.devices.values())
     old.clusters[first].is_late = True
     assert not is_confirmed(release.convert(old), first)
+
+
+@pytest.mark.parametrize("release", ["0.3.0"], indirect=True)
+def test_the_devices_that_have_clones_are_named(release, old_state, caplog):
+    (old := old_state()).devices["van-1"].earlier_twins = 1
+    release.convert(old)
+    assert "each of these devices: van-1." in caplog.text

@@ -1,6 +1,6 @@
 """Keeps at most one call of each name waiting for news.
 
-Clones share a name, and a name may have only a few calls at once. If all of those were held, no other would get in.
+A name may have only a few calls at once. If those of its earlier starts were all held, the latest would not get in.
 """
 
 from collections.abc import Iterator

@@ -1,6 +1,6 @@
 """The rules for tokens, and for the devices that join with them. Each returns a reason to reject, or None."""
 
-from fleettune.ledger import folder_terms, twins
+from fleettune.ledger import folder_terms
 from fleettune.ledger.records import Invite, Join, Withdraw
 from fleettune.ledger.release_records import Holding
 from fleettune.ledger.state import Device, Invitation, State
@@ -69,7 +69,6 @@ def join(state: State, record: Join) -> str | None:
 def replace_key(state: State, device: Device, key: str) -> None:
     if device.keys[-1:] != (key,):
         device.keys = (*(each for each in device.keys if each != key), key)
-        twins.forget(device)
         folder_terms.forget(device)
         state.void_leg(device)
 

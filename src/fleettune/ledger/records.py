@@ -219,29 +219,18 @@ class BacklogReport(Record, frozen=True):
     """Whether it waits for a cluster to be founded."""
     home: str = ""
     """The cluster of its latest work. Earlier work that waited for a census is trained after that."""
-    nonce: int = 0
-    """That of the state folder which reports: see `twins.py`."""
     unlike_clusters: int = 0
     """Of a stray that has had its census and waits for more devices with its work: how many clusters there were."""
     unknown_tasks: tuple[str, ...] = ()
     """The first few names that its examples give, and no task has."""
     folder_term: int = 0
+    """That of the state folder which reports."""
     rule_counts: RuleCounts = RuleCounts()
     unknown_fields: tuple[str, ...] = ()
     """The first few fields for which its lines wait."""
     feedback: tuple[Feedback, ...] = ()
     memory_bytes: int = 0
     """What its training may use, or 0 if it has not said."""
-
-
-class TwinCalled(Record, frozen=True):
-    """A call from another state folder than the one that last reported under this name. The round may have closed."""
-
-    device: str
-    round: int
-    nonce: int
-    left: int | None
-    """None if it has not counted its examples."""
 
 
 class CensusCheck(msgspec.Struct, frozen=True, array_like=True):
@@ -357,10 +346,6 @@ class Assignment(Record, frozen=True):
     """In its cluster, and at its server. Coordinators that summon at once could otherwise take every slot."""
     mark: list[int] | None = None
     """Its device's when that was told of its stored passes, if it was. See `replay.py`."""
-    lost_leg: int = 0
-    """The leg that its device said it had just lost."""
-    nonce: int = 0
-    """That of the state folder which asked: see `twins.py`."""
     rows: bytes = b""
     """Its device's encrypted note of which examples it has: see `replay.py`."""
     replayed: int = 0
@@ -618,7 +603,7 @@ class Restored(Record, frozen=True):
 
 AnyRecord = (
     Tick | Enroll | Revoke | Outdated | OpenRound | CloseRound | BacklogReport | Regroup | Declare | Retire | Assignment
-    | RollCall | Waiting | TwinCalled | Paused | Coordinating | SetEpochs | NightSettings | PrivacyWish
+    | RollCall | Waiting | Paused | Coordinating | SetEpochs | NightSettings | PrivacyWish
     | LineList | Update | Refusal | Takeover | Publish | Republish | Restored | Rebase
     | AdapterLink | Retrain | Terms | Invite | Withdraw | Join | NameCluster | AboutReleases
     | FolderTerm | FolderFenced | SecretRuleKept

@@ -27,7 +27,6 @@ from fleettune.ledger import (
     roll_call,
     secret_rules,
     stints,
-    twins,
 )
 from fleettune.ledger import records as r
 from fleettune.ledger.answers import Answer
@@ -107,8 +106,6 @@ def apply(state: State, sequence: int, store_time: float, envelope: r.Envelope) 
             return _close_round(state, record)
         case r.BacklogReport():
             return _report_backlog(state, record)
-        case r.TwinCalled():
-            return _rejected_if(twins.note_call(state, record))
         case r.Regroup():
             return _rejected_if(clusters.regroup(state, record))
         case r.Declare():
@@ -193,9 +190,6 @@ def _open_round(state: State, record: r.OpenRound, secret: int) -> Verdict:
     state.round = Round(record.number, True, state.time, record.window_s, opened_in=state.number, due_at=due_at)
     for device in state.devices.values():
         company.begin_round(device)
-        if device.backlog_report:
-            device.earlier_twins = len(device.twins)
-            twins.forget(device)
         device.backlog_report, device.excuse, device.strikes = None, None, 0
         device.pulls, device.allowances, device.legs, device.lost_legs, device.backlog = {}, {}, 0, 0, 0
     for cluster in state.clusters.values():
@@ -232,7 +226,6 @@ def _report_backlog(state: State, record: r.BacklogReport) -> Verdict:
         return Rejected("the device is not enrolled")
     if folder_terms.is_superseded(device, record.folder_term):
         return Rejected(folder_terms.FENCED)
-    twins.note_report(state, device, record)
     device.backlog_report, device.backlog = record, max(device.backlog, record.total - device.position)
     company.hear(state, device, record.cluster)
     device.memory_bytes = record.memory_bytes or device.memory_bytes
@@ -395,7 +388,6 @@ def _restore(state: State, record: r.Restored) -> Verdict:
     for name in record.enrolled_again:
         enrollment.replace_key(state, state.devices.setdefault(name, Device()), enrollment.UNKNOWN_KEY)
     for device in state.devices.values():
-        twins.forget(device)
         device.folder_term = 0  # the start that has the name by now takes it again
     state.coordinators = {}  # the backup may have been put back on other machines
     to_lost = [each for each in record.rollbacks if recovery.is_lost(state, each, record.missing)]

@@ -173,17 +173,6 @@ class Taught(Struct, frozen=True, array_like=True, gc=False):
     """As in its assignment."""
 
 
-class Twin(Struct, frozen=True, array_like=True, gc=False):
-    """Another state folder that has called under a device's name: see `twins.py`."""
-
-    left: int | None
-    heard_at: float
-    parked: int = 0
-    known_in: int = 0
-    """The number of a record by which it had called. A leg that began later is no leg of a disk that it replaced."""
-    is_refused: bool = False
-
-
 class SavedLeg(Struct, frozen=True, array_like=True, gc=False):
     """An acknowledged leg that its device's list does not tell of yet."""
 
@@ -222,12 +211,6 @@ class Device(Struct, gc=False):
     cluster: str | None = None
     backlog_report: BacklogReport | None = None
     """Its latest report in this round."""
-    nonce: int = 0
-    """That of the state folder which made that report."""
-    twins: dict[int, Twin] = {}
-    """The others of this round, by their nonces."""
-    earlier_twins: int = 0
-    """How many it had in the last round in which it called."""
     stray_since: int = 0
     """The number of the record by which it last asked for a census, or 0 if it has gone on since."""
     leg: int | None = None
@@ -295,10 +278,6 @@ class Device(Struct, gc=False):
     """Its last few that were replaced while they had unsaved passes. Undoing a rollback may bring those back."""
     outdated_in: int = 0
     """The latest round in which it called with another release, or was upgraded."""
-    newest_nonce: int = 0
-    """That of the state folder which was last to make its first call of this round."""
-    clones: tuple[int, ...] = ()
-    """The nonces of those that have called by turns in this round."""
     folder_term: int = 0
     """That of the start which has its name, or 0 if none has yet: see `folder_terms.py`."""
     fenced_terms: tuple[int, ...] = ()

@@ -4,17 +4,22 @@ Fields are carried over by name, and one that the old state lacks gets its defau
 fails for any old field that is neither carried over nor listed in `NOT_COPIED`.
 """
 
+import logging
 from types import SimpleNamespace
 
 import msgspec
 
 from fleettune.ledger.state import State
 
+log = logging.getLogger(__name__)
+
 NOT_COPIED: dict[str, set[str]] = {
     "Holding": {"is_in_use", "moves", "location"},
     "Cluster": {"members", "is_late", "forgotten_reviews"},
     "Review": {"opened_in"},
-    "Device": {"unplaced_nights"},
+    "Assignment": {"lost_leg", "nonce"},
+    "BacklogReport": {"nonce"},
+    "Device": {"clones", "earlier_twins", "newest_nonce", "nonce", "twins", "unplaced_nights"},
 }
 """By the struct that took their place: the old fields that `convert` moves elsewhere, or that nothing needs."""
 
@@ -24,6 +29,7 @@ def convert(old: SimpleNamespace) -> State:
     for cluster in old.clusters.values():
         if cluster.measuring:
             cluster.measuring.reports = [vote for _came_at, vote in cluster.measuring.reports]
+    _name_clones(old)
     state = msgspec.convert(old, State, from_attributes=True)
     _keep_links(old, state)
     return state
@@ -42,3 +48,19 @@ def _keep_links(old: SimpleNamespace, state: State) -> None:
         was_in_doubt = getattr(cluster, "is_late", False)
         was_side = bool(getattr(cluster, "members", ())) and not cluster.commanded_in
         state.clusters[name].is_released_by_hand = bool(cluster.released.number) and not (was_in_doubt or was_side)
+
+
+def _name_clones(old: SimpleNamespace) -> None:
+    """They used to take turns under one name. The old ledger knows those of the last two rounds."""
+    names = [
+        name
+        for name, device in old.devices.items()
+        if not device.revoked and (getattr(device, "twins", None) or getattr(device, "earlier_twins", 0))
+    ]
+    if names:
+        log.warning(
+            "Several state folders have lately called as each of these devices: %s. Unless a disk was put back, they "
+            "are clones, of which only the last to start will train. Give the others names of their own: see "
+            "docs/enrolling.md.",
+            ", ".join(names),
+        )

@@ -1039,78 +1039,6 @@ class Stint(_message.Message):
 Global___Stint: _TypeAlias = Stint  # noqa: Y015
 
 @_typing.final
-class ForerunnersRequest(_message.Message):
-    """From a depot's device that has saved nothing under its name, and may have had another."""
-
-    DESCRIPTOR: _descriptor.Descriptor
-
-    PROOFS_FIELD_NUMBER: _builtins.int
-    @_builtins.property
-    def proofs(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
-        """keyed hashes of those runs of its examples whose tags it was shown"""
-
-    def __init__(
-        self,
-        *,
-        proofs: _abc.Iterable[_builtins.bytes] | None = ...,
-    ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["proofs", b"proofs"]  # noqa: Y015
-    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-Global___ForerunnersRequest: _TypeAlias = ForerunnersRequest  # noqa: Y015
-
-@_typing.final
-class ForerunnersReply(_message.Message):
-    DESCRIPTOR: _descriptor.Descriptor
-
-    @_typing.final
-    class BookmarksEntry(_message.Message):
-        DESCRIPTOR: _descriptor.Descriptor
-
-        KEY_FIELD_NUMBER: _builtins.int
-        VALUE_FIELD_NUMBER: _builtins.int
-        key: _builtins.str
-        value: _builtins.bytes
-        def __init__(
-            self,
-            *,
-            key: _builtins.str = ...,
-            value: _builtins.bytes = ...,
-        ) -> None: ...
-        _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-        def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-        _ClearFieldArgType: _TypeAlias = _typing.Literal["key", b"key", "value", b"value"]  # noqa: Y015
-        def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-        def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-    TAGS_FIELD_NUMBER: _builtins.int
-    BOOKMARKS_FIELD_NUMBER: _builtins.int
-    @_builtins.property
-    def tags(self) -> _containers.RepeatedScalarFieldContainer[_builtins.bytes]:
-        """if there were no proofs: those of its depot's bookmarks"""
-
-    @_builtins.property
-    def bookmarks(self) -> _containers.ScalarMap[_builtins.str, _builtins.bytes]:
-        """those that the proofs fit, by their devices' names"""
-
-    def __init__(
-        self,
-        *,
-        tags: _abc.Iterable[_builtins.bytes] | None = ...,
-        bookmarks: _abc.Mapping[_builtins.str, _builtins.bytes] | None = ...,
-    ) -> None: ...
-    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
-    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmarks", b"bookmarks", "tags", b"tags"]  # noqa: Y015
-    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
-    def WhichOneof(self, oneof_group: _Never) -> None: ...
-
-Global___ForerunnersReply: _TypeAlias = ForerunnersReply  # noqa: Y015
-
-@_typing.final
 class LocateRequest(_message.Message):
     DESCRIPTOR: _descriptor.Descriptor
 
@@ -1571,9 +1499,7 @@ class CheckInRequest(_message.Message):
     MEMORY_BYTES_FIELD_NUMBER: _builtins.int
     HIGHEST_VERSION_FIELD_NUMBER: _builtins.int
     AVOID_FIELD_NUMBER: _builtins.int
-    LOST_LEG_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
-    NONCE_FIELD_NUMBER: _builtins.int
     FOLDER_TERM_FIELD_NUMBER: _builtins.int
     RULE_COUNTS_FIELD_NUMBER: _builtins.int
     WANTS_BOOKMARK_FIELD_NUMBER: _builtins.int
@@ -1612,12 +1538,8 @@ class CheckInRequest(_message.Message):
     highest_version: _builtins.int
     avoid: _builtins.str
     """the split server that failed its last leg"""
-    lost_leg: _builtins.int
-    """its last leg, if a server said that it had ended: a clone may have begun another"""
     era: _builtins.int
     """the one in which its night began"""
-    nonce: _builtins.int
-    """what its state folder drew for this round, which tells it from a clone"""
     folder_term: _builtins.int
     """as in a HelloRequest"""
     wants_bookmark: _builtins.bool
@@ -1703,9 +1625,7 @@ class CheckInRequest(_message.Message):
         memory_bytes: _builtins.int = ...,
         highest_version: _builtins.int = ...,
         avoid: _builtins.str = ...,
-        lost_leg: _builtins.int = ...,
         era: _builtins.int | None = ...,
-        nonce: _builtins.int = ...,
         folder_term: _builtins.int = ...,
         rule_counts: Global___RuleCounts | None = ...,
         wants_bookmark: _builtins.bool = ...,
@@ -1737,7 +1657,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "rule_counts", b"rule_counts", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "feedback", b"feedback", "fingerprint", b"fingerprint", "folder_term", b"folder_term", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "lost_leg", b"lost_leg", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "nonce", b"nonce", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "rule_counts", b"rule_counts", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_fields", b"unknown_fields", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "feedback", b"feedback", "fingerprint", b"fingerprint", "folder_term", b"folder_term", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "rule_counts", b"rule_counts", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_fields", b"unknown_fields", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015

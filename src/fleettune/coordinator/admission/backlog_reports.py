@@ -4,9 +4,7 @@ import math
 from contextlib import nullcontext, suppress
 
 from fleettune.coordinator.admission.rate_limiter import RateLimiter
-from fleettune.ledger import twins
-from fleettune.ledger.company import HERE_S
-from fleettune.ledger.records import BacklogReport, Feedback, LineCounts, Paused, RuleCount, RuleCounts, TwinCalled
+from fleettune.ledger.records import BacklogReport, Feedback, LineCounts, Paused, RuleCount, RuleCounts
 from fleettune.ledger.state import Device
 from fleettune.store.errors import StoreUnavailable
 from fleettune.store.follower import Ledger
@@ -25,7 +23,6 @@ class BacklogReporter:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger = ledger
         self._limiter = RateLimiter(burst=8, every_s=REPORT_EVERY_S)
-        self._twins = RateLimiter(burst=8, every_s=REPORT_EVERY_S)
         self._pauses = RateLimiter(burst=8, every_s=REPORT_EVERY_S)
 
     def may_cause_record(self, name: str) -> bool:
@@ -58,7 +55,7 @@ class BacklogReporter:
             request.backlog.mean_answer if math.isfinite(request.backlog.mean_answer) else 0.0,
             request.is_stray,
             home=request.home if request.home in self._ledger.state.centres else "",
-            nonce=request.nonce,
+            folder_term=request.folder_term,
             rule_counts=_rule_counts(request),
             unknown_tasks=some_names(request.unknown_tasks),
             memory_bytes=request.memory_bytes,
@@ -68,19 +65,6 @@ class BacklogReporter:
         )
         await self._propose(backlog_report)
         return True
-
-    async def record_twin(self, name: str, request: pb.CheckInRequest) -> None:
-        """Keeps a twin present in the ledger, with what it has left. Any other caller costs no record.
-
-        Only news is rate-limited. The ledger knows few twins, and none that calls may seem absent for others' calls.
-        """
-        device, backlog, now = self._ledger.state.devices[name], request.backlog, self._ledger.now()
-        if twins.is_twin(device, request.nonce) and not request.rehearses:
-            left = None if request.wants_bookmark or request.at_byte_cap else backlog.total - backlog.position
-            known = device.twins.get(request.nonce)
-            is_due = known and now >= known.heard_at + HERE_S / 3
-            if is_due or (not (known and known.left == left) and self._twins.take(name, now)):
-                await self._propose(TwinCalled(device=name, round=request.round, nonce=request.nonce, left=left))
 
     async def record_pause(self, name: str, why: str) -> None:
         """A device falls silent once its pause is acknowledged, so this raises `TryAgain` unless the ledger has it.
@@ -92,7 +76,7 @@ class BacklogReporter:
                 raise TryAgain("this device pauses too often")
             await self._propose(Paused(name, why))
 
-    async def _propose(self, record: BacklogReport | TwinCalled | Paused) -> None:
+    async def _propose(self, record: BacklogReport | Paused) -> None:
         try:
             await self._ledger.propose(record)
         except StoreUnavailable as error:
@@ -114,7 +98,6 @@ def is_news(device: Device, request: pb.CheckInRequest, cluster: str | None) -> 
         seen is None
         or seen.excuse is not None
         or bool(seen.pause)
-        or twins.is_twin(device, request.nonce)
         or seen.is_stray != request.is_stray
         or seen.total != backlog.total
         or seen.rule_counts != _rule_counts(request)

@@ -16,7 +16,7 @@ from fleettune.coordinator.admission.pacing import (
     rehearsal_ratio,
 )
 from fleettune.coordinator.admission.planning import Planner
-from fleettune.coordinator.admission.replies import RATE_LIMITED_S, call_again, rate_limited
+from fleettune.coordinator.admission.replies import call_again, rate_limited
 from fleettune.coordinator.admission.scheduler import Scheduler
 from fleettune.coordinator.admission.validation import validate_check_in, validate_pause
 from fleettune.coordinator.admission.wait_queue import WaitingDevice, WaitQueue
@@ -27,18 +27,15 @@ from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing, waits
 from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger import replay, retraining, twins
+from fleettune.ledger import replay, retraining
 from fleettune.ledger.state import Device
 from fleettune.model.recipe import MIXED_DEVICES
 from fleettune.store.settling import Settling, Unfinished
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.calls import CHECK_IN_HOLD_S, PROTOCOL
 from fleettune.wire.refusals import OWN_LIMITS, Reason, Refused
-from fleettune.wire.steps import LONGEST_UNSTORED_S
 
 WAITS_FOR_COMPANY = "too few of its cluster's devices are present to train with"
-CLONE_SILENT_S = LONGEST_UNSTORED_S + 20.0
-"""A clone's leg that has stored no step for so long may be replaced."""
 
 
 class CheckInService:
@@ -125,8 +122,6 @@ class CheckInService:
         if request.highest_version > state.number:
             why = "the device has trained on a version that this ledger never made"
             return await self._refuse(name, device, request, Refused(Reason.OLDER_VERSION, why))
-        if request.round == state.round.number:
-            await self._reporter.record_twin(name, request)
         if not state.round.open or request.round != state.round.number:
             return pb.CheckInReply(finished="the round has closed")
         if request.pause or request.at_byte_cap:
@@ -143,8 +138,6 @@ class CheckInService:
             return pb.CheckInReply(position=device.position, bookmark=device.bookmark, earlier=earlier)
         if device.excuse and device.excuse not in OWN_LIMITS:
             raise Refused(device.excuse, "too many of its updates in a row were refused or lost tonight")
-        if self._is_a_clone_training(device, request):
-            return call_again(RATE_LIMITED_S, "another machine is training under its name")
         if answer := await self._replay_first(name, device, request):
             return answer
         if first := clustering.centres_for(request, state, self._view.centres):
@@ -157,8 +150,7 @@ class CheckInService:
             has_changed = (
                 not device.done or device.excuse or cluster != device.cluster or has_new_counts(device, request)
             )
-            is_awaited = (twin := device.twins.get(request.nonce)) and twin.left != 0
-            if (has_changed or is_awaited) and not await self._reporter.record(name, request, cluster):
+            if has_changed and not await self._reporter.record(name, request, cluster):
                 return rate_limited()
             return pb.CheckInReply(finished="nothing is left to train")
         if backlog.longest > (limit := self._planner.limit_within(request.memory_bytes)):
@@ -236,8 +228,7 @@ class CheckInService:
     async def _refuse(self, name: str, device: Device, request: pb.CheckInRequest, refusal: Refused) -> pb.CheckInReply:
         """Raises the refusal once the ledger has it, or the round would wait for the device all night."""
         this = self._ledger.state.round
-        is_known = device.excuse == refusal.reason and not twins.is_twin(device, request.nonce)
-        is_due = this.open and this.number == request.round and not is_known
+        is_due = this.open and this.number == request.round and device.excuse != refusal.reason
         if is_due and not await self._reporter.record(name, request, None, refusal.reason):
             return rate_limited()
         raise refusal
@@ -292,12 +283,9 @@ class CheckInService:
         if not why:
             return None
         awaits_founders = why == clustering.FOR_FOUNDERS
-        if twins.is_twin(device, request.nonce):  # twins that reported by turns would ask for censuses without end
-            is_due = device.done
-        else:
-            is_due = is_news(device, request, device.cluster) or (
-                awaits_founders and not waits.awaits_founders(state, device)
-            )
+        is_due = is_news(device, request, device.cluster) or (
+            awaits_founders and not waits.awaits_founders(state, device)
+        )
         if (is_first or is_due) and not await self._reporter.record(
             name, request, None, awaits_founders=awaits_founders
         ):
@@ -305,17 +293,6 @@ class CheckInService:
         reply = clustering.wait(state, why, now)
         reply.may_rehearse = awaits_founders
         return reply
-
-    def _is_a_clone_training(self, device: Device, request: pb.CheckInRequest) -> bool:
-        """A new ticket would end its leg, and the two would undo each other's until both were refused.
-
-        Only one machine can have lost a given leg. So one that was assigned in its place is the caller's own.
-        """
-        leg = self._ledger.state.legs.get(device.leg or 0)
-        if leg is None or leg.assignment.is_rehearsal or self._ledger.now() >= leg.heard_at + CLONE_SILENT_S:
-            return False
-        has_lost_to_it = 0 < request.lost_leg < leg.number and leg.assignment.lost_leg != request.lost_leg
-        return has_lost_to_it or twins.is_anothers(leg, device, request.nonce)
 
     def _share(self, device: Device, cluster: str, left: int) -> Share:
         allowance, company = self._view.allowance(cluster), self._view.company(cluster) or Company()

@@ -151,9 +151,8 @@ class Scheduler:
             is_late=waiting.is_late,
             most_rehearsals=most_rehearsals if request.rehearses else None,
             mark=[*request.mark] or None,
-            lost_leg=request.lost_leg,
             rows=request.rows,
-            nonce=request.nonce,
+            folder_term=request.folder_term,
         )
         if state.is_private:
             assignment = privacy.fitted(assignment)

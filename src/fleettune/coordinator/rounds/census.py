@@ -9,7 +9,6 @@ import numpy as np
 from fleettune.coordinator.rounds.company import Company
 from fleettune.coordinator.rounds.usual import Usual, usual_of
 from fleettune.coordinator.rounds.waits import awaits_founders
-from fleettune.ledger import twins
 from fleettune.ledger.roll_call import FEWEST_USUAL, count_invited
 from fleettune.ledger.state import Device, State
 from fleettune.wire.refusals import WANT_OF_COMPANY
@@ -41,8 +40,6 @@ class FleetCensus:
     """How many each cluster's median device has been given in this round."""
     strays: int = 0
     """The unfinished devices that wait for a cluster to be founded."""
-    lacking_twins: int = 0
-    """The finished devices with a twin that called in the last round, and has not in this one."""
     companies: dict[str, Company] = field(default_factory=dict)
     largest: dict[str | None, int] = field(default_factory=dict)
     """The most examples that one of each cluster's devices has had in this round."""
@@ -52,7 +49,7 @@ class FleetCensus:
 
     @classmethod
     def of(cls, state: State, earlier: "FleetCensus | None" = None) -> "FleetCensus":
-        enrolled = unexpected = unfinished = unable = strays = lacking_twins = 0
+        enrolled = unexpected = unfinished = unable = strays = 0
         maybe_upgraded = upgraded = turned_away = 0
         claims: dict[str | None, list[int]] = defaultdict(list)
         legs: dict[str | None, list[int]] = defaultdict(list)
@@ -70,12 +67,11 @@ class FleetCensus:
                     continue
                 claims[device.cluster].append(left := device.remaining)
                 legs[device.cluster].append(device.legs)
-                if left or not device.done or twins.at_work(state, device, state.time):
+                if left or not device.done:
                     unfinished += 1
                     strays += device.backlog_report.is_stray
                 else:
                     unable += bool(device.excuse or device.is_outdated or device.is_blocked_by_data)
-                    lacking_twins += twins.lacks_one(device)
         sizes = Counter({cluster: len(each) for cluster, each in claims.items()})
         reported, remaining = sizes.total(), _believed(state, claims)
         centres = state.centres
@@ -98,7 +94,6 @@ class FleetCensus:
             usual=usual,
             legs={cluster: median_low(each) for cluster, each in legs.items()},
             strays=strays,
-            lacking_twins=lacking_twins,
             companies=companies,
             largest=largest,
             maybe_upgraded=maybe_upgraded if upgraded else maybe_upgraded - turned_away,

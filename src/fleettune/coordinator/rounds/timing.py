@@ -4,7 +4,6 @@ import datetime
 
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.company import HERE_S
 from fleettune.ledger.state import State
 
 SPREAD_S = 30.0
@@ -36,11 +35,7 @@ def why_close(state: State, census: FleetCensus, now: float, settings: Settings)
     if now >= this.closes_at:
         return "its window is ending"
     done = census.enrolled - census.unfinished
-    may_twins_call = now < _heard_at(state, settings, census.enrolled) + HERE_S
-    awaited = census.unfinished + census.lacking_twins * may_twins_call
-    if census.round != this.number or (
-        awaited and (census.enrolled - awaited) / census.enrolled < settings.close_at_share
-    ):
+    if census.round != this.number or (census.unfinished and done / census.enrolled < settings.close_at_share):
         return None
     if census.unable and not census.reported:  # all were outdated when they last called, and may be upgraded by now
         return None
@@ -99,10 +94,6 @@ def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: f
     """
     if census.round == state.round.number and census.reported + census.unexpected == census.enrolled:
         return False
-    return now < _heard_at(state, settings, devices=1)
-
-
-def _heard_at(state: State, settings: Settings, devices: int) -> float:
-    """When all of a fleet of that size should have heard of the round."""
     this, call_s = state.round, settings.idle_call_s
-    return this.opened_at + min(call_s + spread_s(settings, call_s, devices), LONGEST_WAIT_SHARE * this.window_s)
+    heard_after_s = call_s + spread_s(settings, call_s, devices=1)
+    return now < this.opened_at + min(heard_after_s, LONGEST_WAIT_SHARE * this.window_s)

@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 import msgspec
 
-from fleettune.ledger import twins
 from fleettune.ledger.review import Review
 from fleettune.ledger.state import State
 from fleettune.ops.status.digest import Digest
@@ -76,6 +75,5 @@ def device_rows(digest: Digest, now: float, text: str, stage: str) -> list[Devic
         words = f"{name} {kind} {state.title(device.cluster) if device.cluster else ''}"
         if stage in ("", at) and text.lower() in words.lower():
             reason = "revoked" if device.revoked else device.excuse or device.pause
-            left = twins.unsaved(state, device, now)
-            rows.append(DeviceRow(name, kind, at, reason, device.cluster, device.position, left))
+            rows.append(DeviceRow(name, kind, at, reason, device.cluster, device.position, device.unsaved))
     return sorted(rows, key=lambda row: (-row.left, row.name))

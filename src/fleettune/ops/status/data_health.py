@@ -9,10 +9,10 @@ from operator import attrgetter
 from msgspec import Struct
 from msgspec.structs import asdict
 
-from fleettune.ledger import twins
 from fleettune.ledger.records import LineCounts
-from fleettune.ledger.state import State
+from fleettune.ledger.state import Device, State
 from fleettune.ops.status.words import plural
+from fleettune.wire.calls import KEPT_ROUNDS
 
 PROBLEMS = {
     "broken": "broken",
@@ -27,12 +27,12 @@ PROBLEMS = {
     "missing": "saved earlier and not found since a lost, old or cloned state folder",
     "unread": "that cannot be read",
     "nothing_usable": "found no usable example",
-    "twin": "also called from another state folder, which has not finished",
+    "fenced": "also called from another state folder, which was refused",
 }
 """Words for each field of `LineCounts`, and for two more. Those count devices, and `unread` counts files."""
-TWIN_ADVICE = (
-    "Unless a disk was put back, that is a clone, which may have more examples left than are counted here: "
-    "enroll each machine under its own name."
+FENCED_ADVICE = (
+    "That is a clone, whose examples wait on its machine: start it with a token from `fleettune enroll NEW-NAME`, or "
+    "with its depot's token and its own `--name SERIAL`."
 )
 NAMED = 5
 
@@ -79,9 +79,14 @@ def problems(state: State) -> dict[str, Problem]:
         reports = filter(None, (state.devices[name].backlog_report for name in said))
         given = Counter(field for report in reports for field in report.unknown_fields)
         waiting.fields = [field for field, _ in given.most_common(NAMED)]
-    if names := [name for name, each in state.devices.items() if each.twins and twins.unfinished(each)]:
-        found["twin"] = Problem(len(names), len(names), dict.fromkeys(names[:NAMED], 1))
+    if names := [name for name, each in state.devices.items() if has_a_fenced_folder(state, each)]:
+        found["fenced"] = Problem(len(names), len(names), dict.fromkeys(names[:NAMED], 1))
     return found
+
+
+def has_a_fenced_folder(state: State, device: Device) -> bool:
+    """Whether one was refused in the rounds that the ledger keeps. One that was scrapped never says so."""
+    return device.fenced_in is not None and device.fenced_in > state.round.number - KEPT_ROUNDS and not device.revoked
 
 
 def retired_names(state: State) -> list[str]:
@@ -98,8 +103,8 @@ def after_retiring(task: str) -> str:
 def fleet_in_words(kind: str, problem: Problem) -> str:
     worst = ", ".join(f"{name} ({number:,})" for name, number in problem.worst.items())
     more = f" and {problem.devices - NAMED:,} more" if problem.devices > NAMED else ""
-    if kind in ("nothing_usable", "twin"):
-        advice = TWIN_ADVICE if kind == "twin" else "`fleettune check` says why."
+    if kind in ("nothing_usable", "fenced"):
+        advice = FENCED_ADVICE if kind == "fenced" else "`fleettune check` says why."
         names = f"{', '.join(problem.worst)}{more}"
         return f"{plural(problem.devices, 'device')} {PROBLEMS[kind]}: {names}. {advice}"
     said = f"{plural(problem.examples, 'file' if kind == 'unread' else 'example')} {PROBLEMS[kind]}, on {worst}{more}."

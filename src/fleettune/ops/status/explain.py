@@ -5,12 +5,18 @@ from typing import Any, NamedTuple
 import msgspec
 
 from fleettune.errors import UserError
-from fleettune.ledger import twins
 from fleettune.ledger.answers import ANSWER_ROUNDS
 from fleettune.ledger.rules import KEPT_ROUNDS
 from fleettune.ledger.state import Leg, State
 from fleettune.ops.status.adoption import holding_in_words
-from fleettune.ops.status.data_health import PROBLEMS, TWIN_ADVICE, device_in_words, fields_in_words, retired_names
+from fleettune.ops.status.data_health import (
+    FENCED_ADVICE,
+    PROBLEMS,
+    device_in_words,
+    fields_in_words,
+    has_a_fenced_folder,
+    retired_names,
+)
 from fleettune.ops.status.digest import Digest
 from fleettune.ops.status.stages import STAGES, stage_of
 from fleettune.ops.status.words import duration, plural
@@ -26,7 +32,7 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
     if (device := state.devices.get(name)) is None:
         raise UserError(f"No device named {name!r} is enrolled: check the name, or enroll it.")
     stage, leg = stage_of(state, device, now), state.legs.get(device.leg or 0)
-    saved, left, kind = device.position, twins.unsaved(state, device, now), digest.kinds.get(name)
+    saved, left, kind = device.position, device.unsaved, digest.kinds.get(name)
     pending = (each.leg for cluster in state.clusters.values() for each in cluster.pending.values())
     unmerged = [each.update_id for each in pending if each.assignment.device == name]
     standing = {"done": "done", "waiting": STAGES[stage] if state.round.open else "unfinished"}.get(
@@ -43,8 +49,8 @@ def explain_device(digest: Digest, now: float, name: str) -> Explanation:
     if said := device.backlog_report:
         sentences += device_in_words(said.lines, said.unknown_tasks, retired_names(state))
         sentences += fields_in_words(said.unknown_fields)
-    if twins.unfinished(device):
-        sentences.append(f"It {PROBLEMS['twin']}. {TWIN_ADVICE}")
+    if has_a_fenced_folder(state, device):
+        sentences.append(f"It {PROBLEMS['fenced']}. {FENCED_ADVICE}")
     sentences += holding_in_words(state, name)
     if leg:
         sentences += _leg_in_words(leg, now)

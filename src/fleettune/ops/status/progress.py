@@ -5,7 +5,6 @@ from statistics import median_low
 
 from msgspec import Struct
 
-from fleettune.ledger import twins
 from fleettune.ledger.retraining import unordered
 from fleettune.ledger.review import Review
 from fleettune.ledger.roll_call import FEWEST_USUAL
@@ -96,7 +95,7 @@ def progress(digest: Digest, now: float, close_at_share: float) -> Progress:
     left, pace = sum(device.remaining for device in devices.values()), pace_of(trend, elapsed_s)
     ends_in_s, outlook = _forecast(digest, now, stages, pace, close_at_share)
     excuses = Counter(str(device.excuse) for device in devices.values() if device.excuse and not device.strikes)
-    claims = {name: twins.unsaved(state, device, now) for name, device in devices.items()}
+    claims = {name: device.unsaved for name, device in devices.items()}
     most = BELIEVED_TIMES * max(median_low([device.backlog for device in devices.values()] or [0]), FEWEST_USUAL)
     return Progress(
         round=this.number,

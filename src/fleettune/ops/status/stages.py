@@ -3,7 +3,6 @@
 from collections import defaultdict
 from typing import Literal
 
-from fleettune.ledger import twins
 from fleettune.ledger.state import Device, State
 
 Stage = Literal[
@@ -39,7 +38,7 @@ def stage_of(state: State, device: Device, now: float) -> Stage:
         return "paused"
     if device.backlog_report is None:
         return "unheard"
-    if device.done and not twins.at_work(state, device, now):
+    if device.done:
         return "unusable" if device.is_blocked_by_data else "done"
     leg = state.legs.get(device.leg or 0)
     if device.waiting_since is not None and state.round.open and now < device.heard_at + SILENT_S:
