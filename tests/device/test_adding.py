@@ -18,7 +18,7 @@ from fleettune.device.disk import forget_examples
 from fleettune.device.examples import database, retention
 from fleettune.device.examples.database import Database
 from fleettune.device.examples.inbox import Inbox
-from fleettune.device.queue import NotExamples, Queue
+from fleettune.device.queue import NotExamples, Queue, _warn_once
 from fleettune.errors import UserError
 from tests.device.test_queue import drop, with_two_nights
 from tests.support.examples import Machine, backlog_of, numbered
@@ -181,5 +181,6 @@ def test_a_small_queue_takes_more_for_as_long_as_all_is_saved(tmp_path, is_named
 
 @pytest.mark.parametrize(("name", "value"), [("choices", np.array(["claims", "returns"])), ("_state", object())])
 def test_a_record_with_an_unknown_field_of_any_type_is_stored_and_waits(tmp_path, caplog, name, value):
+    _warn_once.cache_clear()
     assert Queue(tmp_path).add([PAIR, PAIR | {name: value}]) == 2 and f"--field {name}=" in caplog.text
     assert +backlog_of(tmp_path, []).counts == {"usable": 1, "unknown_field": 1}

@@ -128,3 +128,11 @@ def test_what_cannot_be_restored_is_refused_with_its_cause(line, cause):
 
 def test_an_answer_that_is_a_list_of_turns_is_learnt_as_text_once_the_user_says_so():
     assert parse_example({"instruction": "Write a chat.", "output": str(say("Wet?"))})["completion"] == str(say("Wet?"))
+
+
+def test_a_column_with_no_name_must_be_accounted_for_unless_it_is_the_index(tmp_path):
+    (tmp_path / "day.csv").write_text(",prompt,,completion\n0,Wet?,,No\n1,Wet?,wrong,Yes\n")
+    sound, marked = (record for _, record in read_file(tmp_path / "day.csv"))
+    assert parse_example(sound) == {"prompt": "Wet?", "completion": "No"}
+    with pytest.raises(Broken, match="--field column_3="):
+        parse_example(marked)

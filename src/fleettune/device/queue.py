@@ -13,6 +13,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from fnmatch import fnmatch
+from functools import lru_cache
 from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -48,6 +49,7 @@ from fleettune.device.examples.held_back import IS_CONFIRMED
 from fleettune.device.examples.retention import erase_oldest_texts, erase_texts, forget_oldest_batch
 from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.device.state_folder import adopt, give_to_the_device, require_room
+from fleettune.device.terminal import escaped
 from fleettune.errors import UserError
 from fleettune.model.fields import Fields
 from fleettune.model.shapes import Broken, Withheld
@@ -304,8 +306,8 @@ class Queue:
             if broken.total() and not (skip_broken and spool.count):
                 raise NotExamples(f"Nothing was added: {'; '.join(broken.in_words('broken because'))}.")
             yield spool, broken
-            for words in spool.waiting.in_words("may wait in the queue, because"):
-                log.warning("%s. Do not add them again: give the device that option, or set ignore_fields.", words)
+            for why in spool.waiting.counts:
+                _warn_once(why)
 
     def _own_queue(self, db: sqlite3.Connection, task: str) -> tuple[int, int, int]:
         """Each process adds to a queue of its own. Were there one for the database, an old or cloned disk would give
@@ -351,6 +353,16 @@ class Queue:
         finally:
             if self._database.path.exists():
                 give_to_the_device(self._folder, self._database.path.name, "fleettune.lock")
+
+
+@lru_cache(maxsize=64)
+def _warn_once(why: str) -> None:
+    """Only a running device knows the deployment's `ignore_fields`, and an application may add a line at a time."""
+    log.warning(
+        "A line is added, but waits unless ignore_fields covers it, because %s. Do not add it again: give the device "
+        "that option, or set ignore_fields.",
+        escaped(why),
+    )
 
 
 def _booted_at() -> float:

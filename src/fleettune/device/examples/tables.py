@@ -148,6 +148,9 @@ def _record(header: _Header, cells: list[str], written: list[str], fields: Field
 
 def _named(header: _Header, cells: list[str], fields: Fields) -> dict[str, Any]:
     record: dict[str, Any] = {name: cell for name, cell in zip(header.names, cells, strict=False) if name}
+    for number, (name, cell) in enumerate(zip(header.names, cells, strict=False), 1):
+        if cell and not name and number > 1:  # a first column with no name is pandas' index
+            record[f"column_{number}"] = cell
     for name in record.keys() & {*_JSON_COLUMNS, *map(fields.source_of, _JSON_COLUMNS)}:
         with suppress(ValueError, RecursionError):
             record[name] = json.loads(record[name] or "null")
