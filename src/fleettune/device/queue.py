@@ -306,8 +306,8 @@ class Queue:
             if broken.total() and not (skip_broken and spool.count):
                 raise NotExamples(f"Nothing was added: {'; '.join(broken.in_words('broken because'))}.")
             yield spool, broken
-            for why in spool.waiting.counts:
-                _warn_once(why)
+            for cause in spool.waiting.counts:
+                _warn_once(cause)
 
     def _own_queue(self, db: sqlite3.Connection, task: str) -> tuple[int, int, int]:
         """Each process adds to a queue of its own. Were there one for the database, an old or cloned disk would give

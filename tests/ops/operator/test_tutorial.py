@@ -52,6 +52,8 @@ def test_the_tutorial_ends_with_an_adapter_that_has_learnt_the_task(tmp_path, mo
     assert re.search(r"of damage is released: the devices vote it [\d.]+% better on 48 held-back examples", said)
     assert "of damage is in anna/adapter." in said
     assert {"repacking line", "drying room"} <= set(said.splitlines())
+    assert "Thumbs-down for damage, corrections included: 20% of 900 in round 2." in said
+    assert "cold store" in said.splitlines()
     base_loss, loss = (float(re.findall(rf"([\d.]+)  {what}", said)[-1]) for what in ("the base model", "version"))
     assert loss < base_loss / 10
 
