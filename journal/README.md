@@ -106,6 +106,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Training on the tokens that are served](served-tokens.md): a prompt for each turn under 222 templates, branches of one example, and end tokens that a frozen head cannot learn.
 - [Data that trained wrongly](data-read-rightly.md): which lines and files are read, and which are refused.
 - [Reading every field](reading-every-field.md): which fields may be passed over, digests that stay, a pair's start token, and 1,024 tokens.
+- [Accounting for every field](accounting-for-fields.md): lines that wait, an identity apart from a meaning, and files as tools save them.
+- [Learning from feedback](learning-from-feedback.md): why thumbs-up and corrections are imitated, and nothing is unlearnt.
 - [Evaluation sets](evaluation-sets.md): marking on split servers, and a rule for a collapsed label that holds no sound night.
 - [Enrolment and keys](enrolment-and-keys.md): who holds which key, and how a device gets in.
 - [Hostile devices](hostile-devices.md): what one can do to the servers.

@@ -5,6 +5,8 @@ more name to a list: eight answer fields beside `text`, two ShareGPT roles. The 
 
 ## Which fields may be passed over
 
+[A stricter rule](accounting-for-fields.md) has since replaced this one.
+
 | Option | For | Against |
 | --- | --- | --- |
 | All unknown ones, as TRL does | Nothing is refused | `text` with `intent` learns the texts. TRL has the same fault |

@@ -783,6 +783,12 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1981 | [A server's second loss cut the vote short](1981-a-servers-second-loss-cut-the-vote-short.md) | mended |
 | 1982 | [With logrotate, an id by `--field` still left repeats unsure on every night](1982-an-id-field-left-rotated-repeats-unsure-every-night.md) | mended |
 | 1983 | [An untrained earlier state made every line of a file common](1983-an-untrained-earlier-state-made-every-line-common.md) | mended |
+| 2000 | [An answer that its line rejected or corrected was learnt](2000-a-rejected-answer-was-learnt.md) | mended |
 | 2001 | [An answer was trained after a prompt that is never served](2001-an-answer-was-trained-after-a-prompt-that-is-never-served.md) | mended |
 | 2002 | [An untrained end token gave a release that never stops](2002-an-untrained-end-token-gave-a-release-that-never-stops.md) | mended |
+| 2003 | [A turn that was marked as not to be trained was trained](2003-a-turn-marked-not-trainable-was-trained.md) | mended |
 | 2004 | [A template cut an answer's reasoning in silence](2004-a-template-cut-reasoning-in-silence.md) | mended |
+| 2005 | [Turns that were saved as text were trained with their brackets](2005-turns-saved-as-text-were-trained-as-text.md) | mended |
+| 2006 | [Arrow's padding of nulls was trained as arguments](2006-arrows-nulls-were-trained-as-arguments.md) | mended |
+| 2007 | [One tool outside a list was lost](2007-one-tool-outside-a-list-was-lost.md) | mended |
+| 2008 | [An empty list of calls had every conversation skipped](2008-an-empty-list-of-calls-skipped-every-conversation.md) | mended |
