@@ -14,7 +14,7 @@ from fleettune.coordinator.catch_up import LedgerCatchUp
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
-from fleettune.ledger.records import BacklogReport, CloseRound, OpenRound
+from fleettune.ledger.records import BacklogReport, CloseRound, OpenRound, RollCall
 from fleettune.model.codec import Codec
 from fleettune.model.recipe import Recipe
 from fleettune.ops.status.digest import Digest
@@ -117,6 +117,16 @@ async def test_a_new_fleet_that_calls_slowly_is_not_held_to_the_least_allowance(
         await coordinator.planned_batch(f"d{called}")
     await coordinator.planned_batch("d0")
     assert coordinator.state.clusters["c1"].allowance == 12_000
+
+
+async def test_a_weak_device_shrinks_the_others_passes_only_while_the_cluster_has_time_to_spare():
+    coordinator = Coordinator(weak=800, other=800, third=800)
+    coordinator.state.round.window_s, coordinator.state.time, coordinator.now = 10_000, 5000, 5000
+    coordinator.write(RollCall("c1", 1), at=5000)
+    coordinator.assign("weak", largest_pass=2, at=5000, allowance=3200)
+    assert await coordinator.planned_batch("other") == 2
+    coordinator.now += 600
+    assert await coordinator.planned_batch("other") == 16
 
 
 async def test_a_device_with_little_gets_its_first_leg_before_a_large_one_gets_its_second():

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 
 from tests.promises.calls import examples, stalls
-from tests.promises.calls.run import Written
+from tests.promises.calls.run import Run, Written
 
 
 @pytest.mark.parametrize(
@@ -48,6 +48,24 @@ def test_only_a_true_and_bounded_wait_for_a_latecomer_is_no_stall(change, excuse
         is_slow=lambda _: False,
     )
     assert stalls.waited_for_latecomers(run, "a", 100, 200) == excused_s
+
+
+@pytest.mark.parametrize(("asking", "is_excused"), [("", True), ("b", True), ("bc", False)])
+def test_a_refusal_for_want_of_company_is_no_excuse_if_the_refused_make_a_quorum(asking, is_excused):
+    refusal = {"sent": {"round": 2, "cluster": "c1"}, "refused": "too_late", "t0": 100, "t": 100}
+    earlier = [refusal | {"device": name, "t": 95} for name in asking]
+    run = Mock(nights={2: "late"}, every=lambda call: earlier if call == "CheckIn" else [])
+    assert stalls._was_alone(run, refusal | {"device": "a"}) == is_excused
+
+
+@pytest.mark.parametrize(
+    ("answer", "stands"),
+    [({"no_answer": "cut"}, True), ({"got": {"finished": "the round has closed"}}, True), ({"got": {}}, False)],
+)
+def test_a_refusal_for_want_of_company_stands_until_the_open_round_answers_otherwise(answer, stands):
+    call = {"call": "CheckIn", "sent": {"round": 2}, "t0": 100}
+    [last] = Run.last_check_ins(Mock(calls={"a": [call | {"refused": "too_late"}, call | answer]}), "a")
+    assert ("refused" in last) == stands
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,9 @@ from fleettune.device.servers import Servers
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import WANT_OF_COMPANY, Refused
 
+HEAD_START = 3
+"""The first wait is about a second. Most refusals are a round's last business, and it has closed by then."""
+
 
 def check_in_until_heard(
     servers: Servers, limits: Limits, request: pb.CheckInRequest, say_waiting: Callable[[str], None]
@@ -22,7 +25,7 @@ def check_in_until_heard(
     say_waiting(answer.why)
     on_pause, servers.on_pause = servers.on_pause, None  # a pause that was reported would hold the round open
     try:
-        tries = count()
+        tries = count(HEAD_START)
         while limits.has_half_left():
             servers.back_off(next(tries))
             later = _reply_or_refusal(servers, request)

@@ -18,6 +18,7 @@ Cases = Iterator[str | None]
 """A sentence for each breach, and None for each case in which the promise held."""
 EPOCH = 10**10
 """A restore raises the numbers of legs and versions to the next multiple of this."""
+NO_COMPANY = ("no_company", "too_late")
 TAP_S = 0.01
 """How far the store's clock may seem to be from a tap's, on one machine."""
 
@@ -153,10 +154,20 @@ class Run(Record):
         return [call for call in calls if first < call["t0"] < last and call["pid"] in own]
 
     def last_check_ins(self, device: str, before: float = float("inf")) -> list[Line]:
-        """Of those that say what it has left: its own last, and its twin's if it has one."""
+        """Of those that say what it has left: its own last, and its twin's if it has one.
+
+        A refusal for want of company stands until a later call is answered in the open round.
+        """
         calls = (call for call in self.calls[device] if call["call"] == "CheckIn" and call["t0"] < before)
         telling = (call for call in calls if call["sent"].keys().isdisjoint(["rehearses", "wants_bookmark"]))
-        return list({call.get("is_twin"): call for call in telling}.values())
+        last: dict[object, Line] = {}
+        for call in telling:
+            is_unheard = "no_answer" in call or call.get("got", {}).get("finished") == "the round has closed"
+            earlier = last.get(call.get("is_twin"), {})
+            is_same_round = earlier.get("sent", {}).get("round") == call["sent"].get("round")
+            if not (is_unheard and earlier.get("refused") in NO_COMPANY and is_same_round):
+                last[call.get("is_twin")] = call
+        return list(last.values())
 
     @cached_property
     def written(self) -> dict[str, Written]:

@@ -7,14 +7,13 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.promises.calls.run import Cases, Run, describe, grouped, kind_of, unless
+from tests.promises.calls.run import NO_COMPANY, Cases, Run, describe, grouped, kind_of, unless
 from tests.promises.histories import liveness
 
 PAUSE_S, STALL_S, VERSION_S, BUDGET_S = 60, 30, 15, 45
 OWN_FAULT_S, SERVER_FAULT_S = 62, 20
 """For how long after its end a fault counts as near."""
 SILENCE_S = 10
-NO_COMPANY = ("no_company", "too_late")
 ALONE = "too few of its cluster's devices are present"
 LONGEST_WAIT_SHARE, LONGEST_HOLD_S = 0.02, 10
 TOGETHER = ("calm", "single", "marooned", "rolling", "examined", "census", "machines", "clock", "engines")
@@ -45,8 +44,9 @@ def stalls(run: Run) -> Iterator[Stall]:
     for device, calls in run.calls.items():
         steps = [c for c in calls if c["call"] in ("Backward", "HandIn") and "got" in c and "probe" not in c]
         steps = [c for c in steps if c["call"] == "HandIn" or not run.is_rehearsal(c["sent"]["stamp"][0])]
-        check_ins = (call for call in calls if call["call"] == "CheckIn")
+        check_ins = [call for call in calls if call["call"] == "CheckIn"]
         rests = [c["t"] for c in check_ins if "finished" in c.get("got", {}) or "pause" in c["sent"]]
+        rests += [c["t"] for c in check_ins if c.get("refused") in NO_COMPANY]  # which F4 judges
         for start, end in (pair for pair in pairwise(call["t"] for call in steps) if pair[1] > run.old_until):
             if end - start < 1 or any(start < t < end for t in rests) or run.during(start - OWN_FAULT_S, end, device):
                 continue
@@ -253,13 +253,22 @@ def _silences(fault: dict, call: dict) -> bool:
 
 
 def _was_alone(run: Run, check_in: dict) -> bool:
-    """Whether it was refused for want of company, in a night that can part devices, and truly had none."""
+    """Whether it was refused for want of company, in a night that can part devices, and truly had none.
+
+    Others that were refused in the same cluster, and had asked again just before, are company too.
+    """
     if check_in.get("refused") not in NO_COMPANY or run.nights[check_in["sent"]["round"]] in TOGETHER:
         return False
     passes = (call for call in run.every("Backward") if check_in["t"] - 10 < call["t"] < check_in["t"])
     tickets = (run.tickets[call["sent"]["stamp"][0]] for call in passes if "got" in call)
     beside = {each["device"] for each in tickets if each["cluster"] == check_in["sent"].get("cluster")}
-    return len({each for each in beside if not run.is_slow(each)} - {check_in["device"]}) < 2
+    asking = {
+        call["device"]
+        for call in run.every("CheckIn")
+        if call.get("refused") in NO_COMPANY and check_in["t0"] - 10 < call["t"] < check_in["t0"] - 1
+        if call["sent"].get("cluster") == check_in["sent"].get("cluster")
+    }
+    return len(({each for each in beside if not run.is_slow(each)} | asking) - {check_in["device"]}) < 2
 
 
 def _overdue(run: Run, what: str) -> Cases:
