@@ -11,6 +11,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Replaying a leg that was cut off](replays.md): the ledger knows how many examples a replica has, and the device which.
 - [Versions of the rules](rules-versions.md): how releases are kept apart, and the upgrade that was removed.
 - [Upgrades](upgrades.md): a frozen release replays its own log, and how three machines change stores without a channel between them.
+- [How far back a rebase trains](how-far-back-a-rebase-trains.md): one round that the operator gives, in place of inferring when answers changed.
+- [The link is a record](the-link-is-a-record.md): a device's `adapter` is in the ledger, and is never lent to an unconfirmed cluster.
 - [The store's gate](store-gate.md): what an old or empty disk does to NATS, and how a node was held back while NATS kept the log.
 - [The log in segments of our own](log-segments.md): why NATS only orders it, and what that made of the gate.
 - [A model of the store's recovery](recovery-model.md): a seeded search of crashes and bad disks, and the lineage that it led to.

@@ -18,3 +18,5 @@ On real processes, with `recipe.rate` lowered so that a first release passed, fo
 
 **Cost.** A device that has really changed its task has its former adapter again until the cluster is named or released. Meanwhile it fetches both clusters' releases.
 After `forget`, or a rollback that leaves none of its nights of the former task, it keeps the release that it has for up to 30 rounds, unless the cluster is named or released.
+
+**Closed** by [making the link a record](../the-link-is-a-record.md), and never lending it. The fix above is gone. `test_the_link_is_never_on_an_unconfirmed_cluster_that_unlearns_the_devices_task` in `tests/gate/test_links.py` has the wiped device, and `test_an_old_disk_follows_the_ledger_wherever_it_is_put_back` the old folder at a new path.

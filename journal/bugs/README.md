@@ -617,7 +617,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1235 | [A forked worker kept the state folder after its trainer was closed](1235-forked-child-keeps-the-state-folder.md) | mended |
 | 1240 | [Giving an evaluation set let in weights that a device had turned down](1240-an-evaluation-set-ended-findings.md) | mended |
 | 1241 | [After going back from a rebase, a device did not know which night an example was in](1241-going-back-forgot-each-rows-leg.md) | mended |
-| 1242 | [In an upgraded deployment, a rebase trained nights that had been held](1242-an-upgrade-forgot-held-nights.md) | mended in part |
+| 1242 | [In an upgraded deployment, a rebase trained nights that had been held](1242-an-upgrade-forgot-held-nights.md) | mended |
 | 1243 | [Going back from a rebase parked new examples together with saved ones](1243-going-back-parked-new-examples.md) | mended |
 | 1244 | [After `rekey`, `adapter` moved to another task](1244-rekey-moved-the-link.md) | mended |
 | 1245 | [`retire` and `status` misled about a task that devices name](1245-retiring-a-named-task.md) | mended |
@@ -681,7 +681,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1431 | [`evaluate` overlooked a side cluster](1431-evaluate-overlooked-a-side-cluster.md) | mended |
 | 1432 | [A declared task leaves its side cluster](1432-a-declared-task-leaves-its-side-cluster.md) | mended |
 | 1433 | [Editing a decorated finder erased nothing](1433-editing-a-decorated-finder-erased-nothing.md) | mended in part |
-| 1434 | [A side cluster captures a device's link](1434-a-side-cluster-captures-a-devices-link.md) | mended in part |
+| 1434 | [A side cluster captures a device's link](1434-a-side-cluster-captures-a-devices-link.md) | mended |
 | 1445 | [Two tasks of free text with the same lengths and words share a cluster](1445-two-tasks-of-free-text-with-the-same-lengths-and-words-share-a-cluster.md) | open |
 | 1446 | [A depot with long labels of its own is taken for another task](1446-a-depot-with-long-labels-of-its-own-is-taken-for-another-task.md) | open |
 | 1447 | [Twelve thousand callers in one second slow a night](1447-twelve-thousand-callers-in-one-second-slow-a-night.md) | open |
@@ -764,7 +764,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1845 | [A vote on one night ended an objection that had taken several](1845-one-nights-vote-ended-an-objection.md) | mended |
 | 1846 | [`leave-out` trained the old answers of a twin into which the changed task was retired](1846-leave-out-trained-the-heirs-old-answers.md) | mended |
 | 1847 | [The runbook's cure for a full disk freed too little](1847-the-cure-for-a-full-disk-freed-too-little.md) | mended |
-| 1848 | [Small faults on a full or damaged disk](1848-small-faults-on-a-full-or-damaged-disk.md) | mended in part |
+| 1848 | [Small faults on a full or damaged disk](1848-small-faults-on-a-full-or-damaged-disk.md) | mended |
 | 1849 | [A slow device that falls silent holds its lane for one step](1849-a-silent-slow-device-holds-its-lane.md) | open |
 | 1870 | [A stored centre's noise has its own task refused](1870-a-stored-centres-noise-refuses-its-own-task.md) | open |
 | 1890 | [An emulated device paid for an import out of its allowance](1890-an-emulated-device-paid-for-an-import-out-of-its-allowance.md) | mended |
@@ -788,7 +788,11 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2002 | [An untrained end token gave a release that never stops](2002-an-untrained-end-token-gave-a-release-that-never-stops.md) | mended |
 | 2003 | [A turn that was marked as not to be trained was trained](2003-a-turn-marked-not-trainable-was-trained.md) | mended |
 | 2004 | [A template cut an answer's reasoning in silence](2004-a-template-cut-reasoning-in-silence.md) | mended |
+<<<<<<< Updated upstream
 | 2005 | [Turns that were saved as text were trained with their brackets](2005-turns-saved-as-text-were-trained-as-text.md) | mended |
 | 2006 | [Arrow's padding of nulls was trained as arguments](2006-arrows-nulls-were-trained-as-arguments.md) | mended |
 | 2007 | [One tool outside a list was lost](2007-one-tool-outside-a-list-was-lost.md) | mended |
 | 2008 | [An empty list of calls had every conversation skipped](2008-an-empty-list-of-calls-skipped-every-conversation.md) | mended |
+=======
+| 2015 | [A change of the cut alone deleted every adapter](2015-a-new-cut-deleted-every-adapter.md) | mended |
+>>>>>>> Stashed changes
