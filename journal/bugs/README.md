@@ -788,11 +788,8 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2002 | [An untrained end token gave a release that never stops](2002-an-untrained-end-token-gave-a-release-that-never-stops.md) | mended |
 | 2003 | [A turn that was marked as not to be trained was trained](2003-a-turn-marked-not-trainable-was-trained.md) | mended |
 | 2004 | [A template cut an answer's reasoning in silence](2004-a-template-cut-reasoning-in-silence.md) | mended |
-<<<<<<< Updated upstream
 | 2005 | [Turns that were saved as text were trained with their brackets](2005-turns-saved-as-text-were-trained-as-text.md) | mended |
 | 2006 | [Arrow's padding of nulls was trained as arguments](2006-arrows-nulls-were-trained-as-arguments.md) | mended |
 | 2007 | [One tool outside a list was lost](2007-one-tool-outside-a-list-was-lost.md) | mended |
 | 2008 | [An empty list of calls had every conversation skipped](2008-an-empty-list-of-calls-skipped-every-conversation.md) | mended |
-=======
 | 2015 | [A change of the cut alone deleted every adapter](2015-a-new-cut-deleted-every-adapter.md) | mended |
->>>>>>> Stashed changes
