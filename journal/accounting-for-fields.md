@@ -53,6 +53,8 @@ The property test found that numpy parts short items by a space, and long ones b
 
 Of 113 variants of a table and a file of lines with feedback, as people and spreadsheets save them, 76 gave the clean result, and 19 were refused with their cause. Sixteen changed a text or emptied the file, and were read as they stood. Two failed in the harness's own printing.
 
+The reproduction of bug 780 expected 95 of 100 examples to be saved. A device now holds back ten, so it was run expecting 90.
+
 ## Thirteen files that had not been tried
 
 Each was given to `check` with no option, and then with what its message advised. The first lines of each were compared with the file by a model.
