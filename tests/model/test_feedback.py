@@ -1,5 +1,7 @@
 """A thumbs-up, a correction and a `chosen` are imitated in every shape, and a rejected answer never is."""
 
+import json
+
 import pytest
 from hypothesis import assume, given
 from hypothesis import strategies as st
@@ -9,6 +11,7 @@ from fleettune.model.broken import Broken, ThumbsDown, UnknownField
 from fleettune.model.fields import Fields
 from fleettune.model.shapes import identity_of, parse_example, read_line, texts_of, turns_of
 from tests.support.chats import say
+from tests.support.checking import check
 from tests.support.lines import SHAPES, seeded, shapes, texts
 
 OWN_NAMES = Fields({"verdict": "feedback.thumbs", "correction": "fixed"})
@@ -128,3 +131,14 @@ def test_a_thumbs_down_with_an_unknown_field_waits_since_that_may_be_its_correct
 def test_beside_a_lone_text_feedbacks_names_may_be_its_answer(name):
     with pytest.raises(UnknownField, match=f"--field label={name}"):
         parse_example({"text": "It rain.", name: "false"})
+
+
+def test_a_field_that_should_hold_the_named_verdict_and_is_one_word_is_not_dropped():
+    with pytest.raises(UnknownField, match="feedback"):
+        parse_example(OWN_NAMES.apply(PAIR | {"feedback": "down"}))
+
+
+def test_a_table_of_stars_is_read_by_a_comparison(tmp_path):
+    (tmp_path / "day.csv").write_text("prompt,completion,Stars\nWet?,No,5\nWet?,Yes,1\n")
+    found = json.loads(check(tmp_path / "day.csv", "--json", "--field", "verdict=stars>=4"))
+    assert (found["usable"], found["feedback"]) == (1, {"up": 1, "down": 1})

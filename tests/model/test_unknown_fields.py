@@ -77,3 +77,9 @@ def test_what_lies_beside_a_named_answer_must_be_accounted_for():
 def test_another_answer_is_no_repeat_though_the_prompt_has_its_words():
     with pytest.raises(UnknownField, match="response"):
         parse_example({"messages": say("Yes or No?", "Yes"), "response": "No"})
+
+
+def test_a_devices_template_reaches_a_queued_line_that_waits_for_its_context_and_no_other():
+    fields = Fields({"prompt": "{context} {prompt}"})
+    assert fields.read(PAIR | {"context": "It rained."}, is_queued=True).example["prompt"] == "It rained. Wet?"
+    assert fields.read(PAIR, is_queued=True).example == PAIR

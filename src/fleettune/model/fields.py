@@ -14,7 +14,7 @@ import numpy as np
 
 from fleettune.errors import UserError
 from fleettune.model import unused
-from fleettune.model.broken import Broken
+from fleettune.model.broken import Broken, UnknownField
 from fleettune.model.earlier_releases import example_in_0_2, example_in_0_3
 from fleettune.model.shapes import Example, Line, known_as, read_line
 from fleettune.model.turns import REASONING_FIELDS
@@ -24,7 +24,6 @@ _SHAPES = ({"prompt", "completion"}, {"messages"}, {"text", "label"}, {"instruct
 _FEEDBACK = {"verdict", "correction"}
 """A line that lacks one of these is sound, even if it is named."""
 _NAMEABLE = sorted({"system", "tools", "id", "chosen", "rejected"}.union(_FEEDBACK, *_SHAPES))
-_OUR_OWN = {*_NAMEABLE, *unused.TURN_LISTS, *unused.REQUEST_FIELDS, *unused.SYSTEM_FIELDS, *REPLY_FIELDS}
 _DECIDING = {"prompt", "completion", "messages", "conversations", "label_text"}
 """Fields that would win over those of another shape."""
 _OTHER_ANSWERS = {"label": ["label_text"], "output": REPLY_FIELDS}
@@ -109,12 +108,23 @@ class Fields:
     def read(self, record: object, is_queued: bool = False) -> Line:
         """What a record in our names gives to train. Raises as `read_line` does.
 
-        One that `is_queued` was added without these fields, so they are applied now if it has any that they name.
+        One that `is_queued` was added without these fields, so they are applied now if they name one that it waits for.
         """
-        if is_queued and isinstance(record, Mapping) and self._roots & record.keys() - _OUR_OWN:
+        if is_queued and self._roots and self._waits_for_a_named_field(record):
             renamed = self.apply(record)
             record = record if isinstance(renamed, Broken) else renamed
         return read_line(record, self.ignored)
+
+    def _waits_for_a_named_field(self, record: object) -> bool:
+        """Even if the fleet passes that field over, since it may be this device's thumb."""
+        named = {name.casefold() for name in self._roots}
+        try:
+            read_line(record, self.ignored - named)
+        except UnknownField as why:
+            return any(unused.is_ignored(name, named) for name in why.names)
+        except Broken:
+            pass
+        return False
 
     def source_of(self, ours: str) -> str:
         return self._named.get(ours, ours)
@@ -169,17 +179,20 @@ class Fields:
                 continue
             if path in self._opened and isinstance(value, Mapping | list):
                 yield from self._beside_the_named(value, f"{path}.")
-            elif above and path not in self._opened:
+            elif path in self._opened:  # it has no inside, so the feedback that was named is not in it
+                yield from [(path, value)] if self._reading == _READING else []
+            elif above:
                 yield path, value
 
 
-def _meets(comparison: re.Match[str], value: str) -> bool:
+def _meets(comparison: re.Match[str], value: str) -> bool | str:
+    """A value that cannot be compared is returned, and is then judged as any verdict is."""
     if comparison["equal"]:
         return value.strip().casefold() == comparison["equal"].strip().casefold()
     try:
         return float(value) >= float(comparison["least"])
     except ValueError:
-        raise Broken(f'its "{comparison["field"]}" is not a number') from None
+        return value
 
 
 def _turns_without(names: Set[str], turns: Any) -> Any:
