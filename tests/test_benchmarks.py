@@ -71,6 +71,7 @@ TINY = {
     "data.chat_templates": Tiny("{inputs}"),
     "data.device_memory": Tiny("--model={model} --tokens=60 --examples=4"),
     "data.long_queue": Tiny("100"),
+    "data.numbering_plans": Tiny("--count=2"),
     "quality.feedback": Tiny(
         "{inputs}/task-specific-datasets/banking_data {out} --corrected=0.3", "DEVICES, LABELLED, NIGHT = 1, 200, 40"
     ),

@@ -43,6 +43,7 @@ def test_codes_that_are_no_phone_numbers_of_the_regions_stay_and_with_no_regions
         "555-555-0134",
         "1 415 234 5678",
         "555 0134",
+        "973-1048",
         "12 555-0134",
         "+999 1234 5678",
         "011 44 20 7946 0958",

@@ -22,6 +22,12 @@ def why_night_waits(state: State, name: str) -> str | None:
     return None
 
 
+def masked_version(cluster: Cluster) -> int | None:
+    """The latest night's version, if it is unreleased only because such a question was open."""
+    latest = cluster.reviews[-1] if cluster.reviews else None
+    return latest.version if latest and latest.outcome == "unmeasured" and latest.doubt == "masked" else None
+
+
 def in_words(tally: RuleTally) -> str:
     if _is_over_half(tally):
         return f"changed {tally.changed / tally.examples:.0%} of the examples of round {tally.round}"

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 
 import phonenumbers
 
+from fleettune.device.examples.spelling import Spelling
 from fleettune.errors import UserError
 
 _LONGEST_PHONE = 20
@@ -14,8 +15,8 @@ _LONGEST_JUDGED = 60
 _LOCAL = re.compile(r"\d{3}[ .-]\d{4}")
 """People write a number without its area code so, whatever their region's plan says."""
 _HOURS = re.compile(r"((?:[01]\d|2[0-3])[0-5][05]) ?- ?((?:[01]\d|2[0-4])[0-5][05])")
-_AROUND_THE_YEAR_1000 = re.compile(r"9\d\d ?- ?10\d\d")
-"""The only range of years that is written as a local number is, with three digits and then four."""
+_AROUND_THE_YEAR_1000 = re.compile(r"9\d\d ?\u2013 ?10\d\d")
+"""The only range of years that is written as a local number is, but for its en dash."""
 
 
 class Plans:
@@ -24,14 +25,14 @@ class Plans:
             raise UserError(f"There is no region {unknown[0]!r}: give two capitals of ISO 3166, such as US or GB.")
         self._regions = regions
 
-    def may_have_a_phone(self, text: str, start: int, stop: int) -> bool:
+    def may_have_a_phone(self, text: Spelling, start: int, stop: int) -> bool:
         """Whether this run of digits follows a plus sign, has a valid number, or is written as one of that length."""
-        run = text[start:stop]
-        if "+" in text[max(0, start - 2) : start] or len(_digits(run)) > _LONGEST_JUDGED:
+        run = text.plain[start:stop]
+        if "+" in text.plain[max(0, start - 2) : start] or len(_digits(run)) > _LONGEST_JUDGED:
             return True
         if any(phonenumbers.is_valid_number(number) for part in _parts(run) for number in self._readings(part)):
             return True
-        if run.isdecimal() or _HOURS.fullmatch(run) or _AROUND_THE_YEAR_1000.fullmatch(run):
+        if run.isdecimal() or _HOURS.fullmatch(run) or _AROUND_THE_YEAR_1000.fullmatch(text.decoded, start, stop):
             return False
         return any(map(_LOCAL.fullmatch, _parts(run))) or any(map(_has_a_numbers_length, self._readings(run)))
 

@@ -159,8 +159,7 @@ def _named_search(rule: Rule) -> tuple[str, _Search]:
     if isinstance(rule, str) and (kind := KINDS.get(rule)):
         return rule, lambda text: kind(text.plain)
     if isinstance(rule, str) and rule.startswith(_PHONES_IN):
-        find = phones_in(rule.removeprefix(_PHONES_IN).split(","))
-        return "phone", lambda text: find(text.plain)
+        return "phone", phones_in(rule.removeprefix(_PHONES_IN).split(","))
     if isinstance(rule, str) and _NAMES.fullmatch(rule):
         raise UserError(
             f"There is no kind of secret named {rule!r}: choose from {', '.join(KINDS)}, or give a pattern. "

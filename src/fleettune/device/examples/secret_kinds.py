@@ -3,6 +3,8 @@
 import re
 from collections.abc import Callable, Iterator, Sequence
 
+from fleettune.device.examples.spelling import Spelling
+
 Span = tuple[int, int]
 
 _FULL_PHONE, _FULL_CARD = 10, 16
@@ -95,12 +97,12 @@ def _within_a_sentence(text: str, start: int, stop: int) -> Span:
     return start, stop
 
 
-def phones_in(regions: Sequence[str]) -> Callable[[str], Iterator[Span]]:
+def phones_in(regions: Sequence[str]) -> Callable[[Spelling], Iterator[Span]]:
     """The kind `phone`, without the numbers that those regions' numbering plans rule out."""
     from fleettune.device.examples.numbering_plans import Plans  # which only a fleet with regions has to load
 
     plans = Plans(regions)
-    return lambda text: (span for span in KINDS["phone"](text) if plans.may_have_a_phone(text, *span))
+    return lambda text: (span for span in KINDS["phone"](text.plain) if plans.may_have_a_phone(text, *span))
 
 
 KINDS: dict[str, Callable[[str], Iterator[Span]]] = {

@@ -16,6 +16,8 @@ from fleettune.lab.emulator.messages import Injection, Phase, Stage
 from fleettune.lab.emulator.results import Results
 from fleettune.lab.emulator.share import Share
 from fleettune.ledger import records
+from fleettune.ledger.release_records import Release
+from fleettune.ledger.secret_rules import in_words, masked_version, questions
 from fleettune.ops.operator import tasks
 from fleettune.ops.operator.commands.tasks import check_label
 from fleettune.store.client import Store
@@ -84,8 +86,21 @@ class Controller:
             await self._machines.tell(stage=Stage(night, Phase.MERGED))
             measure_s = self._share.deployment.coordinator.measure_s
             await self._wait_for(lambda: state.reviewed, measure_s, "has not been reviewed", "coordinator")
+        for name in [*state.clusters]:
+            await self._keep_rules_for_secrets(name)
         await self._machines.bring_to(Stage(night, Phase.SETTLED))
         return busy
+
+    async def _keep_rules_for_secrets(self, name: str) -> None:
+        """Does what `fleettune secrets --keep` does, since an emulation has no operator to ask."""
+        cluster = self._ledger.state.clusters[name]
+        if cluster.ended or not (asked := questions(cluster)):
+            return
+        for rule, tally in asked.items():
+            self._display.say(f"{name} keeps the rule `{rule}`, which {in_words(tally)}. A real night would wait.")
+            await self._insist(records.SecretRuleKept(name, rule), lambda: rule in cluster.kept_rules)  # noqa: B023
+        if (version := masked_version(cluster)) and self._share.deployment.releases.approval != "manual":
+            await self._insist(Release(name, version), lambda: not masked_version(cluster))
 
     async def _close_for_the_silenced(self, night: int) -> None:
         """Closes the round once only devices that the emulator has silenced, or has lost, are unfinished."""

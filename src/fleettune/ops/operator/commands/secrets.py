@@ -28,7 +28,7 @@ def secrets(task: str, keep: str | None, drop: str | None, deployment_file: Path
     prompt. Keeping the last such rule releases the night that waited only for that.
     """
     from fleettune.ledger.records import SecretRuleKept
-    from fleettune.ledger.secret_rules import questions
+    from fleettune.ledger.secret_rules import masked_version, questions
     from fleettune.ops.operator import session, versions
 
     async def work(deployment: "Deployment", store: "Store", ledger: "Ledger") -> tuple[list[str], int | None]:
@@ -40,10 +40,8 @@ def secrets(task: str, keep: str | None, drop: str | None, deployment_file: Path
             if drop and known.get(rule) in deployment.privacy.replace:
                 raise UserError(_still_there(known[rule]))
             await session.enact(ledger, SecretRuleKept(name, rule, is_kept=bool(keep)), "see `fleettune status`")
-        latest = cluster.reviews[-1] if cluster.reviews else None
         may_release = keep and not questions(cluster) and deployment.releases.approval != "manual"
-        has_waited = latest and latest.outcome == "unmeasured" and latest.doubt == "masked"
-        return _in_words(task, cluster, known), latest.version if latest and has_waited and may_release else None
+        return _in_words(task, cluster, known), masked_version(cluster) if may_release else None
 
     if keep and drop:
         raise UserError("Give --keep or --drop, for one rule at a time.")
