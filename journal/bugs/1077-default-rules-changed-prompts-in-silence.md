@@ -25,3 +25,5 @@
 
 So "Which depot serves 96123-4567?" with the answer "North" is the same bytes for a carrier that routes by postal code and one that routes by the caller's phone. One must be learnt, and the other must not.
 Only the operator knows which. A code that the answer only copies is learnt under the rule. `test_the_default_rules_leave_a_postal_code_on_which_the_answer_depends` is expected to fail.
+
+**Closed in 0.4.0.** The operator gives [the regions, and is asked](../numbering-plans.md) before a night that a rule may have spoilt is released. `tests/device/test_numbering_plans.py` and `test_rule_counts.py` replace the expected failures.

@@ -17,3 +17,5 @@
 **Test.** `test_a_range_of_dates_a_spaced_date_and_a_date_before_its_hour_stay` and `test_a_phone_number_that_is_partly_like_a_date_or_a_decimal_is_hidden_whole`. `test_a_date_with_a_dotted_time_and_a_decimal_of_four_places_stay` is expected to fail, and the second test would if it passed.
 
 **Cost.** None.
+
+**Closed in 0.4.0.** The operator gives [the regions, and is asked](../numbering-plans.md) before a night that a rule may have spoilt is released. `tests/device/test_numbering_plans.py` and `test_rule_counts.py` replace the expected failures.

@@ -15,3 +15,5 @@
 **Test.** `test_after_a_new_rule_a_release_waits_for_the_examples_that_are_held_back_again`. `test_a_release_reaches_a_device_between_rounds_after_a_new_rule` is an expected failure.
 
 **Cost.** None.
+
+**Closed in 0.4.0.** A new rule [erases nothing](../held-back-text.md), so there is no wait. `test_a_release_reaches_a_device_between_rounds_after_a_new_rule` now passes.

@@ -13,3 +13,5 @@
 **Test.** `test_an_edit_is_seen_through_whatever_wraps_the_function`, and `test_an_edit_is_seen_in_what_the_function_uses`, whose list is an expected failure.
 
 **Cost.** A change to a decorator's own code erases the held-back examples too.
+
+**Closed in 0.4.0.** The present rules [run over the kept text](../held-back-text.md) at each use, and no code is hashed. `test_a_name_that_the_functions_list_gains_is_replaced_and_one_that_it_loses_stays_so`.

@@ -24,3 +24,5 @@ A disk image that is taken in mid-round and keeps its `/etc/machine-id` makes th
 **Test.** `tests/device/test_clones.py`, and `tests/coordinator/test_closing.py`, where `test_a_round_does_not_close_on_a_clone_that_fell_silent_before_its_twin_first_called` is expected to fail. It has the very records of the test of a replaced disk, which must close.
 
 **Cost.** An old disk can keep its round open for 30 s more, or 90 s if its leg was under way, and the next round lasts at least as long as devices take to call, plus 30 s.
+
+**Closed in 0.4.0.** Clones no longer share a name, so no round has to guess: [the earlier start is fenced](../one-name-one-folder.md), keeps its examples, and is named by `status`. `test_of_clones_that_never_run_at_once_one_is_refused_at_its_second_start`. The script of 816 now gives each fenced clone a name, and still requires all examples to be saved.

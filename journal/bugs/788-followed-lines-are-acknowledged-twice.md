@@ -29,3 +29,5 @@ Two cases remain, each with an expected failure. If several of those files have 
 **Test.** `tests/device/test_copied_files.py`, `test_forerunners.py`, and the scenarios `untimely_copies*` and `rotated_files_with_old_disks` of `test_histories.py`.
 
 **Cost.** A short new file whose lines are all the first ones of another waits until it grows. After a lost or old disk, a file is parked more often for sharing its first line with a saved one. Under `unique`, choosing each 4,096 rows groups all waiting rows once more.
+
+**Closed in 0.4.0.** For the fifth way, the proof of 16 lines is gone, and a depot's device gives [`--name SERIAL`](../one-name-one-folder.md#the-serial). `test_a_serial_finds_the_name_of_a_device_that_joined_without_one_and_whose_small_files_have_all_grown`. Its script now gives that option, and shows the bug without it.
