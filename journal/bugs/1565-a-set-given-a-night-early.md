@@ -1,6 +1,6 @@
 # 1565. An evaluation set that is given a night early never ends devices' old evidence
 
-**Open.**
+**A limit.**
 
 **Showed.** One label changed on day 4, and the new set was given the evening before. Night 4 went from 69% to 100% on it, and was released, to 0 of 3 devices. `status` named the cure, which is `release`.
 
@@ -12,6 +12,6 @@
 
 The two histories give the coordinator the same figures: a gain on the set, a gain on tonight's examples, and a loss on the earlier ones. It never sees those examples, so it cannot tell whether the set contradicts them. Only the operator knows, and until then devices keep what they have.
 
-**Test.** `test_devices_take_a_night_that_gains_on_a_set_of_the_night_before_only_if_the_answers_changed` has both histories. The changed one is an expected failure.
+**Test.** `test_devices_wait_for_the_operators_order_if_a_set_came_a_night_before_the_new_answers` asserts that the operator is asked, and that `release` settles it.
 
 **Cost.** None.

@@ -527,7 +527,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1023 | [A device that was wiped at the upgrade still trained twice](1023-a-device-wiped-at-the-upgrade-still-trained-twice.md) | mended |
 | 1024 | [An inbox file that had grown was trained twice after a lost disk](1024-a-grown-inbox-file-was-trained-twice.md) | mended |
 | 1025 | [`retrain` passed over forgotten rows in silence](1025-retrain-passed-over-forgotten-rows.md) | mended |
-| 1026 | [A finding against weights that a restore had undone kept sound releases out](1026-finding-outlasts-a-restore.md) | open |
+| 1026 | [A finding against weights that a restore had undone kept sound releases out](1026-finding-outlasts-a-restore.md) | a limit |
 | 1027 | [`Trainer(replace=...)` did not reach `fetch` before the first `train`](1027-trainers-rules-did-not-reach-fetch.md) | mended |
 | 1028 | [`--field` dropped what lay beside a prompt in a list, and templates stored junk](1028-field-dropped-siblings-in-a-list.md) | mended |
 | 1029 | [A new day's log was taken for the last one, mended](1029-a-new-log-was-taken-for-the-last-one-mended.md) | mended in part |
@@ -658,7 +658,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1332 | [Around an upgrade, two messages gave wrong advice](1332-upgrade-gave-advice-that-cannot-be-followed.md) | mended |
 | 1333 | [Against an earlier release's running servers, commands did not mention `upgrade`](1333-commands-did-not-mention-upgrade.md) | mended |
 | 1350 | [A rollback left the withdrawn weights in clusters that were founded from them](1350-a-rollback-left-its-weights-in-descendants.md) | mended |
-| 1351 | [A night that ruined a fifth of the devices' work was released](1351-a-night-that-ruined-a-fifth-was-released.md) | mended in part |
+| 1351 | [A night that ruined a fifth of the devices' work was released](1351-a-night-that-ruined-a-fifth-was-released.md) | mended; the rest is a limit |
 | 1352 | [Ending a trial imposed the release on a device that had turned it down](1352-ending-a-trial-imposed-the-release.md) | mended |
 | 1353 | [After an outage, an unusable evaluation set left the votes no time](1353-an-unusable-set-left-the-votes-no-time.md) | mended |
 | 1354 | [`fetch` and `ask` mended no deleted `config.json`](1354-fetch-mended-no-deleted-file.md) | mended |
@@ -706,7 +706,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1562 | [A finder that loads its detector lazily erased the held-back examples at every start](1562-a-lazy-finder-erased-held-back-examples.md) | mended |
 | 1563 | [After a new `--field`, saved lines that reached an export late were acknowledged again](1563-late-lines-of-an-export-were-acknowledged-again.md) | mended |
 | 1564 | [Under `unique`, a wiped device trains saved lines again if its first export lacks them](1564-lines-that-the-first-export-lacks-are-trained-again.md) | open |
-| 1565 | [An evaluation set that is given a night early never ends devices' old evidence](1565-a-set-given-a-night-early.md) | open |
+| 1565 | [An evaluation set that is given a night early never ends devices' old evidence](1565-a-set-given-a-night-early.md) | a limit |
 | 1566 | [A template of empty fields was trained if it was the `instruction`](1566-an-empty-instruction-was-trained.md) | mended |
 | 1567 | [One objector's old disk ended its objection](1567-an-old-disk-ended-an-objection.md) | mended |
 | 1600 | [Leftovers that got new rows unsaid a named task](1600-leftovers-with-new-rows-unsaid-a-named-task.md) | mended |
@@ -746,7 +746,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1781 | [`leave-out` parks an unlike task that was retired into one whose answers had changed](1781-leave-out-parks-a-task-that-was-joined-later.md) | mended |
 | 1790 | [A lone device is refused by the cluster that it founded](1790-a-lone-device-is-refused-by-the-cluster-that-it-founded.md) | mended |
 | 1801, 1802 | [An outage of the store cut the vote short](1802-a-stores-outage-cut-the-vote-short.md) | mended |
-| 1803, 1940, 1944, 1980 | [A coordinator's restart cut the vote short](1803-a-coordinators-restart-cut-the-vote-short.md) | mended, but for 1944 |
+| 1803, 1940, 1944, 1980 | [A coordinator's restart cut the vote short](1803-a-coordinators-restart-cut-the-vote-short.md) | mended |
 | 1804 | [An outage of the store cut a census short](1804-a-stores-outage-cut-a-census-short.md) | mended in part |
 | 1805, 1941, 1943 | [One paused split server of two cut the vote short](1805-a-paused-split-server-cut-the-vote-short.md) | mended |
 | 1820 | [A paused device that was revoked forgot nothing](1820-a-paused-device-that-was-revoked-forgot-nothing.md) | mended |
@@ -779,7 +779,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1920 | [After a restore, a device that had no note of its task left `adapter` on the former one](1920-a-restore-left-the-link-on-the-former-task.md) | mended |
 | 1921 | [`leave-out --same-task` trained a twin's old answers from nights on which the task had no work](1921-leave-out-missed-a-twins-night.md) | mended |
 | 1922 | [A name that a full disk had cut short revoked another device](1922-a-cut-off-name-revoked-another-device.md) | mended |
-| 1942 | [A split server that devices cannot reach cuts the vote short](1942-a-split-server-out-of-devices-reach-cuts-the-vote-short.md) | open |
+| 1942 | [A night was released while its victims were still voting](1942-a-split-server-out-of-devices-reach-cuts-the-vote-short.md) | mended |
 | 1981 | [A server's second loss cut the vote short](1981-a-servers-second-loss-cut-the-vote-short.md) | mended |
 | 1982 | [With logrotate, an id by `--field` still left repeats unsure on every night](1982-an-id-field-left-rotated-repeats-unsure-every-night.md) | mended |
 | 1983 | [An untrained earlier state made every line of a file common](1983-an-untrained-earlier-state-made-every-line-common.md) | mended |
@@ -793,3 +793,5 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2007 | [One tool outside a list was lost](2007-one-tool-outside-a-list-was-lost.md) | mended |
 | 2008 | [An empty list of calls had every conversation skipped](2008-an-empty-list-of-calls-skipped-every-conversation.md) | mended |
 | 2015 | [A change of the cut alone deleted every adapter](2015-a-new-cut-deleted-every-adapter.md) | mended |
+| 2016 | [A sound night was withheld, by a message whose figures disagreed](2016-a-sound-night-was-withheld-by-figures-that-disagreed.md) | mended |
+| 2100 | [A wiped voter with nothing left to train never said that it had no vote](2100-a-wiped-voter-never-said-that-it-had-no-vote.md) | mended |

@@ -167,6 +167,22 @@ def test_a_device_that_is_off_or_paused_all_night_holds_nothing_back(fleet):
     assert vote_until_the_verdicts(fleet, first(2, ABSENT)) == 5 and outcome(fleet) == "released"
 
 
+def test_a_device_that_stops_before_it_has_finished_is_waited_for_and_holds_nothing_back(fleet):
+    fleet.open()
+    for name in fleet.devices:
+        fleet.train_on(name, RIGHT, left=8 if name in ("d0", "d1") else 0)
+    fleet.close()
+    assert vote_until_the_verdicts(fleet, {"d0": ABSENT, "d1": Voter(50, 100)}) == 50 + CALL_S
+    assert outcome(fleet) == "released" and fleet.c1.reviews[-1].devices == 4
+
+
+@pytest.mark.parametrize("position", [0, 8])
+def test_a_wiped_device_that_has_trained_before_still_calls_to_say_that_it_has_no_vote(fleet, position):
+    adopting = fleet.wipe("d0").adopting
+    adopting.begin(pb.HelloReply(round=2, open=True, held_back=8, position=position))
+    assert adopting.is_awaited == bool(position)
+
+
 def test_a_release_excuses_a_voters_silence_until_it_votes_and_never_its_objection(new_fleet):
     def night(work: str, off: list[str]) -> str:
         fleet.work(RIGHT, {"d0": work}), fleet.judge(off)

@@ -140,6 +140,7 @@ OF_THE_RIG: Checks = {
     "R21": [releases.nothing_comes_unapproved],
     "R22": [adapters.match_their_evaluation],
     "R25": [releases.withdrawn_versions_leave_devices],
+    "R28": [releases.silence_is_not_consent],
     "S1": [gradients.forgeries_are_refused],
     "S2": [commands.spent_tokens_are_refused],
     "S4": [commands.fresh_tokens_work],

@@ -33,14 +33,15 @@ class Night(NamedTuple):
 
 
 class RecordedFleet(Fleet):
-    """Its first devices are a depot with work of its own. They are over a twentieth of it, and at most half."""
+    """Half of these have a depot with work of its own, which is over a twentieth of the fleet, and at most half."""
 
     def __init__(self, folder: Path, runner: asyncio.Runner, seed: int, held_back: int | None = None) -> None:
         self.random = Random(seed)
         size = round(math.exp(self.random.uniform(math.log(FEWEST), math.log(MOST))))
         super().__init__(folder, runner, devices=size)
         self.task, self.recorded = RECORDED[seed % len(RECORDED)].stem, dict(np.load(RECORDED[seed % len(RECORDED)]))
-        self.depot = [*self.devices][: self.random.randint(size // 20 + 1, size // 2)]
+        in_depot = self.random.randint(size // 20 + 1, size // 2) if self.random.random() < 0.5 else 0
+        self.depot = [*self.devices][:in_depot]
         usual = self.random.choice([60, 160, 400])
         self.examples = {name: round(usual * self.random.lognormvariate(-0.25, 0.7)) for name in self.devices}
         self.most_held_back = Settings(held_back=held_back).most_held_back(is_small_fleet=size < 40)
@@ -63,7 +64,7 @@ class RecordedFleet(Fleet):
         sound = self.random.randint(2, len(self.recorded["depot"]))
         self._night("sound", 0)
         nights = [self._night("sound", index) for index in range(1, sound)]
-        return [*nights, self._night(self.random.choice(["depot", "depot", "everybody"]), sound - 1)]
+        return [*nights, self._night("depot" if self.depot else "everybody", sound - 1)]
 
     def _night(self, kind: str, index: int) -> Night:
         voters = {name: self._answering() for name in self.devices}

@@ -56,7 +56,8 @@ class Adopting:
         """Takes the reply with which the device joins a round."""
         self.most_held_back = hello.held_back if self._measures else 0
         has_offered, self._round = self._may_be_awaited and self._round == hello.round, hello.round
-        self._may_be_awaited = has_offered or not hello.open  # for examples that it has since lost, and it must say so
+        may_have_lost_some = hello.position > 0 or not hello.open  # it must say so, or its silence would object
+        self._may_be_awaited = has_offered or may_have_lost_some
 
     def note_new_examples(self, night: int) -> None:
         memo = self._folder.memo()

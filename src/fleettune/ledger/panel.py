@@ -25,7 +25,8 @@ def is_drawn(secret: int, device: str, among: Collection[str]) -> bool:
 
 def may_be_asked(state: State, device: str, cluster: Cluster) -> bool:
     """While the round is open. The chance only falls, so a device that leaves on a no will not be missed."""
-    return any(is_drawn(state.round.secret, device, among) for among in (cluster.voters, cluster.unreviewed))
+    is_among = any(is_drawn(state.round.secret, device, among) for among in (cluster.voters, cluster.unreviewed))
+    return is_among and _may_vote(state.devices[device])
 
 
 def draw(state: State, name: str) -> Measuring:
@@ -41,8 +42,7 @@ def draw(state: State, name: str) -> Measuring:
     awaited = [
         each
         for each in dict.fromkeys((*voters, *trainers))
-        if devices[each].backlog_report and devices[each].excuse in _CAN_MEASURE
-        if each in cluster.unreviewed or not devices[each].pause
+        if devices[each].backlog_report and devices[each].excuse in _CAN_MEASURE and not devices[each].pause
     ]
     return Measuring(trainers, voters, awaited)
 

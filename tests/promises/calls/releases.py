@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from math import ceil
+from math import ceil, inf
 
 from tests.promises.calls.examples import task_of_each_cluster
 from tests.promises.calls.run import Cases, Run, unless
@@ -121,6 +121,27 @@ def sound_nights_are_not_held(run: Run) -> Cases:
         if (cluster := review["cluster"], night := review["night"]) not in spoilt:
             what = f"night {night} of {cluster} ({tasks.get(cluster)}) was held: {review['why']}"
             yield unless(review["outcome"] != "held", what)
+
+
+def silence_is_not_consent(run: Run) -> Cases:
+    """R28. An evaluation set decides without votes, and the operator's `release` may have excused a silence."""
+    tickets, votes = defaultdict(set), defaultdict(dict)
+    for call in run.every("Measure"):
+        sent, got = call["sent"], call.get("got", {})
+        if "ticket" in got and call["device"] not in run.revoked:
+            tickets[got["cluster"], sent["round"]].add(call["device"])
+        if sent.get("version"):
+            votes[sent["cluster"], sent["round"]].setdefault(call["device"], call["t0"])
+    overruled = set()
+    for review in run.lines("review"):
+        key = review["cluster"], review["night"]
+        if review["outcome"] == "overruled":
+            overruled.add(review["cluster"])
+        is_by_votes = review.get("devices") and not review.get("scores") and review["cluster"] not in overruled
+        if is_by_votes and review["outcome"] in ("released", "passed"):
+            unheard = sorted(each for each in tickets[key] if votes[key].get(each, inf) > review["t"])
+            what = f"night {review['night']} of {review['cluster']} passed without the votes of {unheard}"
+            yield unless(20 * len(unheard) <= review["devices"] + len(review.get("unheard", ())), what)
 
 
 def _weights(run: Run) -> dict[tuple[str, int], str]:

@@ -14,7 +14,8 @@ from fleettune.model.votes import Rise, Tally, badness, rises_of_the_mean, ruine
 LEAST_HEARD, ALWAYS_ENOUGH = 0.25, 8
 """The share of the drawn devices that must vote, of those that are switched off or shut out too; or else so many."""
 SMALL_PANEL = 50
-"""Up to so many voters, one that never came for its ticket objects too. More are a fair sample without it."""
+"""Up to so many voters, one that finished its work and never came for its ticket objects too. More are a fair sample
+without it."""
 MOST_KINDS = 8
 
 Objections = dict[str, tuple[int, ...]]
@@ -102,11 +103,13 @@ class Votes(NamedTuple):
         assert measuring
         heard = {each.device for each in measuring.reports}
         awaited = set(measuring.awaited)
-        silent = awaited if len(heard | awaited) <= SMALL_PANEL else awaited & measuring.tickets.keys()
+        silent = awaited & measuring.tickets.keys()
+        if len(heard | awaited) <= SMALL_PANEL:
+            silent |= {each for each in awaited if state.devices[each].done}
         earlier_objections = {}
         if cluster.reviews and cluster.reviews[-1].outcome == "unmeasured":
             last = cluster.reviews[-1]
-            silent = silent | ({*last.unheard} & {*measuring.trainers, *measuring.voters}) - heard
+            silent |= ({*last.unheard} & {*measuring.trainers, *measuring.voters}) - heard
             objections = zip(last.objectors, last.ruined_nights, strict=True)
             earlier_objections = {each: nights for each, nights in objections if not state.devices[each].revoked}
         overruled = [each for each in cluster.reviews if each.outcome == "overruled"]
