@@ -25,7 +25,7 @@ Reading a line for its identity takes 8 µs for a pair and 23 for a conversation
 **A wrong guess** was that this ends all need for the old rule. Lines that 0.3.0 refused now have identities, so a file's chain gains links. `model/earlier_releases.py` therefore keeps the guess, frozen, only to say which lines
 0.2.0 and 0.3.0 took. It decides nothing that is trained. Matching the saved digests as a subsequence would need no old code, but a saved reading is known by its chain alone.
 
-It was compared with 0.3.0 itself on 150,000 random lines under ten sets of `--field`s, of which 0.3.0 took 41,756. The frozen reader agreed on every line and digest. The new identity agreed on all but 30:
+It was compared with 0.3.0 itself on 150,000 random lines under ten sets of `--field`s, of which 0.3.0 took 41,756. The frozen readers agree on every line and digest, once the comparison had found 180 lines on which that of 0.2.0 was too lenient. The new identity agreed on all but 30:
 `--field name=` now reaches turns, and a `train` of 0 beside a named nested field is now heeded. A followed file is recognised through the frozen reader in both cases.
 
 ## What needs no word

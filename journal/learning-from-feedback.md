@@ -32,6 +32,8 @@ since Muon normalises the gradient and a step's length follows the tokens sent. 
 | Mean | | **6.7** | | **18.1** |
 
 A seed fixes the data and the thumbs, and not the order in which passes arrive, so its two first releases differ.
+That run was made just before the change landed. At 6b4c7cdf the gains were 8.6, 9.9 and 7.8 from thumbs, and 17.3, 17.9 and 15.9 with corrections.
+`benchmarks/results/feedback.jsonl` has both, in that order.
 
 After each run, a night of 400 thumbs-down left every weight as it was.
 
