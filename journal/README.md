@@ -8,6 +8,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 - [One log](one-log.md): why the ledger is a single log that every reader judges, and not a key for each fact.
 - [An identity for each example](example-identity.md): a queue, and exact rules for files, in place of [knowing examples by their content](examples-by-content.md).
+- [One name has one state folder](one-name-one-folder.md): how a clone stays refused while an old disk goes on, and what a serial replaced.
 - [Replaying a leg that was cut off](replays.md): the ledger knows how many examples a replica has, and the device which.
 - [Versions of the rules](rules-versions.md): how releases are kept apart, and the upgrade that was removed.
 - [Upgrades](upgrades.md): a frozen release replays its own log, and how three machines change stores without a channel between them.
@@ -131,6 +132,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Leakage](leakage.md): what a curious split server can rebuild.
 - [Differential privacy](differential-privacy.md): closing every way from an example to the weights, and learning through the noise.
 - [Planted secrets](planted-secrets.md): phone numbers that an adapter gives back, and replacing them on the device.
+- [Which long numbers are secrets](numbering-plans.md): what regions spare, and when the operator is asked.
+- [Held-back examples keep their text](held-back-text.md): running the rules at each use, in place of hashing a function's code.
 - [Operating](operating.md): restarts, restores and monitors.
 - [One address and the pool](one-address-and-the-pool.md): routing by TLS name, a proxy that hangs, lent servers with no registry, and a new base model.
 - [The console](console.md): one way to draw, for the report and the dashboard.

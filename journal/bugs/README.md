@@ -321,7 +321,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 401 | [A replay held nothing back](401-a-replay-held-nothing-back.md) | mended |
 | 402 | [A restore has stored passes taught again](402-a-restore-has-stored-passes-taught-again.md) | mended |
 | 403 | [An old disk revives a stolen key](403-an-old-disk-revives-a-stolen-key.md) | mended |
-| 404 | [A twin closes the round on the other](404-a-twin-closes-the-round-on-the-other.md) | mended in part |
+| 404 | [A twin closes the round on the other](404-a-twin-closes-the-round-on-the-other.md) | mended |
 | 405 | [A replay saved an untaught example](405-a-replay-saved-an-untaught-example.md) | mended |
 | 410 | [A late thief drew out the rehearsal until it overfitted](410-a-late-thief-drew-out-the-rehearsal.md) | mended |
 | 411 | [A night with an emulated thief failed its audit](411-a-thiefs-night-failed-its-audit.md) | mended |
@@ -418,7 +418,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 785 | [A TSV's rows merged at a quote, and a quoted cell lost its indentation](785-table-rows-merged-and-cells-lost-indentation.md) | mended |
 | 786 | [Fields were dropped unasked, and `"train": 0` was trained](786-fields-were-dropped-unasked.md) | mended |
 | 787 | [A conversation loses its tools and reasoning, and its end token is doubled](787-a-conversation-loses-its-tools-and-reasoning.md) | mended |
-| 788 | [Followed lines are acknowledged twice](788-followed-lines-are-acknowledged-twice.md) | mended in part |
+| 788 | [Followed lines are acknowledged twice](788-followed-lines-are-acknowledged-twice.md) | mended |
 | 789 | [Erasing needed as much room as the text](789-erasing-needed-as-much-room-as-the-text.md) | mended |
 | 790 | [An emptied queue was made anew](790-an-emptied-queue-was-made-anew.md) | mended |
 | 791 | [`queue train` was undone each night](791-queue-train-was-undone-each-night.md) | mended |
@@ -547,7 +547,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1066 | [A rebase or a restore forgets a pause](1066-a-rebase-or-a-restore-forgets-a-pause.md) | open in part |
 | 1075 | [A chatty log still passed for a mend](1075-a-chatty-log-still-passed-for-a-mend.md) | mended |
 | 1076 | [A few familiar examples trained in the wrong task](1076-examples-with-no-vote-joined-the-last-cluster.md) | mended |
-| 1077 | [The default rules changed what answers depend on, in silence](1077-default-rules-changed-prompts-in-silence.md) | mended in part |
+| 1077 | [The default rules changed what answers depend on, in silence](1077-default-rules-changed-prompts-in-silence.md) | mended |
 | 1078 | [Queued conversations with `tools` were skipped for good](1078-queued-tools-could-never-be-trained.md) | mended |
 | 1079 | [A mended and rotated file was acknowledged twice](1079-a-mended-and-rotated-file-was-trained-twice.md) | mended |
 | 1080 | [After a restart, an ε in one machine's file is forgotten](1080-epsilon-in-one-file-is-forgotten.md) | mended |
@@ -610,7 +610,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1228 | [`retrain` of a former task moved `adapter` back to it](1228-retrain-moved-the-link.md) | mended |
 | 1229 | [SIGTERM waited for the whole reading of the data folder](1229-stop-waits-for-the-reading.md) | mended |
 | 1230 | [Three tables were misread with code 0](1230-three-misread-tables.md) | mended |
-| 1231 | [The rule `phone` scrambled some dates, times and decimals](1231-dates-were-scrambled.md) | mended in part |
+| 1231 | [The rule `phone` scrambled some dates, times and decimals](1231-dates-were-scrambled.md) | mended |
 | 1232 | [Under `--files unique`, a wiped device trained its export again if that came a round late](1232-late-export-after-a-wipe.md) | mended |
 | 1233 | [After a change to or from `--files replace`, a wiped device trained unchanged files again](1233-wipe-after-a-change-of-files.md) | mended |
 | 1234 | [`forget()` from `on_progress` had the device loop past its byte cap](1234-forget-in-on-progress.md) | mended |
@@ -677,10 +677,10 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1407 | [An objection ended once its device had lost the examples](1407-an-objection-ended-with-its-examples.md) | mended |
 | 1415 | [A damaged log costs a backup its last night](1415-a-damaged-log-costs-a-backup-its-last-night.md) | mended |
 | 1416 | [`rollback` offers a `retrain` that is refused](1416-rollback-offers-a-retrain-that-is-refused.md) | mended |
-| 1430 | [A wait after a new rule for secrets was blamed on a split server](1430-a-wait-after-a-new-rule-was-blamed-on-a-split-server.md) | mended in part |
+| 1430 | [A wait after a new rule for secrets was blamed on a split server](1430-a-wait-after-a-new-rule-was-blamed-on-a-split-server.md) | mended |
 | 1431 | [`evaluate` overlooked a side cluster](1431-evaluate-overlooked-a-side-cluster.md) | mended |
 | 1432 | [A declared task leaves its side cluster](1432-a-declared-task-leaves-its-side-cluster.md) | mended |
-| 1433 | [Editing a decorated finder erased nothing](1433-editing-a-decorated-finder-erased-nothing.md) | mended in part |
+| 1433 | [Editing a decorated finder erased nothing](1433-editing-a-decorated-finder-erased-nothing.md) | mended |
 | 1434 | [A side cluster captures a device's link](1434-a-side-cluster-captures-a-devices-link.md) | mended |
 | 1445 | [Two tasks of free text with the same lengths and words share a cluster](1445-two-tasks-of-free-text-with-the-same-lengths-and-words-share-a-cluster.md) | open |
 | 1446 | [A depot with long labels of its own is taken for another task](1446-a-depot-with-long-labels-of-its-own-is-taken-for-another-task.md) | open |
@@ -792,6 +792,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2006 | [Arrow's padding of nulls was trained as arguments](2006-arrows-nulls-were-trained-as-arguments.md) | mended |
 | 2007 | [One tool outside a list was lost](2007-one-tool-outside-a-list-was-lost.md) | mended |
 | 2008 | [An empty list of calls had every conversation skipped](2008-an-empty-list-of-calls-skipped-every-conversation.md) | mended |
+| 2014 | [Progress let an application delete examples that were not trained](2014-progress-let-untrained-examples-be-deleted.md) | mended |
 | 2015 | [A change of the cut alone deleted every adapter](2015-a-new-cut-deleted-every-adapter.md) | mended |
 | 2016 | [A sound night was withheld, by a message whose figures disagreed](2016-a-sound-night-was-withheld-by-figures-that-disagreed.md) | mended |
 | 2100 | [A wiped voter with nothing left to train never said that it had no vote](2100-a-wiped-voter-never-said-that-it-had-no-vote.md) | mended |
