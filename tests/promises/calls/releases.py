@@ -33,7 +33,7 @@ def copies_are_equal(run: Run) -> Cases:
 def devices_fetch_their_releases(run: Run) -> Cases:
     """R3. Weights count, whatever their number. A device may keep what it has only if it has measured that better.
 
-    Of twins, each must have the releases of the clusters that it trained.
+    A twin is switched off by the morning, so only what the device itself trained counts.
     """
     weights = {
         (line["cluster"], line["version"]): line["blob"] for line in run.whole_ledger if line["kind"] == "released"
@@ -45,10 +45,10 @@ def devices_fetch_their_releases(run: Run) -> Cases:
         older = {line["cluster"]: line["blob"] for line in releases if line["t"] < t - FETCH_S}
         latest = {line["cluster"]: line["blob"] for line in run.lines("released") if line["t"] < t}  # perhaps on trial
         updates = (each for each in run.updates() if each["night"] == night and not each["carried"])
-        trained = {(e["device"], e["cluster"], any("is_twin" in c for c in run.legs[e["leg"]])) for e in updates}
-        for device, cluster, is_twin in sorted(each for each in trained if (each[0], night) not in run.capped):
+        trained = {(e["device"], e["cluster"]) for e in updates if not any("is_twin" in c for c in run.legs[e["leg"]])}
+        for device, cluster in sorted(each for each in trained if (each[0], night) not in run.capped):
             if (due := current.get(cluster)) and due == older.get(cluster) and device in morning["adapters"]:
-                version = morning["twins" if is_twin else "adapters"][device].get(cluster, {}).get("version")
+                version = morning["adapters"][device].get(cluster, {}).get("version")
                 reports = [each for call, each in _reports(run) if call["device"] == device and call["t0"] < t]
                 is_worse = any(_found_worse(each) and due.endswith(each["offered_sha256"]) for each in reports)
                 what = f"after night {night} {device} has {version} of {cluster}, which is not its release"

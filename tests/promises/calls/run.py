@@ -154,20 +154,19 @@ class Run(Record):
         return [call for call in calls if first < call["t0"] < last and call["pid"] in own]
 
     def last_check_ins(self, device: str, before: float = float("inf")) -> list[Line]:
-        """Of those that say what it has left: its own last, and its twin's if it has one.
+        """Of those that say what it has left: the last, if any, from whichever folder had its name.
 
         A refusal for want of company stands until a later call is answered in the open round.
         """
         calls = (call for call in self.calls[device] if call["call"] == "CheckIn" and call["t0"] < before)
         telling = (call for call in calls if call["sent"].keys().isdisjoint(["rehearses", "wants_bookmark"]))
-        last: dict[object, Line] = {}
-        for call in telling:
+        last: Line = {}
+        for call in sorted(telling, key=lambda call: call["t0"]):
             is_unheard = "no_answer" in call or call.get("got", {}).get("finished") == "the round has closed"
-            earlier = last.get(call.get("is_twin"), {})
-            is_same_round = earlier.get("sent", {}).get("round") == call["sent"].get("round")
-            if not (is_unheard and earlier.get("refused") in NO_COMPANY and is_same_round):
-                last[call.get("is_twin")] = call
-        return list(last.values())
+            is_same_round = last.get("sent", {}).get("round") == call["sent"].get("round")
+            if not (is_unheard and last.get("refused") in NO_COMPANY and is_same_round):
+                last = call
+        return [last] if last else []
 
     @cached_property
     def written(self) -> dict[str, Written]:

@@ -170,7 +170,7 @@ def restarts_lose_no_leg(run: Run) -> Cases:
 
 
 def rounds_close_when_all_are_done(run: Run) -> Cases:
-    """F13. Of twins, each that has called in the round must be done or refused."""
+    """F13."""
     for close, device, saved in _at_each_close(run):
         said = [call for call in run.last_check_ins(device, close["t"]) if call["sent"]["round"] == close["night"]]
         is_kept = all(saved >= call["sent"].get("backlog", {}).get("total", 0) or "refused" in call for call in said)

@@ -156,8 +156,7 @@ def store_damage(fleet: Fleet, blow: Blow) -> dict:
 
 
 def device_kill(fleet: Fleet, blow: Blow) -> dict:
-    """One that has a twin keeps its disk, since a new key would shut the twin out."""
-    disk = "same" if blow.target in fleet.cloned else blow.dice.choice(["same", "empty", "old"])
+    disk = blow.dice.choice(["same", "empty", "old"])
     fleet.processes.kill(blow.target)
     fleet.give_disk(blow.target, disk)
     fleet.start_device(blow.target)

@@ -7,7 +7,7 @@ import shutil
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from importlib.resources import files
 from pathlib import Path
@@ -32,6 +32,7 @@ REAL_MODEL_MB = 400
 TROUBLES = {"probes": 0.02, "deaths": 0.04, "lost_replies": 0.01, "poisons": 0.002}
 """The chances of the tap's troubles, on every third device."""
 DELAY_S, SLOW_DELAY_S, SLOW_SHARE = 0.06, 0.6, 0.15
+FENCED_WITHIN_S = 180
 
 
 class Fleet:
@@ -136,15 +137,32 @@ class Fleet:
         with Path("histories", f"{name}.jsonl").open("a") as history:
             print(json.dumps(restarted | {"disk": disk}), file=history)
 
-    def clone(self, name: str) -> None:
-        """Its twin has copies of its folders, under the same paths."""
-        with paused(self.processes.of(name)):
-            shutil.copytree(disks.of_device(name), disks.of_device(twin_of(name)), symlinks=True)
-            self.data.clone(name)
-        self.operator.note(cloned=name)
-        self.data.write_for_twins(name)
-        self.start_device(name, is_twin=True)
-        self.cloned.add(name)
+    def clone(self, name: str, meanwhile: Callable[[], object]) -> None:
+        """Its twin, which has copies of its folders under the same paths, has its name until `meanwhile` returns.
+
+        The device must end before that, and stay refused. It then takes its name back, by a new token.
+        """
+        with self.processes.reserve(name):
+            with paused(self.processes.of(name)):
+                shutil.copytree(disks.of_device(name), disks.of_device(twin_of(name)), symlinks=True)
+                self.data.clone(name)
+            self.operator.note(cloned=name)
+            self.cloned.add(name)
+            self.start_device(name, is_twin=True)
+            self._expect_to_be_fenced(name)
+            self.start_device(name)
+            self._expect_to_be_fenced(name)
+            meanwhile()
+            self.processes.kill(twin_of(name))
+            self._replaced_keys[name].add(_key_on(disks.of_device(name)))
+            self.start_device(name)
+
+    def _expect_to_be_fenced(self, name: str) -> None:
+        """Any other end, or none, is noted as a crash."""
+        wait(lambda: self.processes[name].poll() is not None, FENCED_WITHIN_S)
+        self.processes.kill(name)
+        if "Another state folder has the name" not in Path("logs", f"{name}.log").read_text().splitlines()[-1]:
+            self._note_end(name, self.processes[name].returncode)
 
     def set_caps(self, caps: dict[str, int]) -> None:
         """In bytes a night. Each device whose cap changes is restarted."""
@@ -252,10 +270,6 @@ class Fleet:
                     if is_free and not self._is_over and (code := self.processes[name].poll()) is not None:
                         self._note_end(name, code)
                         self.power_on(name) if name in HOSTS else self.start_device(name)
-            for name in list(self.cloned):
-                if not self._is_over and (code := self.processes[twin_of(name)].poll()) is not None:
-                    self._note_end(name, code)
-                    self.start_device(name, is_twin=True)
             time.sleep(0.5)
 
     def _note_end(self, name: str, code: int) -> None:

@@ -11,7 +11,7 @@ from tests.promises.calls.releases import FETCH_S
 from tests.promises.calls.run import Files
 from tests.promises.histories.safety import raw_text_in
 from tests.promises.rig import disks
-from tests.promises.rig.data import CANARY, twin_of
+from tests.promises.rig.data import CANARY
 from tests.promises.rig.fleet import Fleet
 from tests.promises.rig.shell import wait
 
@@ -44,8 +44,7 @@ def look_around(fleet: Fleet, verdicts_at: float) -> None:
     time.sleep(max(10, verdicts_at + FETCH_S + 1 - time.time()))
     wait(are_current, DOWNLOADS_S, every_s=4)
     adapters = {name: adapters_of(name) for name in fleet.enrolled}
-    twins = {name: adapters_of(twin_of(name)) for name in fleet.cloned - fleet.revoked}
-    operator.note(morning=(status := operator.status()), adapters=adapters, twins=twins)
+    operator.note(morning=(status := operator.status()), adapters=adapters)
     for name in fleet.dice.sample(fleet.enrolled, 3):
         operator.run("status", "--device", name, "--json")
         operator.run("fetch", "--state", disks.of_device(name), "--json", prefix=fleet.tapped, **fleet.tap(name))

@@ -4,6 +4,7 @@ import json
 import threading
 import time
 from pathlib import Path
+from threading import Barrier, Event
 from traceback import format_exception
 
 from tests.promises.calls.examples import task_of_each_cluster
@@ -15,6 +16,7 @@ from tests.promises.rig.flood import hoard
 from tests.promises.rig.network import HOSTS, HUBS, LENT_HOST, address_set
 from tests.promises.rig.night import OF_A_STORM, Night
 from tests.promises.rig.options import Options
+from tests.promises.rig.processes import beside
 from tests.promises.rig.runbook import rekey, reload, reorder, restore, retrain, thieves, trial
 from tests.promises.rig.shell import wait
 from tests.promises.rig.upgrade import upgrade_in_mid_round
@@ -165,13 +167,19 @@ def devices(night: Night) -> None:
 
 
 def clones(night: Night) -> None:
-    """Three machines are cloned with tonight's examples, and each twin gets more of its own; then a storm."""
+    """Three machines are cloned with tonight's examples, and their twins have their names as a storm begins."""
     night.write_data()
     fleet = night.fleet
     fit = [name for name in fleet.enrolled if not isinstance(fleet.data.feeds[name], feeds.UniqueFiles)]
-    for name in night.dice.sample(sorted(set(fit) - fleet.cloned), 3):
-        fleet.clone(name)
+    names = night.dice.sample(sorted(set(fit) - fleet.cloned), 3)
+    are_fenced, may_go_back = Barrier(len(names) + 1), Event()
+    cloning = [beside(fleet.clone, name, lambda: (are_fenced.wait(), may_go_back.wait())) for name in names]
+    are_fenced.wait()
     night.open_in_a_storm()
+    night.sleep(10, 30)
+    may_go_back.set()
+    for thread in cloning:
+        thread.join()
 
 
 def capped(night: Night) -> None:

@@ -72,9 +72,8 @@ def thieves(night: Night) -> None:
         night.sleep(2, 10)
         night.fleet.replace_key(name, STOLEN, "key.pem", "certificate.pem")
     night.sleep(10, 20)
-    if name not in night.fleet.cloned:
-        with night.fleet.restarting(name, "old"):  # a disk that still has the stolen key
-            pass
+    with night.fleet.restarting(name, "old"):  # a disk that still has the stolen key
+        pass
 
 
 def restore(night: Night) -> None:
