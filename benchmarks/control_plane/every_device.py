@@ -14,7 +14,7 @@ import numpy as np
 from benchmarks.control_plane import made_up_nights
 from benchmarks.control_plane.year import pass_by
 from fleettune.coordinator.clusters import founding
-from fleettune.coordinator.clusters.fingerprints import FingerprintCache, Report
+from fleettune.coordinator.clusters.fingerprints import FingerprintCache, Report, Sighting, Witness
 from fleettune.coordinator.clusters.proposing import MOST_PROPOSED, centre_of, distinct, propose, quorum
 from fleettune.coordinator.clusters.regrouping import Regrouper
 from fleettune.coordinator.rounds.census import FleetCensus
@@ -28,14 +28,14 @@ from fleettune.wire.fingerprint import encode_evidence
 from tests.support.light import fingerprint_of
 
 
-def strays(names: list[str]) -> dict[str, founding.Witness]:
+def strays(names: list[str]) -> dict[str, Witness]:
     """Each has a fingerprint of its own, and is sure of a third of 40 centres, as if there were three tasks."""
     evidence = [encode_evidence(np.where(np.arange(MOST_PROPOSED) % 3 == task, 6.0, -6.0)) for task in range(3)]
     witnesses = {}
     for index, name in enumerate(names):
         own, nearest = bytearray(fingerprint_of(index % 64)), index % MOST_PROPOSED
         own[-6::2] = index.to_bytes(3)
-        witnesses[name] = founding.Witness(bytes(own), founding.Sighting(nearest, 64, evidence[nearest % 3]))
+        witnesses[name] = Witness(bytes(own), Sighting(nearest, 64, evidence[nearest % 3]))
     return witnesses
 
 

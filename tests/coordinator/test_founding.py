@@ -7,8 +7,7 @@ import numpy as np
 import pytest
 
 from fleettune.coordinator.clusters import founding
-from fleettune.coordinator.clusters.fingerprints import Report
-from fleettune.coordinator.clusters.founding import Sighting, Witness
+from fleettune.coordinator.clusters.fingerprints import Report, Sighting, Witness
 from fleettune.coordinator.clusters.proposing import centre_of
 from fleettune.coordinator.clusters.regrouping import HEARING_S
 from fleettune.device.examples.encoding import Examples

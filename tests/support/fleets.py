@@ -12,8 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.coordinator.clusters import clustering
-from fleettune.coordinator.clusters.fingerprints import Report
-from fleettune.coordinator.clusters.founding import Sighting
+from fleettune.coordinator.clusters.fingerprints import Report, Sighting
 from fleettune.coordinator.clusters.regrouping import Regrouper
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training import voting

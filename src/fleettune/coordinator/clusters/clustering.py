@@ -36,6 +36,11 @@ def takes_census(state: State, discover_tasks: bool | None) -> bool:
     return not is_small(state) if discover_tasks is None else discover_tasks
 
 
+def is_checking(state: State) -> bool:
+    """Whether the census under way is a check. If a task is declared meanwhile, it goes on as an ordinary one."""
+    return state.is_checking and not state.centres
+
+
 def centres_message(state: State) -> pb.Centres:
     names, centres = zip(*state.all_centres, strict=True) if state.all_centres else ((), ())
     heirs = {each.label: state.heir(name) for name, each in state.clusters.items() if each.label}
@@ -49,6 +54,8 @@ def centres_message(state: State) -> pb.Centres:
         labels=labels,
         released=released,
         founded_at=founded_at,
+        is_check=is_checking(state),
+        checked=[name for name in state.centres if state.clusters[name].check],
         heirs={name: state.heir(name) for name in founded_at if name not in state.centres},
     )
 

@@ -8,13 +8,26 @@ from typing import NamedTuple, NoReturn
 
 import msgspec
 
-from fleettune.coordinator.clusters.founding import Sighting
 from fleettune.ledger.state import State
 from fleettune.store.bus import Bus
 from fleettune.wire import fleet_pb2 as pb
 
 SUBJECT = "fingerprints"
 SHARE_EVERY_S = 0.05
+
+
+class Sighting(NamedTuple):
+    """What a device makes of the centres, which are named by their index."""
+
+    nearest: int
+    examples: int
+    evidence: bytes
+    """For each centre, as `wire.encode_evidence` gives it."""
+
+
+class Witness(NamedTuple):
+    fingerprint: bytes
+    sighting: Sighting
 
 
 class Report(NamedTuple):

@@ -10,9 +10,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fleettune.coordinator.clusters import checking
 from fleettune.coordinator.clusters.bisection import mean_of, twins
+from fleettune.coordinator.clusters.clustering import is_checking
+from fleettune.coordinator.clusters.fingerprints import Witness
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES, centre_of, distinct, kinds_of
-from fleettune.ledger.records import NewCluster, Regroup
+from fleettune.ledger.records import CensusCheck, NewCluster, Regroup
 from fleettune.ledger.state import State
 from fleettune.wire import fingerprint as wire
 
@@ -22,20 +25,6 @@ UNHEARD = 0.5
 """A cluster with no witness is taken to say this share of what is said of it."""
 PLACEHOLDER = wire.encode_centre(np.zeros(wire.WIDTH), blur=1024)
 """A centre that says nothing, for founders who reject their own fingerprints. The next group to join replaces it."""
-
-
-class Sighting(NamedTuple):
-    """What a device makes of the centres, which are named by their index."""
-
-    nearest: int
-    examples: int
-    evidence: bytes
-    """For each centre, as `wire.encode_evidence` gives it."""
-
-
-class Witness(NamedTuple):
-    fingerprint: bytes
-    sighting: Sighting
 
 
 class Founding(NamedTuple):
@@ -50,21 +39,23 @@ class _Task:
     name: str = ""
     """Of its cluster, unless that is to be founded."""
     founders: list[str] = field(default_factory=list)
+    check: CensusCheck | None = None
 
 
-def judge(state: State, witnesses: Mapping[str, Witness], fingerprints: Sequence[bytes], quorum: int) -> Founding:
+def judge(
+    state: State,
+    witnesses: Mapping[str, Witness],
+    fingerprints: Sequence[bytes],
+    quorum: int,
+    groups: Sequence[list[str]] = (),
+) -> Founding:
     """Ends a census. Each group with a quorum joins a cluster or founds one, and no centre stays proposed.
 
     A fleet that has no cluster gets one for its largest group, whatever its size, or else for all the `fingerprints`.
     Any witness has then rejected its own fingerprint, which is left out: that centre would refuse its own founder.
+    In a check, `groups` has the devices of each proposed centre.
     """
-    tasks = [_Task(list(centres), name) for name, centres in state.centres.items()]
-    for cluster, group in sorted(_groups(state, witnesses, quorum), key=lambda each: -_examples(each[1])):
-        centres = _centres_of(state, group, quorum if tasks else 1)
-        if cluster:
-            next(task for task in tasks if task.name == cluster).centres += centres
-        elif centres and (not tasks or _examples(group) >= ENOUGH_EXAMPLES):
-            tasks.append(_Task(centres, founders=[*group]))
+    tasks = _checked(groups, witnesses, quorum) if is_checking(state) else _weighed(state, witnesses, quorum)
     if fingerprints and not tasks:
         unweighed = {*fingerprints} - {each.fingerprint for each in witnesses.values()}
         tasks.append(_Task([centre_of(distinct(unweighed)) if unweighed else PLACEHOLDER]))
@@ -72,12 +63,33 @@ def judge(state: State, witnesses: Mapping[str, Witness], fingerprints: Sequence
     tasks = _within_the_limit(state, tasks)
     kept = {task.name: task.centres for task in tasks if task.name and task.centres != state.centres[task.name]}
     founded = [
-        NewCluster(task.centres[0], parent_for(state, task.centres), task.centres[1:])
+        NewCluster(task.centres[0], parent_for(state, task.centres), task.centres[1:], task.check)
         for task in tasks
         if not task.name
     ]
     founders = sorted({name for task in tasks for name in task.founders})
     return Founding(Regroup(state.grouping, kept, founded, _why(len(founded), len(founders))), founders)
+
+
+def _checked(groups: Sequence[list[str]], witnesses: Mapping[str, Witness], quorum: int) -> list[_Task]:
+    tasks = list[_Task]()
+    for devices, odds in checking.tasks_of(groups, witnesses):
+        group = {name: witnesses[name] for name in devices}
+        if not tasks or (len(group) >= quorum and _examples(group) >= ENOUGH_EXAMPLES):
+            centre = checking.even_centre(checking.points_of(devices, witnesses))
+            tasks.append(_Task([centre], founders=devices, check=CensusCheck(len(devices), odds)))
+    return tasks
+
+
+def _weighed(state: State, witnesses: Mapping[str, Witness], quorum: int) -> list[_Task]:
+    tasks = [_Task(list(centres), name) for name, centres in state.centres.items()]
+    for cluster, group in sorted(_groups(state, witnesses, quorum), key=lambda each: -_examples(each[1])):
+        centres = _centres_of(state, group, quorum if tasks else 1)
+        if cluster:
+            next(task for task in tasks if task.name == cluster).centres += centres
+        elif centres and (not tasks or _examples(group) >= ENOUGH_EXAMPLES):
+            tasks.append(_Task(centres, founders=[*group]))
+    return tasks
 
 
 def _groups(state: State, witnesses: Mapping[str, Witness], quorum: int) -> list[tuple[str, dict[str, Witness]]]:

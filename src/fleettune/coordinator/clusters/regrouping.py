@@ -6,14 +6,21 @@ import time
 from collections import Counter
 from collections.abc import Callable, Mapping, Set
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NoReturn
 
 from msgspec.structs import replace
 
-from fleettune.coordinator.clusters import founding, proposing
-from fleettune.coordinator.clusters.clustering import is_census_due, must_declare, takes_census
-from fleettune.coordinator.clusters.fingerprints import Report
+from fleettune.coordinator.clusters import checking, founding, proposing
+from fleettune.coordinator.clusters.clustering import (
+    FEWEST_TO_DISCOVER,
+    is_census_due,
+    is_checking,
+    is_small,
+    must_declare,
+    takes_census,
+)
+from fleettune.coordinator.clusters.fingerprints import Report, Witness
 from fleettune.coordinator.fleet_view import FleetView
 from fleettune.coordinator.rounds import timing
 from fleettune.coordinator.rounds.census import FleetCensus
@@ -43,16 +50,18 @@ EMPTY_ROUNDS = 3
 def awaits_callers(state: State, census: FleetCensus, settings: Settings, now: float) -> bool:
     """Whether a census now might miss a device that is switched on.
 
-    The first clusters also wait while new devices keep calling, since a fleet's first night has models to download.
+    The first clusters also wait while new devices keep calling, since a fleet's first night has models to download,
+    and until half of a large fleet has called. They wait a tenth of the window at most.
     """
     if census.round != state.round.number:
         return True
     if census.reported >= ENOUGH_CALLERS or not takes_census(state, settings.discover_tasks):
         return False
     is_invited = any(len(each.used_by) < each.uses for each in state.invitations.values())
-    may_grow = not state.centres and (census.reported < census.enrolled or is_invited)
-    ends_at = min(census.grew_at + settings.idle_call_s, state.round.opened_at + state.round.window_s / 10)
-    return (may_grow and now < ends_at) or timing.awaits_callers(state, census, settings, now)
+    is_growing = (census.reported < census.enrolled or is_invited) and now < census.grew_at + settings.idle_call_s
+    lacks_half = 2 * census.reported < census.enrolled - census.unexpected and not is_small(state)
+    may_wait = not state.centres and now < state.round.opened_at + state.round.window_s / 10
+    return (may_wait and (is_growing or lacks_half)) or timing.awaits_callers(state, census, settings, now)
 
 
 @dataclass
@@ -67,6 +76,9 @@ class _Census:
     has_proposed: bool = False
     fingerprints: Set[bytes] = frozenset()
     """Of the strays for which it has proposed centres."""
+    hearings: int = 1
+    groups: list[list[str]] = field(default_factory=list)
+    """In a check: the devices of which each proposed centre is the mean."""
 
     def hear_anew(self, now: float) -> None:
         self.deadline = max(self.deadline, min(now + HEARING_S, self.latest))
@@ -123,23 +135,35 @@ class Regrouper:
             is_news = len(unplaced - self._weighed) >= NEW_STRAYS * len(unplaced)
             if len(unplaced) >= (quorum if state.centres else 1) and is_news:
                 census.fingerprints, census.strays = unplaced, census.strays | strays
-                why = "some devices' work may be of no cluster"
-                return Regroup(state.grouping, {}, [], why, proposing.propose(unplaced))
-        self.census = None
+                return _first_proposal(state, unplaced)
         witnesses = {
-            name: founding.Witness(each.fingerprint, each.sighting)
+            name: Witness(each.fingerprint, each.sighting)
             for name, each in trusted.items()
             if discovers and name in heard and each.sighting and not census.has_missed(each)
             if each.fingerprint != BLANK
         }
+        if is_checking(state) and census.hearings < checking.HEARINGS:
+            census.groups = checking.groups_of(witnesses, len(state.proposed))
+            if census.groups:
+                census.hearings, census.deadline = census.hearings + 1, now + HEARING_S
+                centres = [checking.even_centre(checking.points_of(each, witnesses)) for each in census.groups]
+                return Regroup(state.grouping, {}, [], "a census checks its groups", centres, is_check=True)
+        self.census = None
         fingerprints = [] if must_declare(state, self._discover_tasks) else [x.fingerprint for x in reports.values()]
-        record, founders = founding.judge(state, witnesses, fingerprints, quorum)
+        record, founders = founding.judge(state, witnesses, fingerprints, quorum, census.groups)
         self._foundings.update(founders)
         unheard = {each.fingerprint for name, each in reports.items() if name not in heard}
         self._weighed = frozenset() if record.founded else (self._weighed | census.fingerprints) - unheard
         if not (is_awaited or record.founded or state.proposed):
             return None
         return replace(record, counted=census.began_in)
+
+
+def _first_proposal(state: State, unplaced: Set[bytes]) -> Regroup:
+    """A large fleet's first census is a check. Any other has too few devices for one, or clusters to compare with."""
+    is_check = not state.centres and len(unplaced) >= FEWEST_TO_DISCOVER
+    centres = checking.first_centres(unplaced) if is_check else proposing.propose(unplaced)
+    return Regroup(state.grouping, {}, [], "some devices' work may be of no cluster", centres, is_check=is_check)
 
 
 def _is_rehearsing(state: State, name: str, now: float) -> bool:
@@ -157,7 +181,7 @@ def _needs_company(state: State) -> bool:
 def _retirement(state: State) -> Retire | None:
     enrolled = [each for each in state.devices.values() if not each.revoked]
     in_use = {each.cluster for each in enrolled}
-    in_use.update(name for each in enrolled for name, own in each.adapters.items() if own.is_in_use)
+    in_use.update(each.linked_cluster for each in enrolled)
     for name in state.centres.keys() - in_use:
         if not (cluster := state.clusters[name]).label and state.round.number - cluster.used_in > EMPTY_ROUNDS:
             return Retire(name, f"it has had no devices for {EMPTY_ROUNDS} rounds")

@@ -9,8 +9,9 @@ import numpy as np
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.training.evidence import evidence
 from fleettune.device.training.gradient import Sketcher, labels_of
-from fleettune.device.training.likeness import Likeness, nearest_to_each
+from fleettune.device.training.likeness import Likeness, misfits, nearest_to_each
 from fleettune.device.training.runs import SHORTEST, Run, runs_of, sorted_stretches
+from fleettune.device.training.sharing import check_odds
 from fleettune.device.training.voting import Ballots
 from fleettune.device.training.wording import are_quotes
 from fleettune.model.batch import Tokens
@@ -22,8 +23,10 @@ PIECE, MOST_PIECES = 128, 8
 """A run in doubt is placed in pieces of so many examples or more, since no run ends between a task and its twin."""
 PROBES = 8
 """The examples of a piece whose losses place it."""
-DOUBT, TIE = 3.0, 1.0
-"""Loss chooses among the clusters whose evidence is within so many nats of the best. Failing that, distance does."""
+DOUBT = 3.0
+"""Loss chooses among the clusters whose evidence is within so many nats of the best. Failing that, their fit does."""
+TIE = 2 * wire.SURE
+"""Clusters that fit within so many nats of the best are tied. At half of it, twice as many examples were misplaced."""
 AT_HOME = 2.0
 """A run with less evidence for every cluster asks for a census. It takes as much against a declared one."""
 SAME_PROMPTS = 0.06
@@ -45,7 +48,7 @@ class Choice(NamedTuple):
     is_stray: bool = False
     is_surely_stray: bool = False
     tied: Sequence[str] = ()
-    """The candidates that the evidence cannot tell apart, such as twins."""
+    """The candidates that its answers fit about as well as any, such as twins."""
     odds: float = 0.0
     """The evidence for the likeliest."""
 
@@ -61,6 +64,11 @@ def _nearest(sketches_ED: np.ndarray, centres: pb.Centres) -> list[str]:
     owned = [index for index, name in enumerate(centres.clusters) if name]
     nearest_E = nearest_to_each(sketches_ED, [centres.centres[index] for index in owned])
     return [centres.clusters[owned[index]] for index in nearest_E]
+
+
+def _fitting_best(names: Sequence[str], names_C: np.ndarray, misfits_C: np.ndarray) -> list[str]:
+    least = {name: misfits_C[names_C == name].min() for name in names}
+    return [name for name in names if least[name] <= min(least.values()) + TIE]
 
 
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
@@ -156,8 +164,15 @@ class Chooser:
         if centres.grouping != self._grouping:
             self._grouping, self._choices, self._clusters = centres.grouping, {}, {}
         if run not in self._choices:
-            self._choices[run] = self._in_its_stretch(run, self._choose(run, centres), centres)
+            self._choices |= self._choices_beside(run, centres)
         return self._choices[run]
+
+    def _choices_beside(self, run: Run, centres: pb.Centres) -> dict[Run, Choice]:
+        """Those of the run and of any other parts of its sorted stretch. If the parts disagree, all wait for a name."""
+        parts = [part for part, whole in self._stretches.items() if whole == self._stretches.get(run)] or [run]
+        choices = {part: self._in_its_stretch(part, self._choose(part, centres), centres) for part in parts}
+        chosen = {each.candidates[0] for each in choices.values() if each.candidates and not each.is_surely_stray}
+        return dict.fromkeys(parts, Choice(is_surely_stray=True)) if len(chosen) > 1 else choices
 
     def _in_its_stretch(self, run: Run, alone: Choice, centres: pb.Centres) -> Choice:
         """A part of a sorted stretch that is nowhere at home goes with the whole, if its form is also nearest there.
@@ -196,7 +211,10 @@ class Chooser:
         names_C, centres_CD = np.array(centres.clusters), wire.decode_centres(centres.centres)
         blurs_C = wire.blurs(centres.centres)
         evidence_C = self._evidence(start, stop, centres_CD, blurs_C)
-        said = pb.Sighting(nearest=int(evidence_C.argmax()), examples=count, evidence=wire.encode_evidence(evidence_C))
+        rows = slice(start, stop, 1 + (stop - start) // wire.MOST_EXAMPLES)
+        sample = self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C
+        said_C = check_odds(evidence_C, *sample) if centres.is_check else evidence_C
+        said = pb.Sighting(nearest=int(said_C.argmax()), examples=count, evidence=wire.encode_evidence(said_C))
         has_several_answers = np.ptp(self._labels_E[start:stop])
         sighting = said if count >= wire.TELLING and has_several_answers else None
         if not any(centres.clusters):
@@ -204,7 +222,10 @@ class Chooser:
         names = [*dict.fromkeys(str(names_C[index]) for index in np.argsort(-evidence_C) if names_C[index])]
         odds = {name: float(wire.pooled(evidence_C[names_C == name])) for name in names}
         most = max(odds.values())
-        likely, tied = ([name for name in names if odds[name] >= most - margin] for margin in (DOUBT, TIE))
+        likely = [name for name in names if odds[name] >= most - DOUBT]
+        tied = _fitting_best(likely, names_C, misfits(*sample)) if likely[1:] else likely
+        if len({*tied} & {*centres.checked} - {*centres.released}) > 1:  # it waits until their losses can decide
+            return Choice(is_surely_stray=True)
         best = nearest_cluster(self._likeness(run, range(*run[:2])), centres, tied) if tied[1:] else tied[0]
         is_declared = not blurs_C[names_C == best].all()
         is_stray = bool(sighting) and most < (-AT_HOME if is_declared else AT_HOME)

@@ -61,16 +61,16 @@ def evidence(forms_EF: np.ndarray, labels_E: np.ndarray, centres_CD: np.ndarray,
 def _by_form(forms_LF: np.ndarray, centres_CF: np.ndarray, noise_C1: np.ndarray, distances: tuple) -> np.ndarray:
     """C x K: the log-likelihood of each centre's form, if its task's mean is at one of these distances."""
     count, mean_F = len(forms_LF), forms_LF.mean(axis=0)
-    spread_FF = (forms_LF - mean_F).T @ (forms_LF - mean_F) + PRIOR_ANSWERS * _covariance(*ONE_ANSWER)
+    spread_FF = (forms_LF - mean_F).T @ (forms_LF - mean_F) + PRIOR_ANSWERS * covariance(*ONE_ANSWER)
     chance_KFF = (CONCENTRATIONS_K + 1 / count)[:, None, None] * spread_FF / (count - 1 + PRIOR_ANSWERS)
     likelihoods = []
     for each in distances:
-        variances_KF, axes_KFF = np.linalg.eigh(chance_KFF + _covariance(*each))
+        variances_KF, axes_KFF = np.linalg.eigh(chance_KFF + covariance(*each))
         likelihoods.append(_log_normal((centres_CF - mean_F) @ axes_KFF, variances_KF[:, None] + noise_C1).T)
     return np.logaddexp.reduce(likelihoods)
 
 
-def _covariance(answers: float, answer_length: float, prompt_length: float) -> np.ndarray:
+def covariance(answers: float, answer_length: float, prompt_length: float) -> np.ndarray:
     """F x F, of a difference in form whose parts have these lengths. Neighbours in a histogram move together."""
     covariance_FF = np.zeros((wire.OWN_FORM.stop, wire.OWN_FORM.stop))
     parts = (wire.ANSWERS, answers, 0), (wire.ANSWER_LENGTH, answer_length, 10), (wire.PROMPT_LENGTH, prompt_length, 10)

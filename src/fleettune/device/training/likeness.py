@@ -8,7 +8,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fleettune.device.training.gradient import repeats
+from fleettune.device.training.evidence import ONE_ANSWER, PRIOR_ANSWERS, covariance
+from fleettune.device.training.gradient import label_directions, repeats
 from fleettune.wire import fingerprint as wire
 from fleettune.wire.fingerprint import FORM, PAIRING
 
@@ -20,6 +21,28 @@ CHANCE_REPEATS = 0.08
 PAIRING_WEIGHT = 0.4
 FAINTEST = 0.1
 """The least weight of a pairing that is mostly chance. It still decides between twins of one form."""
+PROMPT_LENGTHS = 0.05
+"""How far each value of the prompts' lengths strays within a task, since each depot has its own wording."""
+
+
+def misfits(forms_EF: np.ndarray, labels_E: np.ndarray, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
+    """C: how much less likely each centre is to be the mean of a run's task, as a log-likelihood in nats.
+
+    Each distinct answer counts once, so the answers that a depot favours say no more than its rare ones.
+    """
+    labels_L, firsts_L = np.unique(labels_E, return_index=True)
+    norm = wire.NORMS_D[wire.LABELS.start]
+    answers_LF = np.hstack([forms_EF[firsts_L].astype(np.float32), norm * label_directions(labels_L)])
+    count, mean_F = len(answers_LF), answers_LF.mean(axis=0)
+    prior_FF = np.eye(len(mean_F)) * norm**2 / (wire.LABELS.stop - wire.LABELS.start)
+    prior_FF[wire.OWN_FORM, wire.OWN_FORM] = covariance(*ONE_ANSWER)
+    spread_FF = ((answers_LF - mean_F).T @ (answers_LF - mean_F) + PRIOR_ANSWERS * prior_FF) / (count + PRIOR_ANSWERS)
+    habits_F = np.full(len(mean_F), HABITS**2 + np.median(blurs_C) / wire.FORM.stop)
+    habits_F[wire.PROMPT_LENGTH] += PROMPT_LENGTHS**2
+    weights_FF = np.linalg.inv(spread_FF * (1 / DECLARED_EXAMPLES + 1 / count) + np.diag(habits_F))
+    apart_CF = np.hstack([centres_CD[:, wire.OWN_FORM], centres_CD[:, wire.LABELS]]) - mean_F
+    excused_C = wire.excused(blurs_C) / wire.FORM.stop * weights_FF.trace()
+    return (np.vecdot(apart_CF @ weights_FF, apart_CF) - excused_C) / 2
 
 
 def nearest_to_each(sketches_ED: np.ndarray, centres: Sequence[bytes]) -> np.ndarray:

@@ -1,0 +1,157 @@
+"""A large fleet's first census checks its groups by the answers that their devices share."""
+
+from functools import cache
+from random import Random
+
+import numpy as np
+import pytest
+
+from fleettune.coordinator.clusters import checking
+from fleettune.coordinator.clusters.clustering import FEWEST_TO_DISCOVER, centres_message
+from fleettune.coordinator.clusters.fingerprints import Report, Sighting, Witness
+from fleettune.coordinator.clusters.proposing import centre_of
+from fleettune.coordinator.clusters.regrouping import Regrouper, awaits_callers
+from fleettune.coordinator.rounds.census import FleetCensus
+from fleettune.coordinator.settings import Settings
+from fleettune.device.training.gradient import labels_of
+from fleettune.device.training.sharing import shared_answers
+from fleettune.ledger import records
+from fleettune.wire import fingerprint as wire
+from tests.support.fleets import SKETCHER, Day, Fleet, Night, SimulatedDevice, noised
+from tests.support.tasks import day_of, declare, tokens
+
+WORDS = "card cash lost late rate bill book flight hotel alarm song order status change cancel weather".split()
+TASKS = ("bank", "home", "trip")
+LABELS = Random(0).sample([f"{one} {other}" for one in WORDS for other in WORDS], 90)
+"""Each task has thirty of them. They have the same words, lengths and prompts, and no label in common."""
+
+
+def labelled(task: str, count: int, dice: Random, favour: float = 0.0) -> Day:
+    own = LABELS[TASKS.index(task) :: len(TASKS)]
+    favourites = dice.sample(own, 2)
+    answers = (dice.choice(favourites if dice.random() < favour else own) for _ in range(count))
+    return [(task, (f"Which kind is number {dice.randrange(10**6)}?", answer)) for answer in answers]
+
+
+@cache
+def first_night(tasks: tuple[str, ...], favour: float) -> tuple[Fleet, Night]:
+    dice, fleet = Random(1), Fleet(discovers=None)
+    sizes = [max(wire.TELLING, min(400, round(120 * dice.lognormvariate(0, 1)))) for _ in range(100)]
+    days = {f"van{row}": labelled(tasks[row % len(tasks)], size, dice, favour) for row, size in enumerate(sizes)}
+    return fleet, fleet.night(days)
+
+
+@pytest.mark.parametrize("favour", [0.0, 0.8], ids=["even labels", "two favourites on each device"])
+@pytest.mark.parametrize("tasks", [TASKS, TASKS[:1]], ids=["three tasks", "one task"])
+def test_like_labelling_tasks_each_get_one_cluster_on_the_first_night(tasks, favour):
+    fleet, night = first_night(tasks, favour)
+    waiting = sum(map(len, night.unplaced.values()))
+    assert len(fleet.state.centres) == len(night.trained) == len(tasks)
+    assert waiting <= 0.02 * (waiting + night.trained.total())
+
+
+def test_the_ledger_has_what_each_cluster_was_checked_by():
+    checks = [each.check for each in first_night(TASKS, 0.0)[0].state.clusters.values()]
+    assert len(checks) == len(TASKS) and all(each.devices > 25 and each.odds <= checking.APART for each in checks)
+
+
+def test_work_that_fits_two_checked_clusters_waits_until_they_have_releases():
+    centres = centres_message(first_night(TASKS, 0.0)[0].state)
+    centres.centres[1] = centres.centres[0]
+    task = next(task for task, cluster in first_night(TASKS, 0.0)[1].trained if cluster == "c1")
+    day = labelled(task, 100, Random(2))
+    assert set(SimulatedDevice(day, 0).chooser.clusters(centres)) == {""}
+
+    def losses(clusters, examples):
+        return {name: [0.0 if name == "c2" else 1.0] * len(examples) for name in clusters}
+
+    centres.released.extend(centres.clusters)
+    assert set(SimulatedDevice(day, 0, losses).chooser.clusters(centres)) == {"c2"}
+
+
+@pytest.mark.parametrize("favour", [0.0, 0.8])
+def test_a_run_shares_its_answers_with_its_own_tasks_centre_alone(favour):
+    dice, own = Random(3), tokens(labelled("bank", 400, Random(4)))
+    sent = ([noised(tokens(labelled(task, 400, dice, favour)), seed) for seed in range(4)] for task in TASKS)
+    centres = [checking.even_centre(wire.decode(each)) for each in sent]
+    odds_C = shared_answers(SKETCHER.forms(own), labels_of(own), wire.decode_centres(centres), wire.blurs(centres))
+    assert odds_C[0] > wire.SURE and odds_C[1:].max() < 0
+
+
+def witness(*odds: float) -> Witness:
+    return Witness(wire.BLANK, Sighting(0, wire.MOST_EXAMPLES, wire.encode_evidence(np.array(odds))))
+
+
+def test_a_few_liars_join_no_two_tasks():
+    witnesses = {f"a{row}": witness(6, -3) for row in range(20)} | {f"b{row}": witness(-3, 6) for row in range(20)}
+    witnesses |= dict.fromkeys(("a0", "a1", "b0", "b1"), witness(6, 6))
+    groups = [[name for name in witnesses if name.startswith(task)] for task in "ab"]
+    assert [sorted(task.devices) for task in checking.tasks_of(groups, witnesses)] == list(map(sorted, groups))
+
+
+def test_a_group_whose_devices_have_all_gone_or_talk_nonsense_is_no_task():
+    witnesses = {"a": witness(6, -3, -3), "b": witness(6)}
+    assert [task.devices for task in checking.tasks_of([["a"], ["b"], ["gone"]], witnesses)] == [["a"]]
+    assert not checking.tasks_of([["gone"]], {})
+
+
+class Calling:
+    """A fleet of three tasks whose census is taken one hearing at a time."""
+
+    def __init__(self) -> None:
+        self.fleet, tasks = Fleet(), ("damage", "chat", "route")
+        self.devices = {f"van{n}": SimulatedDevice(day_of(tasks[n % 3], 100, n), n) for n in range(FEWEST_TO_DISCOVER)}
+        self.fleet.begin_night(self.devices)
+        for name in self.devices:
+            self.fleet.stray(name, b"")
+
+    def hear(self) -> None:
+        state = self.fleet.state
+        for name, device in self.devices.items():
+            self.fleet.reports[name] = Report.of(device.check_in(centres_message(state)), state.grouping)
+        self.fleet.regroup()
+
+    def finish(self) -> None:
+        while self.fleet.state.proposed:
+            self.hear()
+
+
+def test_a_check_proposes_no_single_devices_fingerprint():
+    calling = Calling()
+    for _ in range(checking.HEARINGS):
+        calling.hear()
+        proposed_CD = wire.decode_centres(calling.fleet.state.proposed)
+        sent = (centre_of(wire.decode([each.fingerprint])) for each in calling.fleet.reports.values())
+        assert len(proposed_CD) and wire.squared_distances(proposed_CD, wire.decode_centres(sent)).min() > 0.01
+
+
+@pytest.mark.parametrize("hearings", range(1, checking.HEARINGS + 1))
+@pytest.mark.parametrize("mishap", ["a new leader", "a declaration", "half go silent"])
+def test_a_check_that_is_disturbed_still_gives_each_task_one_cluster(mishap, hearings):
+    calling = Calling()
+    for _ in range(hearings):
+        calling.hear()
+    if mishap == "a new leader":
+        calling.fleet.regrouper = Regrouper()
+    elif mishap == "a declaration":
+        declare(calling.fleet, "chat", day_of("chat", 20, 999))
+    else:
+        calling.devices = dict(list(calling.devices.items())[::2])
+    calling.finish()
+    centres = centres_message(calling.fleet.state)
+    homes = {(each.tasks[0], each.check_in(centres).cluster) for each in calling.devices.values()}
+    assert len(homes) == len({cluster for _, cluster in homes}) == len(calling.fleet.state.centres) == 3
+
+
+@pytest.mark.parametrize(("called", "now", "waits"), [(19, 300, True), (20, 300, False), (19, 360, False)])
+def test_a_large_fleets_first_census_waits_for_half_of_it_for_a_tenth_of_the_window(called, now, waits):
+    fleet = Fleet()
+    fleet.begin_night(f"van{row}" for row in range(FEWEST_TO_DISCOVER))
+    census = FleetCensus(round=1, enrolled=FEWEST_TO_DISCOVER, reported=called)
+    assert awaits_callers(fleet.state, census, Settings(), now) == waits
+    fleet.write(
+        records.Regroup(
+            fleet.state.grouping, {}, [records.NewCluster(wire.encode_centre(np.zeros(wire.WIDTH)), None)], ""
+        )
+    )
+    assert not awaits_callers(fleet.state, census, Settings(), now)
