@@ -48,6 +48,9 @@ class Tiny(NamedTuple):
 
 
 TINY = {
+    "clusters.discovery": Tiny(
+        "--data={inputs} --seeds=1 --cores=1 --only=even", "TASKS, MEDIAN_EXAMPLES = {'one': ('banking',)}, 8"
+    ),
     "clusters.failures": Tiny("--seeds=1 --cores=1 '--only=small fleets, easy'"),
     "clusters.fleets": Tiny(
         "--devices=3 --nights=1 --seeds=1 --first-seed=0 --cores=1 '--only=^three tasks$'",

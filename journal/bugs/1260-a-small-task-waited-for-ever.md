@@ -18,3 +18,5 @@
 
 **Cost.** Three fields in the ledger. A cluster of a few dozen examples learns less than a shared one would. A run that is wrongly taken for another task now trains apart, where it used to wait.
 With twelve side clusters in use, further work waits as before.
+
+**Since 0.4.0.** Side clusters and their tests are gone. Such work waits, `status` asks for its task, and [a declaration](../declared-tasks.md) trains it: see `tests/coordinator/test_declared_tasks.py`.

@@ -11,3 +11,5 @@
 **Test.** `tests/coordinator/test_sharpening.py`.
 
 **Cost.** Devices place their examples again when a centre moves. The ledger gets a noisier copy for each move. The leader holds up to four of a device's fingerprints for each blurred centre, in memory.
+
+**Since 0.4.0.** Sharpening and its test are gone. By default [a small fleet declares its tasks](../declared-tasks.md), whose centres have no noise: see `tests/coordinator/test_declared_tasks.py`.

@@ -13,3 +13,5 @@
 **Left.** A part that is surely no cluster's still waits, since letting it go with the whole trained new tasks there too. A file of only a few labels is no fair sample even as a whole.
 
 **Test.** `test_no_label_of_a_file_that_is_sorted_by_answer_trains_in_another_tasks_cluster`. `test_a_file_that_is_sorted_by_answer_trains_with_its_task[route]` is expected to fail.
+
+**Since 0.4.0.** If a sorted stretch's parts choose different clusters, all wait for a name. None of 21,600 examples is then misplaced, for 737, and 29% wait ([the trials](../declared-tasks.md#a-sorted-file)). The test is `test_a_sorted_file_whose_parts_choose_different_clusters_waits_for_a_name`, and the expected failure now asserts the wait.

@@ -9,3 +9,5 @@
 **Fix.** None. Every tighter distance cut single tasks in two ([the trials](../like-tasks.md)). Declared, they are parted by loss.
 
 **Test.** `test_two_tasks_of_free_text_with_the_same_lengths_and_mostly_the_same_words_get_two_clusters` is expected to fail.
+
+**Since 0.4.0.** `status` asks about each cluster that has no name. The expected failure became `test_status_asks_whether_two_tasks_of_free_text_with_the_same_lengths_and_words_share_a_cluster`.

@@ -9,3 +9,5 @@
 **Fix.** None. A new labelling task on the same kind of prompt sends the same fingerprint, so only the user's word parts the two.
 
 **Test.** `test_a_depot_whose_labels_are_also_words_of_its_prompts_trains_with_its_task[twice as long]` is expected to fail.
+
+**Since 0.4.0.** The depot's work waits, and `status` asks for its task. The expected failure now asserts that question.

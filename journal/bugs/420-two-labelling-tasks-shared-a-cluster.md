@@ -7,3 +7,5 @@
 **Fix.** The case of none is weighed by what the run has not seen. That leaves 7 of 1,000 and 0 of 500, where noise feigns a shared label.
 
 **Test.** `test_a_devices_second_labelling_task_gets_its_own_cluster_in_99_draws_of_100`.
+
+**Since 0.4.0.** By default [a small fleet declares its tasks](../declared-tasks.md), so no noisy centre decides. `test_a_small_fleets_second_labelling_task_waits_until_it_is_declared_in_every_draw` has the draws that failed.

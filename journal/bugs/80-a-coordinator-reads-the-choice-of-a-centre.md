@@ -46,3 +46,5 @@ And it would close only the choice. A vote cannot say that a run fits no cluster
 **Test.** `test_made_up_centres_tell_one_example_from_another_no_better_than_a_fingerprint`, an expected failure.
 
 **Cost.** None.
+
+**Since 0.4.0.** It is in the threat model, since coordinators are trusted. The expected failure now asserts what that page says.

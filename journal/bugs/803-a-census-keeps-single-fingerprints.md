@@ -16,3 +16,5 @@
 **Left.** A stored centre that was made of one device still says something of it, with μ = 0.35 in place of 0.5. Devices that call during a census are still shown the proposed fingerprints, and any device a cluster's centres. Ledgers and backups of earlier releases keep theirs.
 
 `test_a_census_shows_no_device_anothers_fingerprint` is expected to fail.
+
+**Since 0.4.0.** A small fleet takes no census by default, which the former expected failure now asserts. In a large one, [means of several devices lost small tasks](../checked-census.md#what-lost), so the threat model says what a census shows.

@@ -84,7 +84,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 77 | [Under a dated chat template, an example entered a fingerprint on each night](77-an-example-entered-a-fingerprint-each-night.md) | mended |
 | 78 | [A call to a tool in the older form was dropped](78-a-call-in-the-older-form-was-dropped.md) | mended |
 | 79 | [A command could land twice](79-a-command-could-land-twice.md) | mended |
-| 80 | [A dishonest coordinator can read a secret from the choice of a centre](80-a-coordinator-reads-the-choice-of-a-centre.md) | open |
+| 80 | [A dishonest coordinator can read a secret from the choice of a centre](80-a-coordinator-reads-the-choice-of-a-centre.md) | in the threat model |
 | 81 | [A copy of a file was trained after a restore](81-a-copy-was-trained-after-a-restore.md) | mended |
 | 82 | [A device tired of waiting for its task's cluster, and trained in another's](82-a-device-tired-of-waiting-for-its-cluster.md) | mended |
 | 83 | [A few thieves speak for a large cluster](83-a-few-thieves-speak-for-a-large-cluster.md) | mended |
@@ -326,7 +326,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 410 | [A late thief drew out the rehearsal until it overfitted](410-a-late-thief-drew-out-the-rehearsal.md) | mended |
 | 411 | [A night with an emulated thief failed its audit](411-a-thiefs-night-failed-its-audit.md) | mended |
 | 412 | [Latecomers use up the reserve, though other devices could rehearse](412-latecomers-use-up-the-reserve.md) | mended in part |
-| 420 | [A device's second labelling task trained in its first one's cluster](420-two-labelling-tasks-shared-a-cluster.md) | mended but for 0.5% of draws |
+| 420 | [A device's second labelling task trained in its first one's cluster](420-two-labelling-tasks-shared-a-cluster.md) | mended by default |
 | 421 | [Another task in the middle of a queue trained with its neighbours](421-a-task-in-mid-queue-was-missed.md) | mended |
 | 422 | [A task with dozens of labels joined one with short free answers](422-labels-joined-short-free-answers.md) | mended |
 | 430 | [A rekey called an honest update forged](430-a-rekey-called-an-honest-update-forged.md) | mended |
@@ -430,7 +430,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 800 | [Forgotten examples were trained, and written back](800-forgotten-examples-were-trained.md) | mended |
 | 801 | [`fetch` sent secrets under `privacy.replace`](801-fetch-sent-secrets-under-privacy-replace.md) | mended |
 | 802 | [`forget` left erased text in the database](802-forget-left-erased-text-in-the-database.md) | mended |
-| 803 | [A census wrote single devices' fingerprints to the ledger](803-a-census-keeps-single-fingerprints.md) | mended in part |
+| 803 | [A census wrote single devices' fingerprints to the ledger](803-a-census-keeps-single-fingerprints.md) | mended in small fleets, and in the threat model |
 | 804 | [An example entered a vote and a fingerprint](804-an-example-enters-a-vote-and-a-fingerprint.md) | mended |
 | 805 | [Under ε, a wipe in mid-leg parks the next day's examples too](805-a-wipe-parks-the-next-days-examples.md) | mended |
 | 806 | [Control characters in users' text reached the terminal](806-control-characters-reached-the-terminal.md) | mended |
@@ -625,10 +625,10 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1247 | [After an upgrade from 0.1.0, `status` offered a `retrain` that was refused](1247-status-offered-a-retrain-that-is-refused.md) | mended |
 | 1248 | [Renaming a task turned its own metric off](1248-a-new-name-ended-a-tasks-metric.md) | mended |
 | 1249 | [A `trim` in mid-round skips `on_night` in silence](1249-a-trim-in-mid-round-skips-on-night-in-silence.md) | mended in part |
-| 1260 | [A small task waited for ever](1260-a-small-task-waited-for-ever.md) | mended |
+| 1260 | [A small task waited for ever](1260-a-small-task-waited-for-ever.md) | a question in `status` |
 | 1261 | [A waiting run was described by another run's fingerprint](1261-a-waiting-run-sent-another-runs-fingerprint.md) | mended |
-| 1262 | [A blurred centre let another task in, night after night](1262-a-blurred-centre-stayed-blurred.md) | mended in part |
-| 1280 | [Parts of a file that is sorted by answer trained in another task's cluster](1280-a-sorted-files-labels-trained-in-another-task.md) | mended in part |
+| 1262 | [A blurred centre let another task in, night after night](1262-a-blurred-centre-stayed-blurred.md) | mended by default |
+| 1280 | [Parts of a file that is sorted by answer trained in another task's cluster](1280-a-sorted-files-labels-trained-in-another-task.md) | mended |
 | 1281 | [A few examples beside or amid another task trained with their neighbours](1281-a-few-examples-trained-with-their-neighbours.md) | mended in part |
 | 1282 | [A small device waited, since its free answers repeated by chance](1282-quoted-answers-passed-for-labels.md) | mended in part |
 | 1283 | [A spell of favourite labels was cut off, and trained with short free answers](1283-a-spell-of-labels-was-cut-off.md) | mended |
@@ -682,8 +682,8 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1432 | [A declared task leaves its side cluster](1432-a-declared-task-leaves-its-side-cluster.md) | mended |
 | 1433 | [Editing a decorated finder erased nothing](1433-editing-a-decorated-finder-erased-nothing.md) | mended |
 | 1434 | [A side cluster captures a device's link](1434-a-side-cluster-captures-a-devices-link.md) | mended |
-| 1445 | [Two tasks of free text with the same lengths and words share a cluster](1445-two-tasks-of-free-text-with-the-same-lengths-and-words-share-a-cluster.md) | open |
-| 1446 | [A depot with long labels of its own is taken for another task](1446-a-depot-with-long-labels-of-its-own-is-taken-for-another-task.md) | open |
+| 1445 | [Two tasks of free text with the same lengths and words share a cluster](1445-two-tasks-of-free-text-with-the-same-lengths-and-words-share-a-cluster.md) | a question in `status` |
+| 1446 | [A depot with long labels of its own is taken for another task](1446-a-depot-with-long-labels-of-its-own-is-taken-for-another-task.md) | a question in `status` |
 | 1447 | [Twelve thousand callers in one second slow a night](1447-twelve-thousand-callers-in-one-second-slow-a-night.md) | open |
 | 1500 | [A cut-off leg was taught twice if its file was away when the device next trained](1500-a-cut-off-leg-whose-file-was-away-was-taught-twice.md) | mended |
 | 1501 | [A server's start could crash servers on other machines](1501-a-servers-start-crashed-others.md) | mended |
@@ -795,4 +795,5 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2014 | [Progress let an application delete examples that were not trained](2014-progress-let-untrained-examples-be-deleted.md) | mended |
 | 2015 | [A change of the cut alone deleted every adapter](2015-a-new-cut-deleted-every-adapter.md) | mended |
 | 2016 | [A sound night was withheld, by a message whose figures disagreed](2016-a-sound-night-was-withheld-by-figures-that-disagreed.md) | mended |
+| 2018 | [A large fleet's labelling tasks were mixed on its first night](2018-a-large-fleets-tasks-were-mixed.md) | mended in part |
 | 2100 | [A wiped voter with nothing left to train never said that it had no vote](2100-a-wiped-voter-never-said-that-it-had-no-vote.md) | mended |

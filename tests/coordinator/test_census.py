@@ -10,10 +10,11 @@ from fleettune.coordinator.clusters.regrouping import HEARING_S, awaits_callers
 from fleettune.coordinator.rounds.census import FleetCensus
 from fleettune.coordinator.settings import Settings
 from fleettune.ledger import records
+from fleettune.ops.status.unnamed_work import questions
 from fleettune.wire import fingerprint as wire
 from tests.support.fleets import SKETCHER, Day, Fleet, SimulatedDevice, desks, noised
 from tests.support.servers import sums
-from tests.support.tasks import day_of, declare, tokens
+from tests.support.tasks import day_of, declare, declaring, tokens
 
 WORDS = "card cash lost late rate bill book flight hotel alarm song order status change cancel weather"
 
@@ -225,21 +226,25 @@ def test_a_devices_second_labelling_task_gets_its_own_cluster_in_99_draws_of_100
     assert parted >= 99
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise of draw 140 hides the difference")
-def test_a_devices_second_labelling_task_gets_its_own_cluster_in_every_draw():
+def test_a_small_fleets_second_labelling_task_waits_until_it_is_declared_in_every_draw():
     for seed in range(130, 150):
-        (fleet := Fleet()).night({f"v{seed}": [("sums", pair) for pair in sums(300)]})
-        assert fleet.night({f"v{seed}": [("desks", pair) for pair in desks(300)]}).trained == {("desks", "c2"): 300}
+        fleet, day = Fleet(discovers=None), {f"v{seed}": [("desks", pair) for pair in desks(300)]}
+        declare(fleet, "sums", [("sums", pair) for pair in sums(20, seed)])
+        assert fleet.night(day).unplaced == day
+        declare(fleet, "desks", [("desks", pair) for pair in desks(20)])
+        assert fleet.night(day).trained == {("desks", "c2"): 300}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are hardly further apart than one task's depots")
-def test_two_tasks_of_free_text_with_the_same_lengths_and_mostly_the_same_words_get_two_clusters():
+def test_status_asks_whether_two_tasks_of_free_text_with_the_same_lengths_and_words_share_a_cluster():
+    """They are hardly further apart than one task's depots, so only the operator can tell."""
     rng, forms = Random(0), {"Sort": "the {} {} is at the {} {}", "Find": "the {} {} is on the {} {}"}
 
     def day(task: str) -> Day:
         return [(task, (f"{task} box {n}.", forms[task].format(*rng.choices(WORDS.split(), k=4)))) for n in range(100)]
 
-    assert not Fleet().night({f"{task}{row}": day(task) for task in forms for row in range(20)}).misplaced
+    (fleet := Fleet()).night({f"{task}{row}": day(task) for task in forms for row in range(20)})
+    (question,) = questions(fleet.state)
+    assert question.startswith("Which task is c1?") and "If two tasks share it, declare both" in question
 
 
 def test_depots_of_a_task_with_so_many_labels_that_they_share_no_favourite_get_one_cluster():
@@ -250,18 +255,15 @@ def test_depots_of_a_task_with_so_many_labels_that_they_share_no_favourite_get_o
         assert Fleet().night(days).trained == {("kind", "c1"): 720}
 
 
-WAITS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="they are as unlike the cluster's as another task's"
-)
 TWICE_AS_LONG = ["wrong rate of exchange for money sent abroad", "change the personal details on an old account"]
 
 
 @pytest.mark.parametrize(
-    "own",
-    [["wrong rate of exchange", "change my old details"], pytest.param(TWICE_AS_LONG, marks=WAITS)],
+    ("own", "may_wait"),
+    [(["wrong rate of exchange", "change my old details"], False), (TWICE_AS_LONG, True)],
     ids=["as long", "twice as long"],
 )
-def test_a_depot_whose_labels_are_also_words_of_its_prompts_trains_with_its_task(own):
+def test_a_depot_whose_labels_are_also_words_of_its_prompts_trains_with_its_task_or_is_asked_about(own, may_wait):
     def day(labels: list[str], count: int) -> Day:
         rng = Random(count + seed)
         asked = ((label, rng.sample(label.split(), rng.randrange(4))) for label in rng.choices(labels, k=count))
@@ -270,7 +272,9 @@ def test_a_depot_whose_labels_are_also_words_of_its_prompts_trains_with_its_task
     common = ["card not working now", "cash was not given", "lost my new phone"]
     for seed in range(20):
         (fleet := Fleet()).night({f"big{seed}": day(common, 400)})
-        assert fleet.night({f"small{seed}": day(own, 60)}).trained == {("kind", "c1"): 60}
+        night = fleet.night({f"small{seed}": day(own, 60)})
+        is_asked_about = not night.trained and f"waiting on small{seed}" in questions(fleet.state)[0]
+        assert night.trained == {("kind", "c1"): 60} or (may_wait and is_asked_about)
 
 
 @pytest.mark.parametrize("counts", [(20, 20, 20), (300, 40, 300), (150, 30, 150, 30, 150)], ids=str)
@@ -284,11 +288,11 @@ def test_another_task_in_the_middle_of_a_queue_trains_in_its_own_cluster(counts)
         assert trained["damage", "c1"] + trained["route", "c2"] > len(day) - len(counts)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a centre of 200 examples is mostly noise")
 def test_a_few_dozen_examples_train_in_no_other_tasks_cluster_of_a_small_fleet():
     for seed in range(20):
         days = {f"damage{seed}.{row}": day_of("damage", 50, row) for row in range(3)}
-        assert not Fleet().night(days | {f"route{seed}": day_of("route", 24, seed)}).misplaced
+        night = declaring("damage", "route").night(days | {f"route{seed}": day_of("route", 24, seed)})
+        assert night.trained == {("damage", "c1"): 150, ("route", "c2"): 24}
 
 
 @pytest.mark.parametrize("are_declared", [False, True])
@@ -300,8 +304,10 @@ def test_devices_that_all_have_a_few_examples_a_night_share_a_cluster_until_thei
     assert night.trained == {("damage", "c1"): 48, ("chat", "c2" if are_declared else "c1"): 48}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a centre of 24 examples could be any task's")
 def test_a_small_caller_that_comes_long_before_the_fleet_draws_no_other_task_into_its_cluster():
     for seed in range(4):
         days = {f"first{seed}": day_of("damage", 24, seed), f"second{seed}": day_of("route", 200, seed)}
-        assert not Fleet().night(days, waves=[1]).misplaced
+        assert declaring("damage", "route").night(days, waves=[1]).trained == {
+            ("damage", "c1"): 24,
+            ("route", "c2"): 200,
+        }

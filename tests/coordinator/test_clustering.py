@@ -56,8 +56,8 @@ def test_a_depot_that_mostly_gives_stock_answers_stays_with_its_task():
     fleet, rng = days(tasks={"route": 1}, examples=200), Random(0)
     for name in list(fleet)[:8]:
         fleet[name] = [(task, (q, a if rng.random() < 0.4 else "Ask the depot.")) for task, (q, a) in fleet[name]]
-    (played := Fleet()).night(fleet)
-    assert len(played.state.centres) == 1 and len(played.state.all_centres) > 1
+    night = (played := Fleet()).night(fleet)
+    assert len(played.state.centres) == 1 and not night.unplaced
 
 
 def test_two_labelling_tasks_stay_apart_though_their_devices_favour_labels():

@@ -14,7 +14,7 @@ from tests.support import placing
 from tests.support.fleets import Day, Fleet
 from tests.support.placing import chats
 from tests.support.servers import running_servers, sums
-from tests.support.tasks import day_of, declare
+from tests.support.tasks import day_of, declare, declaring
 
 TASKS = ("damage", "chat", "route")
 CODES = [(f"{n}:", " ".join(f"#{n * k % 97}/{k};" for k in range(1, 9))) for n in range(120)]
@@ -22,13 +22,6 @@ CODES = [(f"{n}:", " ".join(f"#{n * k % 97}/{k};" for k in range(1, 9))) for n i
 
 def vans(count: int = 12, examples: int = 60) -> dict[str, Day]:
     return {f"van{row}": day_of("damage", examples, row) for row in range(count)}
-
-
-def declaring(*tasks: str) -> Fleet:
-    fleet = Fleet(discovers=None)
-    for task in tasks:
-        declare(fleet, task, day_of(task, 20, 999))
-    return fleet
 
 
 @pytest.mark.parametrize("waves", [(), (1, 2, 4)], ids=["together", "in waves"])
@@ -83,7 +76,7 @@ def test_a_task_that_no_census_founds_in_a_large_fleet_waits_until_it_is_declare
 @pytest.mark.parametrize(
     ("days", "trained"),
     [
-        ([chats(96), CODES], {"chats": 96, "codes": 120}),
+        ([chats(96) + Random(0).sample(CODES, len(CODES))], {"chats": 96, "codes": 120}),
         ([chats(15), chats(15) * 4], {"chats": 60}),
         ([chats(wire.TELLING)], {"chats": wire.TELLING - 1}),
     ],

@@ -72,7 +72,7 @@ async def test_a_retired_task_is_not_brought_back_beside_the_cluster_that_its_de
     await tasks.retire(fleet, "chat")
     fleet.train()
     with pytest.raises(UserError, match="`fleettune retire c3`"):
-        await tasks.declare(Mock(), Mock(), fleet, "chat", Path())
+        await tasks.declare(Mock(ignore_fields=()), Mock(), fleet, "chat", Path())
     await tasks.retire(fleet, "c3")
-    await tasks.declare(Mock(), Mock(), fleet, "chat", Path())
+    await tasks.declare(Mock(ignore_fields=()), Mock(), fleet, "chat", Path())
     assert fleet.train().largest("chat") == fleet.homes["chat"] and len(fleet.state.centres) == 2

@@ -115,12 +115,8 @@ def test_an_example_enters_no_second_fingerprint_when_its_tokens_change(tmp_path
     assert sent_at(192) == sent_at(12)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A coordinator that makes up centres can read the choice, which has no noise.",
-)
-def test_made_up_centres_tell_one_example_from_another_no_better_than_a_fingerprint():
+def test_a_coordinator_that_makes_up_centres_can_tell_one_example_from_another_as_the_threat_model_says():
+    """The choice has no noise. Coordinators are trusted."""
     others, right = made_up(Random(6), 63), []
     for seed in range(20):
         queues = [[*others[:30], secret, *others[30:]] for secret in made_up(Random(100 + seed), 2)]
@@ -130,4 +126,4 @@ def test_made_up_centres_tell_one_example_from_another_no_better_than_a_fingerpr
         for name, queue in zip(centres.clusters, queues, strict=True):
             Chooser(SKETCHER, held(queue), [""] * len(queue)).describe(request := pb.CheckInRequest(), centres, 0)
             right.append(request.cluster == name)
-    assert np.mean(right) < 0.8
+    assert np.mean(right) >= 0.8

@@ -18,6 +18,7 @@ from tests.support.placing import chats
 from tests.support.tasks import day_of, declare, tokens
 
 HOMES = {"chat": "c1", "damage": "c2", "route": "c3"}
+ROUTES = day_of("route", 60)
 DRAWS = [(seed, *tasks) for seed in range(10) for tasks in permutations(("chat", "damage", "route"), 2)]
 
 
@@ -79,12 +80,19 @@ def test_near_copies_in_a_row_from_a_large_sorted_file_train_with_their_task():
     assert {name for first in range(0, 22_000, 2000) for name in clusters_of(file[first : first + 300])} == {"c1"}
 
 
-WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1280: each part could be a new task")
-
-
-@pytest.mark.parametrize("task", ["chat", "damage", pytest.param("route", marks=WAITS)])
+@pytest.mark.parametrize("task", ["chat", "damage"])
 def test_a_file_that_is_sorted_by_answer_trains_with_its_task(task):
     assert set(clusters_of(by_answer(day_of(task, 600)))) == {HOMES[task]}
+
+
+def test_the_parts_of_a_sorted_file_that_could_each_be_a_new_task_wait():
+    assert set(clusters_of(by_answer(day_of("route", 600)))) == {HOMES["route"], ""}
+
+
+def test_a_sorted_file_whose_parts_choose_different_clusters_waits_for_a_name():
+    """One of its labels is worded as the other task's answers are."""
+    like_a_route = [("damage", (f"Box {n} is wet. Where to?", answer)) for n, (_, (_, answer)) in enumerate(ROUTES)]
+    assert set(clusters_of(by_answer(day_of("damage", 240)) + by_answer(like_a_route))) == {""}
 
 
 @pytest.mark.parametrize(("usual", "other"), [("route", "damage"), ("damage", "route"), ("chat", "route")])

@@ -54,15 +54,16 @@ async def test_a_coordinator_that_does_not_lead_hands_out_the_proposed_centres(t
         await servers.until(lambda: servers.ledger.state.devices["a"].position == 40)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 803: a census proposes single fingerprints")
-def test_a_census_shows_no_device_anothers_fingerprint():
-    fleet, sent = Fleet(), {name: noised(Examples.of(chats(40), ENCODER).some(0, 40), ord(name)) for name in "abc"}
+@pytest.mark.parametrize("discovers", [None, True], ids=["by default", "with discover_tasks"])
+def test_a_small_fleet_shows_devices_one_anothers_fingerprints_only_if_it_is_told_to_discover(discovers):
+    fleet = Fleet(discovers)
+    sent = {name: noised(Examples.of(chats(40), ENCODER).some(0, 40), ord(name)) for name in "abc"}
     fleet.begin_night(sent)
     for name, fingerprint in sent.items():
         fleet.stray(name, fingerprint)
     fleet.regroup()
     shown = centres_message(fleet.state).centres
-    assert not {centre_of(wire.decode([sent[name]])) for name in "bc"} & {*shown}
+    assert bool({centre_of(wire.decode([sent[name]])) for name in "bc"} & {*shown}) == bool(discovers)
 
 
 def lone(count, seed=0):

@@ -39,3 +39,11 @@ def favouring(labels: list[str], devices: int, favour: float = 0.9) -> dict[str,
 
 def declare(fleet: Fleet, label: str, day: Day, cluster: str | None = None) -> None:
     fleet.write(records.Declare(fleet.state.grouping, label, wire.encode_centre(SKETCHER.mean(tokens(day))), cluster))
+
+
+def declaring(*tasks: str) -> Fleet:
+    """A fleet with the settings that ship, in which these tasks are declared from twenty examples each."""
+    fleet = Fleet(discovers=None)
+    for task in tasks:
+        declare(fleet, task, day_of(task, 20, 999))
+    return fleet

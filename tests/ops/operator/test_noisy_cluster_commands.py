@@ -14,7 +14,7 @@ from fleettune.ops.operator import heldout, tasks, versions
 from tests.support.fleets import Fleet, noised
 from tests.support.tasks import day_of, tokens
 
-DEPLOYMENT = SimpleNamespace(token_limit=192, coordinator=SimpleNamespace(metrics=()))
+DEPLOYMENT = SimpleNamespace(token_limit=192, ignore_fields=(), coordinator=SimpleNamespace(metrics=()))
 
 
 class Chosen(Exception):

@@ -5,6 +5,7 @@ proposed, and weighed in turn. Two groups are one task unless their devices find
 journal/checked-census.md has the measurements, and the designs that lost.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -18,14 +19,14 @@ from fleettune.wire import fingerprint as wire
 HEARINGS = 3
 """The first sorts the devices roughly, the second into groups of one task, and the third checks those groups."""
 FEWEST_GROUPS, MOST_GROUPS = 4, 32
-FEWEST_DEVICES = 2
-"""In a group, so that no proposed centre is one device's fingerprint. With three, small tasks were lost."""
 USUAL_BLUR = 0.05
 """A fleet of small devices gets fewer groups, so that their centres have about this much noise at most."""
 FAVOURITES = 0.04
 """How far a device's favourite answers move each value. A large device then weighs little more than a middling one."""
 APART = -wire.SURE / 2
 """The log-odds, over all their centres, at which two groups are different tasks."""
+CERTAIN = 2 * wire.SURE
+"""A group with these log-odds that it has another's answers joins it, though it may have stock ones of its own too."""
 MOST_SURE = 0.8
 """The surest fifth of a group's devices count as no surer than the rest, so that a few liars join no tasks."""
 REFINEMENTS = 3
@@ -33,16 +34,14 @@ REFINEMENTS = 3
 
 class Task(NamedTuple):
     devices: list[str]
+    centre: bytes
     odds: float
     """The log-odds that it is one task with the likeliest other."""
 
-
-def first_centres(fingerprints: Iterable[bytes]) -> list[bytes]:
-    """The means of the sharper half, in groups that lie near one another."""
-    points = distinct(fingerprints)
-    sharper = points[np.argsort(-points.examples_N, kind="stable")[: len(points) // 2]]
-    groups = _alike(sharper.means_ND[:, : wire.LABELS.stop], min(MOST_GROUPS // 2, _most_groups(sharper)))
-    return [even_centre(sharper[rows]) for rows in groups]
+    @property
+    def is_firm(self) -> bool:
+        """A few small devices are often apart from all others by their noise alone."""
+        return wire.blurs([self.centre])[0] < 2 * USUAL_BLUR or self.odds <= -CERTAIN
 
 
 def groups_of(witnesses: Mapping[str, Witness], centres: int) -> list[list[str]]:
@@ -50,8 +49,13 @@ def groups_of(witnesses: Mapping[str, Witness], centres: int) -> list[list[str]]
     said = _said(witnesses, centres)
     if not said:
         return []
-    names, most = list(said), _most_groups(points_of(said, witnesses))
-    return [[names[row] for row in rows] for rows in _alike(np.stack(list(said.values())), most)]
+    said_NC, blur = np.stack(list(said.values())), blur_of(points_of(said, witnesses))
+    most = int(np.clip(USUAL_BLUR / blur, FEWEST_GROUPS, MOST_GROUPS))
+    means_GC = _k_means(said_NC[:: 1 + len(said) // SAMPLE], most)
+    groups = defaultdict[int, list[str]](list)
+    for name, nearest in zip(said, wire.squared_distances(said_NC, means_GC).argmin(axis=1), strict=True):
+        groups[nearest].append(name)
+    return list(groups.values())
 
 
 def points_of(devices: Iterable[str], witnesses: Mapping[str, Witness]) -> wire.Points:
@@ -80,18 +84,21 @@ def tasks_of(groups: Sequence[list[str]], witnesses: Mapping[str, Witness]) -> l
     words = [_word_of(group, said, examples) for group in members]
     while members:
         words_TC, owned_TC = np.stack(words), np.stack(owned)
-        odds_TT = words_TC @ owned_TC.T + owned_TC @ words_TC.T
-        np.fill_diagonal(odds_TT, -np.inf)
-        if odds_TT.max() <= APART:
+        one_way_TT = words_TC @ owned_TC.T
+        np.fill_diagonal(one_way_TT, -np.inf)
+        odds_TT = one_way_TT + one_way_TT.T
+        may_join_TT = (odds_TT > APART) | (one_way_TT >= CERTAIN)
+        if not may_join_TT.any():
             break
         means_TT = words_TC @ (owned_TC * sizes_C).T / (owned_TC @ sizes_C)
-        likeliest = np.where(odds_TT > APART, means_TT + means_TT.T, -np.inf).argmax()
+        likeliest = np.where(may_join_TT, means_TT + means_TT.T, -np.inf).argmax()
         kept, joined = sorted(np.unravel_index(likeliest, odds_TT.shape))
         members[kept] += members.pop(joined)
         owned[kept] |= owned.pop(joined)
         words.pop(joined)
         words[kept] = _word_of(members[kept], said, examples)
-    tasks = [Task(group, float(odds_TT[index].max())) for index, group in enumerate(members)]
+    centres = [even_centre(points_of(group, witnesses)) for group in members]
+    tasks = [Task(group, centres[row], float(odds_TT[row].max())) for row, group in enumerate(members)]
     return sorted(tasks, key=lambda task: -sum(examples[name] for name in task.devices))
 
 
@@ -105,19 +112,6 @@ def _word_of(group: Sequence[str], said: Mapping[str, np.ndarray], examples: Map
     said_NC = np.stack([said[name] for name in group])
     said_NC = said_NC.clip(max=np.quantile(said_NC, MOST_SURE, axis=0, method="nearest"))
     return np.log(np.average(np.exp(said_NC), axis=0, weights=[examples[name] for name in group]))
-
-
-def _most_groups(points: wire.Points) -> int:
-    by_noise = int(np.clip(USUAL_BLUR / blur_of(points), FEWEST_GROUPS, MOST_GROUPS))
-    return min(by_noise, len(points) // FEWEST_DEVICES)
-
-
-def _alike(rows_NF: np.ndarray, most: int) -> list[np.ndarray]:
-    """The indices of each group of like rows. One of under `FEWEST_DEVICES` is left out: to fill it would mix tasks."""
-    means_GF = _k_means(rows_NF[:: 1 + len(rows_NF) // SAMPLE], most)
-    groups_N = wire.squared_distances(rows_NF, means_GF).argmin(axis=1)
-    groups = (np.flatnonzero(groups_N == each) for each in range(len(means_GF)))
-    return [rows for rows in groups if len(rows) >= FEWEST_DEVICES]
 
 
 def _k_means(rows_NF: np.ndarray, most: int) -> np.ndarray:

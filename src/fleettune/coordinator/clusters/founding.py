@@ -73,11 +73,10 @@ def judge(
 
 def _checked(groups: Sequence[list[str]], witnesses: Mapping[str, Witness], quorum: int) -> list[_Task]:
     tasks = list[_Task]()
-    for devices, odds in checking.tasks_of(groups, witnesses):
-        group = {name: witnesses[name] for name in devices}
-        if not tasks or (len(group) >= quorum and _examples(group) >= ENOUGH_EXAMPLES):
-            centre = checking.even_centre(checking.points_of(devices, witnesses))
-            tasks.append(_Task([centre], founders=devices, check=CensusCheck(len(devices), odds)))
+    for task in checking.tasks_of(groups, witnesses):
+        examples = _examples({name: witnesses[name] for name in task.devices})
+        if not tasks or (task.is_firm and len(task.devices) >= quorum and examples >= ENOUGH_EXAMPLES):
+            tasks.append(_Task([task.centre], founders=task.devices, check=CensusCheck(len(task.devices), task.odds)))
     return tasks
 
 

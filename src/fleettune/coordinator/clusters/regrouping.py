@@ -135,7 +135,9 @@ class Regrouper:
             is_news = len(unplaced - self._weighed) >= NEW_STRAYS * len(unplaced)
             if len(unplaced) >= (quorum if state.centres else 1) and is_news:
                 census.fingerprints, census.strays = unplaced, census.strays | strays
-                return _first_proposal(state, unplaced)
+                why = "some devices' work may be of no cluster"
+                is_check = not state.centres and len(unplaced) >= FEWEST_TO_DISCOVER
+                return Regroup(state.grouping, {}, [], why, proposing.propose(unplaced), is_check=is_check)
         witnesses = {
             name: Witness(each.fingerprint, each.sighting)
             for name, each in trusted.items()
@@ -157,13 +159,6 @@ class Regrouper:
         if not (is_awaited or record.founded or state.proposed):
             return None
         return replace(record, counted=census.began_in)
-
-
-def _first_proposal(state: State, unplaced: Set[bytes]) -> Regroup:
-    """A large fleet's first census is a check. Any other has too few devices for one, or clusters to compare with."""
-    is_check = not state.centres and len(unplaced) >= FEWEST_TO_DISCOVER
-    centres = checking.first_centres(unplaced) if is_check else proposing.propose(unplaced)
-    return Regroup(state.grouping, {}, [], "some devices' work may be of no cluster", centres, is_check=is_check)
 
 
 def _is_rehearsing(state: State, name: str, now: float) -> bool:

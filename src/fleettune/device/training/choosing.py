@@ -11,7 +11,7 @@ from fleettune.device.training.evidence import evidence
 from fleettune.device.training.gradient import Sketcher, labels_of
 from fleettune.device.training.likeness import Likeness, misfits, nearest_to_each
 from fleettune.device.training.runs import SHORTEST, Run, runs_of, sorted_stretches
-from fleettune.device.training.sharing import check_odds
+from fleettune.device.training.sharing import check_odds, shared_answers
 from fleettune.device.training.voting import Ballots
 from fleettune.device.training.wording import are_quotes
 from fleettune.model.batch import Tokens
@@ -27,6 +27,8 @@ DOUBT = 3.0
 """Loss chooses among the clusters whose evidence is within so many nats of the best. Failing that, their fit does."""
 TIE = 2 * wire.SURE
 """Clusters that fit within so many nats of the best are tied. At half of it, twice as many examples were misplaced."""
+SAME_LABELS = 0.5
+"""The cosine above which two centres have the same labels. Chance gives one of 0.125 or so."""
 AT_HOME = 2.0
 """A run with less evidence for every cluster asks for a census. It takes as much against a declared one."""
 SAME_PROMPTS = 0.06
@@ -66,9 +68,15 @@ def _nearest(sketches_ED: np.ndarray, centres: pb.Centres) -> list[str]:
     return [centres.clusters[owned[index]] for index in nearest_E]
 
 
-def _fitting_best(names: Sequence[str], names_C: np.ndarray, misfits_C: np.ndarray) -> list[str]:
-    least = {name: misfits_C[names_C == name].min() for name in names}
-    return [name for name in names if least[name] <= min(least.values()) + TIE]
+def _fitting_best(
+    names: Sequence[str], names_C: np.ndarray, centres_CD: np.ndarray, misfits_C: np.ndarray
+) -> list[str]:
+    """With any that has the best one's labels, since only the pairing can tell twins apart."""
+    best = np.where(np.isin(names_C, names), misfits_C, np.inf).argmin()
+    labels_CH = centres_CD[:, wire.LABELS]
+    lengths_C = np.linalg.norm(labels_CH, axis=1)
+    is_twin_C = labels_CH @ labels_CH[best] > SAME_LABELS * lengths_C * lengths_C[best]
+    return [name for name in names if name in names_C[is_twin_C | (misfits_C <= misfits_C[best] + TIE)]]
 
 
 def choose(sketcher: Sketcher, examples: Sequence[Tokens], centres: pb.Centres) -> str:
@@ -213,7 +221,9 @@ class Chooser:
         evidence_C = self._evidence(start, stop, centres_CD, blurs_C)
         rows = slice(start, stop, 1 + (stop - start) // wire.MOST_EXAMPLES)
         sample = self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C
-        said_C = check_odds(evidence_C, *sample) if centres.is_check else evidence_C
+        said_C = evidence_C
+        if centres.is_check:  # answers that quote their prompts are a depot's own, so none need be shared
+            said_C = check_odds(evidence_C, 0 if self._are_quotes(start, stop) else shared_answers(*sample))
         said = pb.Sighting(nearest=int(said_C.argmax()), examples=count, evidence=wire.encode_evidence(said_C))
         has_several_answers = np.ptp(self._labels_E[start:stop])
         sighting = said if count >= wire.TELLING and has_several_answers else None
@@ -223,9 +233,7 @@ class Chooser:
         odds = {name: float(wire.pooled(evidence_C[names_C == name])) for name in names}
         most = max(odds.values())
         likely = [name for name in names if odds[name] >= most - DOUBT]
-        tied = _fitting_best(likely, names_C, misfits(*sample)) if likely[1:] else likely
-        if len({*tied} & {*centres.checked} - {*centres.released}) > 1:  # it waits until their losses can decide
-            return Choice(is_surely_stray=True)
+        tied = _fitting_best(likely, names_C, centres_CD, misfits(*sample)) if likely[1:] else likely
         best = nearest_cluster(self._likeness(run, range(*run[:2])), centres, tied) if tied[1:] else tied[0]
         is_declared = not blurs_C[names_C == best].all()
         is_stray = bool(sighting) and most < (-AT_HOME if is_declared else AT_HOME)
@@ -233,7 +241,8 @@ class Chooser:
         if is_sure:
             mean_D = self._sketcher.mean(self._examples.some(start, min(stop, start + PIECE)))
             is_sure = not may_have_own_labels(mean_D, centres_CD[names_C != ""], evidence_C[names_C != ""])
-        return Choice([*dict.fromkeys([best, *likely])][:MOST_CANDIDATES], sighting, is_stray, is_sure, tied, most)
+        waits = is_sure or len({*tied} & {*centres.checked} - {*centres.released}) > 1  # until losses can decide
+        return Choice([*dict.fromkeys([best, *likely])][:MOST_CANDIDATES], sighting, is_stray, waits, tied, most)
 
     def _evidence(self, start: int, stop: int, centres_CD: np.ndarray, blurs_C: np.ndarray) -> np.ndarray:
         """C. Copies of an example may be the task's nature or only this device's, so the better reading counts.
@@ -243,14 +252,15 @@ class Chooser:
         firsts_E = np.sort(np.unique(self._examples.digests[start:stop], return_index=True)[1])
         readings = {len(rows): rows for rows in (np.arange(start, stop), start + firsts_E)}
         answers_L = self._answers(start, stop)
-        if SHORTEST <= len(answers_L) < len(firsts_E) and are_quotes(
-            self._examples.some(start, min(stop, start + PIECE))
-        ):
+        if SHORTEST <= len(answers_L) < len(firsts_E) and self._are_quotes(start, stop):
             readings[len(answers_L)] = answers_L
         samples = (rows[:: 1 + count // wire.MOST_EXAMPLES] for count, rows in readings.items())
         return np.max(
             [evidence(self._forms_EF[rows], self._labels_E[rows], centres_CD, blurs_C) for rows in samples], 0
         )
+
+    def _are_quotes(self, start: int, stop: int) -> bool:
+        return are_quotes(self._examples.some(start, min(stop, start + PIECE)))
 
     def _answers(self, start: int, stop: int) -> np.ndarray:
         """The first of these rows that has each answer."""

@@ -28,11 +28,9 @@ MOST_SKETCHED = 9
 USUAL_WEIGHT, USUAL_RANGE = 0.4, (-15, 3)
 
 
-def check_odds(
-    evidence_C: np.ndarray, forms_EF: np.ndarray, labels_E: np.ndarray, centres_CD: np.ndarray, blurs_C: np.ndarray
-) -> np.ndarray:
+def check_odds(evidence_C: np.ndarray, shared_C: np.ndarray | float) -> np.ndarray:
     """C: what a device says of each centre in a check. Its usual evidence takes like tasks for one, so counts less."""
-    return USUAL_WEIGHT * evidence_C.clip(*USUAL_RANGE) + shared_answers(forms_EF, labels_E, centres_CD, blurs_C)
+    return USUAL_WEIGHT * evidence_C.clip(*USUAL_RANGE) + shared_C
 
 
 def shared_answers(

@@ -1,0 +1,94 @@
+# A first census that is checked
+
+## The problem
+
+In a fleet of 240 on real text, 9 of one task's 35 devices trained their first night in another task's cluster ([bug 2018](bugs/2018-a-large-fleets-tasks-were-mixed.md)).
+`benchmarks.clusters.discovery` reproduces it without servers: 100 to 300 uneven devices, with banking77, CLINC150, HWU64, SNIPS, NLU++ hotels, DialogSum and XQuAD, under five kinds of skew. Release 0.3.0 trained 88 to 94% of examples with their own task. With three labelling tasks and even labels, it was 62%.
+
+The target was 98%, with the rest waiting, and with the same fingerprint and the same noise.
+
+## Three causes
+
+Printing each task's mean odds for each proposed centre showed them.
+
+- **The odds take like tasks for one.** HWU64's devices gave CLINC150's centre +3.5 nats, where CLINC150's own depots gave one another +0.2. No threshold on them can serve both.
+- **The median of a group hides its evidence.** Only a quarter of a task's devices have any given rare label, so most say nothing.
+- **The likeliest centre is not the nearest.** Odds compare a centre with "some other task", and not with the other centres.
+
+And one asset: devices of one task say much the same of all 40 centres. Small groups made from those rows by k-means were 99.85% pure. So the only hard question is which groups are one task.
+
+## The fact: answers in common
+
+A fingerprint has a 64-value hash of each answer. An answer that is not in a centre points that centre's way only by chance, whatever the model and the text. So a device can test whether a centre is made of answers that it has too (`device/training/sharing.py`).
+The census now has three hearings: the old proposals, the centres of up to 32 groups, and those of the groups that come of that. It then joins groups until the odds between any two are 7 to 1 against (`coordinator/clusters/checking.py`).
+
+No new kind of message leaves a device. It sends the same fingerprint each time, and one byte of odds for each centre, as before. It sends those odds three times, not once.
+
+## What each change gained
+
+Examples in their task's group, in %, on 60 to 110 tuning fleets of both models. Half were cut down to 100 devices. Each row builds on the bold ones above it, at its best threshold. The set grew as I went, so half a point means little.
+
+| | Right |
+| --- | --- |
+| Shared answers alone, averaged over devices and centres | 90.9 |
+| ... plus the usual odds, only for centres that look like labels | 93.2 |
+| ... with **the odds averaged over devices, and not their logarithms** | 95.2 |
+| **The test is used for every centre.** With 150 even labels, answers hardly repeat, and passed for free text | 97.0 |
+| **The answers' sketches are tested beside their hashes** | 97.8 |
+| **A task is taken to have at least 60 answers** | 98.4 |
+| **The odds are added over a group's centres, and not averaged** | 99.0 |
+| 20 groups, not 32 | 0.2 to 1.5 less |
+| Two hearings, not three | 0.2 to 0.9 less |
+| Evidence from the last two hearings together | the same |
+| Whitening the sketches | the same |
+| Each device's upper quartile, in place of the mean odds | 0.1 to 0.5 less |
+| **The surest fifth of a group count as no surer than the rest** | 0.5 to 2 more, since one stray device joins two tasks as a liar would |
+
+The order of joining was nearly always right. The stop was not: with averaged logarithms, even labels needed +1 and Dirichlet(0.1) needed −2. Adding over centres gave one threshold for all.
+
+Three more rules came from made-up tasks that this broke:
+
+- **Answers that quote their prompts are not tested.** Kestrel's route questions name each depot's own places, and were cut in two.
+- **A group that is certain of another's answers joins it.** A depot with a stock answer was cut off, since the others each lack it.
+- **A noisy group founds nothing unless it is certainly apart.** Five devices of 36 examples were apart from everything by their noise alone.
+
+## What lost
+
+- **Proposing only means of several devices** ([bug 803](bugs/803-a-census-keeps-single-fingerprints.md)), in the commit "Try checking a census with centres that are means of several devices". Filling groups up to three mixed tasks (97.9%, for 98.6). Dropping groups of under three lost a whole task in 10 fleets of 110.
+  Pairs did as well as single devices on real text, but lost ten labelling devices beside thirty of free text in 16 draws of 16. And one of a pair can work out the other's fingerprint.
+- **A trial adapter for each group.** It was not built.
+- **An exact sketch of each device's distinct answers** would part tasks by seven standard deviations, by calculation. It has no noise, so it was not tried.
+- **A wider hash** would about double the evidence, by calculation. It changes every stored centre and fingerprint.
+
+## Placing a device
+
+With the true groups, and one centre for each task, these were the examples misplaced, in %:
+
+| | Misplaced | Waiting |
+| --- | --- | --- |
+| The likeliest centre | 0 to 19, by fleet | |
+| The nearest, as ties were settled | 0.24 | |
+| ... among the groups' centres too | 0.44 | |
+| The best fit of the distinct answers, with their hashes (`likeness.misfits`) | 0.19 | |
+| ... and it waits within 4 nats of a second | 0.05 | 0.23 |
+| **... within 8** | **0.03** | **0.39** |
+| It waits if the nearest is not also the likeliest | 0.03 | 2.1 |
+
+The wait lasts until both clusters have releases, since losses then decide. A task's centre weighs its devices almost equally, or it would be the mean of its largest devices' favourites.
+
+## The result
+
+Not yet measured.
+
+## What is left
+
+- **Depots with hardly a label in common are cut apart.** Most of the fleets that miss 98% are CLINC150 dealt by Dirichlet(0.1). `status` asks about each cluster, and `retire --into` joins them.
+- **Devices with under 16 examples vote**, and cannot wait for being in doubt, since that would tell of their examples without noise. They hold about 0.1% of examples, and are most of what is still mixed in a fleet whose clusters are right.
+- **Only a first census is checked.** A labelling task that turns up later, or beside declared ones, is judged by the usual odds, and may join a like one.
+- **Two tasks of short free answers** (XQuAD and WebQuestions) share a cluster. They have no labels to test.
+
+## Wrong guesses
+
+- I expected the fingerprint's noise to be the limit. For a group's centre it is the hash's 64 values.
+- I expected to need the rows of odds to place devices too. One good centre and a fit of the distinct answers did better.
+- I normalized the test's prior, as is proper. That joined more tasks (98.2%, for 98.8), and was taken out.
