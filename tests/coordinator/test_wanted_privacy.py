@@ -130,7 +130,8 @@ async def test_open_heeds_another_machines_epsilon_until_that_machine_is_removed
         {"hosts": ["10.0.0.1"], "store": 3, "coordinator": 1, "aggregator": 1},
         {"hosts": ["10.0.0.2"], "coordinator": 1},
     ]
-    both, one = (Deployment.of({"machines": each}, tmp_path, "") for each in (machines, machines[:1]))
+    settings = {"coordinator": {"discover_tasks": True}}
+    both, one = (Deployment.of(settings | {"machines": each}, tmp_path, "") for each in (machines, machines[:1]))
     other = both.of_role("coordinator")[1].name
     await wanted(tmp_path / "other.toml", "[privacy]\nepsilon = 4", ledger := ledger_with(), name=other).record()
     with pytest.raises(UserError, match=f"in the file of {other} are not in force"):
