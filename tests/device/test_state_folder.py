@@ -186,7 +186,7 @@ def test_a_device_that_lost_all_of_its_keys_trusts_nothing_that_it_was_told_unde
     (coordinator.folder / "fleettune.lock").touch()
     coordinator.release("c1", 5), subscribed(coordinator, Limits())()
     credentials = Authority.create(coordinator.folder.parent / "authority").issue("device", "a")
-    monkeypatch.setattr("fleettune.device.former_name.join", lambda *_: credentials)
+    monkeypatch.setattr("fleettune.device.former_name.join", lambda *_, **__: credentials)
     Trainer(coordinator.folder, write_token(bytes(16), ["h:1"], ["h:2"], credentials.servers_ca_pem, b"", "a")).close()
     assert not (coordinator.folder / "adapter").exists() and not Disk(coordinator.folder).notes.highest_version
 
