@@ -92,3 +92,20 @@ def test_a_workload_declares_tasks_and_its_devices_have_two_files(tmp_path, monk
         "chat,"
     )
     assert {folder.name for folder in (run / "adapters/night-1").iterdir()} == {"c1", "c2", "c3"}
+
+
+def test_a_small_fleet_declares_its_task_before_its_first_round_and_is_asked_about_other_work(tmp_path):
+    with running_site(tmp_path, discovers=False) as site:
+        site.write("van/day.jsonl", 40)
+        site.write("desk/day.jsonl", chats(40, 0))
+        site.device("van")
+        site.device("desk")
+        assert "`fleettune task NAME examples.jsonl`" in site.run("open", code=1)
+        site.write("tasks/sums.jsonl", 20)
+        site.run("task", "sums", "tasks/sums.jsonl")
+        assert site.json("open", "--wait")["examples"] == 40
+        assert "What is the task of the 40 examples waiting on desk (40)?" in site.run("status")
+        site.write("tasks/chats.jsonl", chats(20, 900))
+        site.run("task", "chats", "tasks/chats.jsonl")
+        assert site.json("open", "--wait")["examples"] == 40
+        assert not site.json("status")["questions"]
