@@ -32,8 +32,10 @@ def nights_of(seed: int, held_back: int | None) -> list[Night]:
 
 
 def groups_of(night: Night) -> list[str]:
-    if night.kind != "sound":
+    if night.is_ruined:
         return ["ruined", f"ruined for {night.kind}"]
+    if night.kind != "sound":
+        return ["swapped answers, no worse than the release"]
     if not night.all_answer:
         return ["sound, some unheard"]
     size = "3 to 5" if night.devices <= 5 else "6 to 19" if night.devices < 20 else "20 to 40"
@@ -50,7 +52,7 @@ def main(fleets: int, first_seed: int, held_back: int | None) -> None:
         for night in nights_of(seed, held_back):
             for group in groups_of(night):
                 outcomes[group][night.outcome] += 1
-            if night.kind != "sound" and night.outcome == "released":
+            if night.is_ruined and night.outcome == "released":
                 click.echo(f"Seed {seed}: {night}", err=True)
     facts = {"fleets": fleets, "first_seed": first_seed, "held_back": held_back}
     print(json.dumps(facts | dict(sorted(outcomes.items()))))

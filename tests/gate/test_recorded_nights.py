@@ -5,7 +5,7 @@ from tests.support.gate_nights import RecordedFleet
 
 def test_no_ruined_night_is_released_and_nine_in_ten_sound_ones_are_if_all_voters_answer(new_fleet):
     nights = [night for seed in range(12) for night in RecordedFleet(*new_fleet.args, seed).nights()]
-    ruined = [each.outcome for each in nights if each.kind != "sound"]
+    ruined = [each.outcome for each in nights if each.is_ruined]
     sound = [each.outcome for each in nights if each.kind == "sound" and each.all_answer]
     assert {*ruined} == {"held", "disputed", "incomplete"}
     assert sound.count("released") >= 0.9 * len(sound) >= 20

@@ -13,6 +13,7 @@ import numpy as np
 
 from fleettune.coordinator.settings import Settings
 from fleettune.device.examples.held_back import how_many
+from fleettune.model.votes import TOLERANCE, badness
 from tests.support.gate import Fleet
 from tests.support.gate_voting import ABSENT, Voter, vote_until_the_verdicts
 
@@ -28,6 +29,9 @@ class Night(NamedTuple):
     devices: int
     kind: str
     """`sound`, or whose answers were swapped: the `depot`'s or `everybody`'s."""
+    is_ruined: bool
+    """Whether those answers have made it worse than the release, on all the unseen examples of that work. After nights
+    that waited, the release may be so old that they have not."""
     all_answer: bool
     outcome: str
 
@@ -82,8 +86,17 @@ class RecordedFleet(Fleet):
                 self._train(name, "wrong" if name in swapped else "right")
         self.close()
         self.losses[self.c1.head.sha256] = self.recorded[kind][index]
+        is_ruined = kind != "sound" and self._is_worse_for(swapped[0])
         vote_until_the_verdicts(self, voters)
-        return Night(self.task, len(self.devices), kind, not unheard, self.c1.reviews[-1].name)
+        return Night(self.task, len(self.devices), kind, is_ruined, not unheard, self.c1.reviews[-1].name)
+
+    def _work_of(self, name: str) -> range:
+        common = int(self.recorded["common"])
+        return range(common, len(self.recorded["tokens"])) if name in self.depot else range(common)
+
+    def _is_worse_for(self, name: str) -> bool:
+        new_E, released_E = (self.losses[each.sha256][self._work_of(name)] for each in (self.c1.head, self.c1.baseline))
+        return bool(np.mean(badness(new_E) - badness(released_E), dtype=float) > TOLERANCE)
 
     def _answering(self) -> Voter:
         ticket_at = self.random.randint(1, 20)
@@ -99,7 +112,6 @@ class RecordedFleet(Fleet):
         return []
 
     def _train(self, name: str, answers: str) -> None:
-        held, common = how_many(self.examples[name], self.most_held_back), int(self.recorded["common"])
-        own = range(common, len(self.recorded["tokens"])) if name in self.depot else range(common)
+        held, own = how_many(self.examples[name], self.most_held_back), self._work_of(name)
         self.train_on(name, f"any:{answers}", held=held)
         self.works[len(self.works) - held :] = [f"{each}:{answers}" for each in self.random.sample(own, held)]

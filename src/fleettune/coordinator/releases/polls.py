@@ -1,5 +1,6 @@
 """The devices' votes on a night's last version, as they stand, with the voters that have not been heard."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Collection
 from typing import NamedTuple
@@ -43,15 +44,17 @@ class Poll(NamedTuple):
         ]
 
     def tally(self, drift: float = 0.0, among: "Poll | None" = None) -> Tally:
-        """Returns the votes on the typical answer, or on each device's mean loss if those are milder.
+        """Returns the votes on the typical answer, or on each device's mean loss where only the first have risen.
 
-        Either can rise by itself on a sound night: the first by chance, and the second by a few wrong labels.
+        Either can rise by itself on a sound night. A clear rise of the first then becomes an unclear one, and no less.
         """
         spread = among.rises() if among else ()
         typical = tally(self.rises(), drift, spread)
         if typical.rise == Rise.NONE:
             return typical
         in_mean = tally(self.rises_of_the_means(), drift, spread)
+        if typical.rise == Rise.CLEAR and in_mean.rise == Rise.NONE:
+            return typical._replace(noise=math.inf)
         return in_mean if in_mean.rise < typical.rise else typical
 
     def objections(self) -> Objections:
