@@ -108,6 +108,13 @@ def test_devices_have_time_to_vote_after_an_outage_that_has_used_up_the_window(f
     assert outcome(fleet) == "held"
 
 
+def test_a_slow_voter_is_not_called_unheard_on_a_night_that_would_wait_anyway(new_fleet):
+    fleet = after_a_night(new_fleet, 10)
+    fleet.extra_loss[fleet.c1.head.sha256] = 0.05
+    assert vote_until_the_verdicts(fleet, {"d0": SLOW}) == 50
+    assert outcome(fleet) == "inconclusive" and not fleet.c1.reviews[-1].unheard
+
+
 def test_wrong_labels_are_held_without_waiting_for_a_vote_that_could_not_save_them(fleet):
     fleet.work(WRONG)
     assert vote_until_the_verdicts(fleet, {"d0": SILENT}) == 5 and outcome(fleet) == "held"

@@ -12,7 +12,6 @@ from fleettune.coordinator.releases.measurements import HIGHEST_LOSS
 from fleettune.coordinator.releases.verdict import Verdict
 from fleettune.ledger import records as r
 from fleettune.ledger.panel import PANEL_SIZE, is_drawn, may_be_asked
-from fleettune.ledger.review import Review
 from fleettune.ledger.scores import Score, Scores
 from fleettune.ledger.state import RuleTally
 from fleettune.model.base import SMALL_MODEL
@@ -223,29 +222,20 @@ def test_the_operator_is_shown_a_gain_on_newer_examples_and_asked_if_the_earlier
     assert not fleet.release() and fleet.c1.released.weights == review.weights
 
 
-def vote_on_a_night_that_learnt_its_hardest_answer(new_fleet, easy_loss: float) -> Review:
-    """The other three answers in four were certain, and now have that loss."""
+@pytest.mark.parametrize(("easy_loss", "vote"), [(0.4, "14.44%"), (0.9, "43.89%")])
+def test_a_night_whose_vote_and_mean_loss_disagree_is_inconclusive_and_says_only_what_decided(
+    new_fleet, easy_loss, vote
+):
+    """Three answers in four are less sure than they were, and the fourth has been learnt."""
     fleet = new_fleet()
     fleet.night(), fleet.work(RIGHT)
     about = {"round": 2, "cluster": "c1", "version": fleet.c1.head.number, "nights": [2] * 4 + [1] * 4}
     losses = {"losses": [*[easy_loss] * 3, 4] * 2, "released_losses": [0, 0, 0, 7] * 2, "base_losses": [9] * 4}
     for device in fleet.devices.values():
         device.measure(pb.MeasureRequest(**about, **losses, tokens=[1] * 8))
-    return fleet.review()
-
-
-def test_a_night_whose_mean_loss_has_fallen_is_not_withheld_for_an_unclear_rise_in_its_typical_answer(new_fleet):
-    review = vote_on_a_night_that_learnt_its_hardest_answer(new_fleet, easy_loss=0.4)
-    assert review.outcome == "released" and review.why == (
-        "the devices vote it 16.36% better on 24 held-back examples. "
-        "Its loss there is 1.300 nats per token, and that of its predecessor 1.750"
-    )
-
-
-def test_a_clear_rise_in_the_typical_answer_waits_though_the_mean_loss_has_fallen(new_fleet):
-    review = vote_on_a_night_that_learnt_its_hardest_answer(new_fleet, easy_loss=0.9)
-    assert review.name == "inconclusive" and review.why.startswith("the devices vote it 43.89% worse")
-    assert "Its loss" not in review.why
+    review = fleet.review()
+    assert review.name == "inconclusive" and review.why.startswith(f"the devices vote it {vote} worse")
+    assert review.losses["all"].loss < review.losses["all"].released_loss and "Its loss" not in review.why
 
 
 def test_a_night_waits_for_the_operators_word_on_a_rule_for_secrets_that_changed_its_task(fleet):

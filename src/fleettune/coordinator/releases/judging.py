@@ -83,8 +83,8 @@ def could_change(votes: Votes, missing: Collection[str]) -> bool:
         return bool(missing)
     best = votes.supposing(missing, loss=0, released_loss=EXTREME_LOSS)
     worst = votes.supposing(missing, loss=EXTREME_LOSS, released_loss=0)
-    outcome = by_votes(votes).outcome
-    return by_votes(worst).outcome != outcome or by_votes(best).outcome != outcome
+    now = by_votes(votes)
+    return any((each.outcome, each.doubt) != (now.outcome, now.doubt) for each in map(by_votes, (worst, best)))
 
 
 def by_votes(votes: Votes) -> Verdict:

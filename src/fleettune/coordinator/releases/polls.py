@@ -44,18 +44,13 @@ class Poll(NamedTuple):
         ]
 
     def tally(self, drift: float = 0.0, among: "Poll | None" = None) -> Tally:
-        """Returns the votes on the typical answer, or on each device's mean loss where only the first have risen.
-
-        Either can rise by itself on a sound night. A clear rise of the first then becomes an unclear one, and no less.
-        """
+        """Counts the votes. A rise is clear only if the devices' mean losses have risen too, since the typical answer
+        of a task that is learnt wanders by itself."""
         spread = among.rises() if among else ()
         typical = tally(self.rises(), drift, spread)
-        if typical.rise == Rise.NONE:
-            return typical
-        in_mean = tally(self.rises_of_the_means(), drift, spread)
-        if typical.rise == Rise.CLEAR and in_mean.rise == Rise.NONE:
+        if typical.rise == Rise.CLEAR and tally(self.rises_of_the_means(), among=spread).rise == Rise.NONE:
             return typical._replace(noise=math.inf)
-        return in_mean if in_mean.rise < typical.rise else typical
+        return typical
 
     def objections(self) -> Objections:
         """Looks at each device by itself, since a mean would take their disagreement for noise."""
