@@ -260,7 +260,7 @@ class Trainer:
         except OSError as error:
             raise _Setback(self._disk_trouble(error)) from None
         except Fenced:
-            if not (self._token and is_to_part(self._folder, self._token, self.name, self._serial)):
+            if not (self._serial and self._token and self._token.name != self.name):  # only a depot's can be used again
                 raise
             self._start_as(part(self._folder, self._data, self._token, self.name, self._serial))
             return self._take_part(sources, after, measures, waits_at_cap)
