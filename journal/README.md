@@ -129,6 +129,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [Stored centres](stored-centres.md): clusters' centres in the ledger, with no device's fingerprint.
 - [Later checks of 0.3.0](later-checks-of-0.3.0.md): the runs, the costs, the changed tests, and the leads that are left.
 - [Padding](padding.md): how much weight a device can gain by made-up work.
+- [A list of lines](list-of-lines.md): what replaced the bookmark, and the one question about repeats.
 - [Leakage](leakage.md): what a curious split server can rebuild.
 - [Differential privacy](differential-privacy.md): closing every way from an example to the weights, and learning through the noise.
 - [Planted secrets](planted-secrets.md): phone numbers that an adapter gives back, and replacing them on the device.

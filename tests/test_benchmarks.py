@@ -73,6 +73,7 @@ TINY = {
     "control_plane.year": Tiny("--devices=100 --nights=2 --stored=2 --cycles=1"),
     "data.chat_templates": Tiny("{inputs}"),
     "data.device_memory": Tiny("--model={model} --tokens=60 --examples=4"),
+    "data.histories": Tiny("0 1"),
     "data.long_queue": Tiny("100"),
     "data.numbering_plans": Tiny("--count=2"),
     "quality.feedback": Tiny(

@@ -55,7 +55,6 @@ def trial(way: str, count: int) -> dict[str, object]:
             leg = saving.committed_leg(db)
             assert leg
             saving.save(db, leg, 500)
-            saving.whole_bookmark(db)
         backlog.progress()
         lap("leg")
         follow(database, partial(folder_sources, folder), "append")

@@ -13,3 +13,9 @@ A new file still looks like a mend if it has all of the last one's lines, and ot
 **Test.** `test_a_new_day_of_repeating_lines_is_not_taken_for_the_last_one_mended`.
 
 **Cost.** If a mended line repeats another, parting two that ran together or renaming the file at once parks the saved ones, until `fleettune queue drop`.
+
+## Closed in 0.4.0
+
+**Fix.** By [the list of lines](../list-of-lines.md). No file is taken for another one mended. Its repeats are unsure, or new under `--files append`. A real mend now costs one `fleettune queue drop`.
+
+**Test.** `test_a_new_day_that_repeats_the_last_but_for_its_broken_line_is_not_called_saved` in `tests/device/test_following.py`. It replaces those above.

@@ -14,3 +14,9 @@ That release left no record of the leg's rows. In the other cases a file that we
 **Test.** Those of a lost disk in `tests/device/test_recounting.py`. One is expected to fail.
 
 **Cost.** A device with over 256 runs hands in an update for each 256. 16 bytes, and 12 for each run or part (208 for one long file, and 3,088 at most), in each check-in and assignment, and twice that in each device's state. The note's length tells a server how many runs there are, as a bookmark's does. One field each in `Assignment`, `Taught`, `Device` and two messages.
+
+## Closed in 0.4.0
+
+**Fix.** By [the list of lines](../list-of-lines.md). A leg names ranges of the list, which has each line's hash. So the new disk replays whatever is left of the leg's lines, in any file. A leg that an earlier release began on a lost disk has no list, so that disk parks all.
+
+**Test.** `test_a_lost_disks_leg_is_replayed_from_whatever_is_left_of_its_file` in `tests/device/test_recounting.py`. It replaces those above.

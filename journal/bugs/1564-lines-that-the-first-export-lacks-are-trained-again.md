@@ -11,3 +11,9 @@
 **Test.** `test_saved_lines_that_the_first_export_after_a_loss_lacks_are_not_trained_again` is expected to fail.
 
 **Cost.** None.
+
+## Closed in 0.4.0
+
+**Fix.** By [the list of lines](../list-of-lines.md). The new disk has the hashes of the lines that the first export lacks.
+
+**Test.** `test_with_unique_saved_lines_that_the_first_export_after_a_loss_lacks_are_not_trained_again` in `tests/device/test_catching_up.py`. It replaces those above.

@@ -15,3 +15,9 @@ Until then it also parks the first files with a rotated name of that path.
 **Test.** `test_a_file_that_comes_a_night_later_than_others_is_parked_under_other_fields`. `test_a_late_file_is_parked_under_other_fields_though_no_span_has_its_path` passes for a rotated name, and its other cases are expected to fail.
 
 **Cost.** A new file at such a path is parked once, and so are the first rotated ones.
+
+## Closed in 0.4.0
+
+**Fix.** By [the list of lines](../list-of-lines.md). The list has the fields of each reading, so a late file is read by them too.
+
+**Test.** `test_a_file_that_comes_late_after_a_loss_is_known_under_other_fields` in `tests/device/test_catching_up.py`. It replaces those above.

@@ -13,3 +13,9 @@
 **Test.** `test_a_trimmed_file_has_its_saved_lines_doubted_under_other_fields`, and the one after it. `test_a_waiting_line_that_is_trained_under_other_fields_is_not_called_vanished` is expected to fail.
 
 **Cost.** That file is parsed once more for each earlier set of fields, at each reading until its unsure lines are settled and the rest trained.
+
+## Closed in 0.4.0
+
+**Fix.** By [the list of lines](../list-of-lines.md). A waiting line or a cut-off leg's line that has left its reading is paired with an equal one, by the fields that read it.
+
+**Test.** `test_a_file_that_is_edited_as_its_fields_change_has_no_line_trained_twice_or_called_vanished` in `tests/device/test_catching_up.py`. It replaces those above.

@@ -11,3 +11,9 @@
 **Test.** `test_a_file_that_was_sorted_and_rotated_has_only_its_new_lines_trained` has the other history.
 
 **Cost.** This is the cost of the fix of 1760.
+
+## Closed in 0.4.0
+
+**Fix.** By [the list of lines](../list-of-lines.md). A rotated name no longer counts as the path, so under `--files append` these repeats are new.
+
+**Test.** `test_with_append_honest_repeats_of_lost_files_are_trained` in `tests/device/test_catching_up.py`, and `tests/device/test_lines_at_random.py`. It replaces those above.

@@ -13,3 +13,9 @@
 **Test.** `test_a_corrected_file_is_told_from_the_next_days_once_both_are_rotated`, whose last case is expected to fail.
 
 **Cost.** None.
+
+## Closed in 0.4.0
+
+**Fix.** By [the list of lines](../list-of-lines.md). The device no longer guesses which file is whose. A line that equals a saved one is unsure under any name, until the user has said how files are written. With `--files append`, an edited file under a new name is new, as that option says.
+
+**Test.** `test_an_edited_file_has_only_its_new_lines_trained_under_any_name_on_any_disk` in `tests/device/test_catching_up.py`. It replaces those above.

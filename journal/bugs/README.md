@@ -530,7 +530,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1026 | [A finding against weights that a restore had undone kept sound releases out](1026-finding-outlasts-a-restore.md) | a limit |
 | 1027 | [`Trainer(replace=...)` did not reach `fetch` before the first `train`](1027-trainers-rules-did-not-reach-fetch.md) | mended |
 | 1028 | [`--field` dropped what lay beside a prompt in a list, and templates stored junk](1028-field-dropped-siblings-in-a-list.md) | mended |
-| 1029 | [A new day's log was taken for the last one, mended](1029-a-new-log-was-taken-for-the-last-one-mended.md) | mended in part |
+| 1029 | [A new day's log was taken for the last one, mended](1029-a-new-log-was-taken-for-the-last-one-mended.md) | mended |
 | 1040 | [A restore released a version that had been rolled back twice](1040-restore-released-a-version-withdrawn-twice.md) | mended |
 | 1041 | [A restore withdrew a held night that the operator had released](1041-restore-withdrew-an-overruled-night.md) | mended |
 | 1042 | [`scrub --give-up` released a held version that had been on trial](1042-give-up-released-a-trial.md) | mended |
@@ -563,7 +563,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1104 | [Following failed on a read-only root](1104-following-failed-with-no-temporary-folder.md) | mended |
 | 1105 | [A memory limit of cgroup v1 was ignored](1105-memory-limits-of-cgroup-v1-were-ignored.md) | mended |
 | 1106 | [Rehearsal used unsaved examples, and could end a night](1106-rehearsal-used-unsaved-examples.md) | mended |
-| 1107 | [A lost disk's unfinished leg was taught twice](1107-a-lost-disks-leg-was-taught-twice.md) | mended in part |
+| 1107 | [A lost disk's unfinished leg was taught twice](1107-a-lost-disks-leg-was-taught-twice.md) | mended |
 | 1110 | [Under a disk quota, a release was downloaded again at every call](1110-release-is-downloaded-at-every-call-under-a-quota.md) | mended |
 | 1111 | [A request that was too large for its server was repeated for ever](1111-oversized-request-is-repeated-for-ever.md) | mended |
 | 1112 | [Withdrawn weights stayed in use while the rollback's target could not be read](1112-unreadable-release-keeps-withdrawn-weights-in-use.md) | mended |
@@ -666,7 +666,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1356 | [A device with over 32 adapters could leave a finding unreported](1356-a-finding-could-miss-the-report.md) | mended |
 | 1357 | [A waiting update, or a coordinator that lagged, took a device past its cap](1357-two-ways-past-the-byte-cap.md) | mended |
 | 1358 | [After a new rule for secrets, a device took a release that it had not measured](1358-a-new-rule-let-in-an-unmeasured-release.md) | mended |
-| 1380 | [A file that was trimmed while the state folder was lost was trained again](1380-file-trimmed-across-a-wipe.md) | mended in part |
+| 1380 | [A file that was trimmed while the state folder was lost was trained again](1380-file-trimmed-across-a-wipe.md) | mended |
 | 1400 | [`--descendants withdraw` did nothing after a rollback with `keep`](1400-withdraw-after-keep-did-nothing.md) | mended |
 | 1401 | [Naming the task of examples that already waited did not move `adapter`](1401-naming-waiting-examples-moved-no-link.md) | mended |
 | 1402 | [A first evaluation set on a ruinous night ended devices' evidence](1402-a-first-set-on-a-ruinous-night.md) | mended |
@@ -705,7 +705,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1561 | [After a restore, `adapter` went back to the device's former task](1561-old-rows-moved-the-link-after-a-restore.md) | mended |
 | 1562 | [A finder that loads its detector lazily erased the held-back examples at every start](1562-a-lazy-finder-erased-held-back-examples.md) | mended |
 | 1563 | [After a new `--field`, saved lines that reached an export late were acknowledged again](1563-late-lines-of-an-export-were-acknowledged-again.md) | mended |
-| 1564 | [Under `unique`, a wiped device trains saved lines again if its first export lacks them](1564-lines-that-the-first-export-lacks-are-trained-again.md) | open |
+| 1564 | [Under `unique`, a wiped device trains saved lines again if its first export lacks them](1564-lines-that-the-first-export-lacks-are-trained-again.md) | mended |
 | 1565 | [An evaluation set that is given a night early never ends devices' old evidence](1565-a-set-given-a-night-early.md) | a limit |
 | 1566 | [A template of empty fields was trained if it was the `instruction`](1566-an-empty-instruction-was-trained.md) | mended |
 | 1567 | [One objector's old disk ended its objection](1567-an-old-disk-ended-an-objection.md) | mended |
@@ -732,7 +732,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1702 | [After a restore and a rollback, devices trained the rest of a held night](1702-a-restore-shortened-a-held-night.md) | mended |
 | 1720 | [A cut-off leg is taught twice if its lines come back in a new export](1720-a-cut-off-leg-that-returns-in-a-new-export-is-taught-twice.md) | mended |
 | 1721 | [`forget --all` left followed lines that waited for `retrain`](1721-forget-all-left-ordered-lines.md) | mended |
-| 1722 | [After a wipe and another `--field`, a file that came a night late was acknowledged again](1722-other-fields-and-a-late-file.md) | mended in part |
+| 1722 | [After a wipe and another `--field`, a file that came a night late was acknowledged again](1722-other-fields-and-a-late-file.md) | mended |
 | 1724 | [The inbox deleted a new namesake if `--field` dropped the fields that differ](1724-the-inbox-deleted-a-namesake-whose-fields-were-passed-over.md) | mended |
 | 1725 | [`task` refused what 0.2.0 had accepted, and no upgrade step said so](1725-task-was-refused-with-no-upgrade-step.md) | mended |
 | 1726 | [Under ε, a wiped device's cut-off passes were trained twice under another batch's name](1726-cut-off-passes-came-again-under-another-name.md) | mended |
@@ -755,7 +755,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1823 | [An old SQLite gave a traceback](1823-an-old-sqlite-gave-a-traceback.md) | mended |
 | 1824 | [A missing inbox kept a device out of its round](1824-a-missing-inbox-kept-a-device-out-of-its-round.md) | mended |
 | 1825 | [SIGTERM waited for the whole of one large inbox file](1825-sigterm-waited-for-one-large-inbox-file.md) | mended |
-| 1826 | [An edit and another `--field` together had a whole file acknowledged again](1826-an-edit-and-other-fields-had-a-file-acknowledged-again.md) | mended in part |
+| 1826 | [An edit and another `--field` together had a whole file acknowledged again](1826-an-edit-and-other-fields-had-a-file-acknowledged-again.md) | mended |
 | 1840 | [On a full disk, `revoke` said that it was done, and was not](1840-revoke-said-done-and-was-not.md) | mended |
 | 1841 | [On a full disk, `rollback --descendants withdraw` said that it was done, and left the bad release](1841-rollback-said-done-and-was-not.md) | mended |
 | 1842 | [A restore straight after an upgrade moved `adapter` to a former task](1842-a-restore-after-an-upgrade-moved-the-link.md) | mended |
@@ -769,10 +769,10 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1870 | [A stored centre's noise has its own task refused](1870-a-stored-centres-noise-refuses-its-own-task.md) | open |
 | 1890 | [An emulated device paid for an import out of its allowance](1890-an-emulated-device-paid-for-an-import-out-of-its-allowance.md) | mended |
 | 1900 | [Honest repeats fitted the ends of deleted files](1900-honest-repeats-fitted-the-ends-of-deleted-files.md) | mended |
-| 1901 | [A new day under a rotated name is unsure if the file that was read has gone](1901-a-new-day-under-a-rotated-name-is-unsure.md) | open |
-| 1902 | [A corrected file that is rotated on is acknowledged again](1902-a-corrected-file-that-is-rotated-on-is-acknowledged-again.md) | mended in part |
+| 1901 | [A new day under a rotated name is unsure if the file that was read has gone](1901-a-new-day-under-a-rotated-name-is-unsure.md) | mended |
+| 1902 | [A corrected file that is rotated on is acknowledged again](1902-a-corrected-file-that-is-rotated-on-is-acknowledged-again.md) | mended |
 | 1903 | [Rotated files were parked for ever after a wipe and another `--field`](1903-rotated-files-were-parked-for-ever.md) | mended |
-| 1904 | [An id by `--field` left honest repeats unsure on every night](1904-an-id-field-left-repeats-unsure-every-night.md) | mended in part |
+| 1904 | [An id by `--field` left honest repeats unsure on every night](1904-an-id-field-left-repeats-unsure-every-night.md) | mended |
 | 1905 | [One equal line hid the loss of an untrained file](1905-one-equal-line-hid-the-loss-of-a-file.md) | mended |
 | 1906 | [An inbox file that came again with other bytes had its cut-off leg taught twice](1906-an-inbox-file-with-other-bytes-had-its-cut-off-leg-taught-twice.md) | mended |
 | 1907 | [A device would not start while its inbox was missing](1907-a-device-would-not-start-while-its-inbox-was-missing.md) | mended |

@@ -28,7 +28,7 @@ def test_a_table_that_differs_only_in_the_spaces_of_a_quoted_cell_is_another_bat
 @pytest.mark.parametrize(
     ("before", "after", "counts"),
     [
-        (Fields(), CURE, {"parked": 3}),
+        (Fields(), CURE, {"saved": 3}),
         (Fields(), Fields(), {"saved": 2, "dropped": 1}),
         (CURE, Fields(), {"saved": 3}),
     ],
@@ -40,7 +40,8 @@ def test_after_a_lost_disk_a_line_that_was_left_out_is_called_saved_only_if_it_i
     machine.queue.add_file(path, batch="day", fields=before, skip_broken=True)
     machine.night(), machine.wipe()
     machine.queue.add_file(path, batch="day", fields=after, skip_broken=True)
-    assert (machine.night(), machine.queue.counts()) == ([], {"day": counts})
+    is_cured = after is CURE
+    assert (machine.night(), machine.queue.counts()) == ([2] if is_cured else [], {"day": counts})
 
 
 @pytest.mark.parametrize(("first", "again"), [(4, 10), (10, 4), (4, 6)])

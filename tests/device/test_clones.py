@@ -126,6 +126,24 @@ def fence(site, name: str, tmp_path: Path) -> Path:
     return first
 
 
+def test_examples_that_both_clones_have_are_saved_under_one_name_only(site, tmp_path):
+    lines = sums(30, seed=400)
+    with Trainer(folder := tmp_path / "first/state", site.run("enroll", "cart")) as original:
+        assert original.train("day", lines[:10], measure=False).may_delete
+        original.queue.add(sums(6, seed=500), batch="shared")
+        with Trainer(shutil.copytree(folder, tmp_path / "clone/state")) as clone:
+            clone.queue.add(sums(4, seed=600), batch="tuesday")
+            assert clone.train("day", lines[:20], measure=False).may_delete
+        with pytest.raises(Fenced):
+            train(original)
+    with Trainer(folder, site.run("enroll", "barrow")) as parted:
+        parted.queue.add(sums(3, seed=700), batch="tuesday")
+        assert parted.train("day", lines, measure=False).may_delete
+        assert parted.queue.counts()["shared"] == {"saved": 6}
+    assert (saved_by(site, "cart"), saved_by(site, "barrow")) == (20 + 6 + 4, 10 + 3)
+    assert not (folder / "keys.former").exists()
+
+
 def test_a_fenced_folder_keeps_its_examples_and_trains_only_the_unsaved_ones_under_its_own_name(site, tmp_path):
     folder = fence(site, "van", tmp_path)
     assert "which was refused: van." in site.run("status")

@@ -71,11 +71,12 @@ def test_a_file_that_looked_like_a_copy_in_progress_is_new_once_it_differs(
     assert (machine.ledger.trained[10:], machine.counts["unsure"]) == (trained, 0)
 
 
-def test_a_parked_beginning_is_reported_as_vanished_once_no_file_has_it(with_a_new_file_that_begins_as_a_saved_one):
+def test_a_beginning_stays_unsure_when_the_file_that_it_may_be_a_copy_of_is_deleted(
+    with_a_new_file_that_begins_as_a_saved_one,
+):
     machine = with_a_new_file_that_begins_as_a_saved_one
-    for path in machine.data.iterdir():
-        path.unlink()
-    assert (machine.night(), machine.counts["vanished"]) == ([], 2)
+    (machine.data / "monday.jsonl").unlink()
+    assert (machine.night(), machine.counts["unsure"]) == ([], 2)
 
 
 @pytest.mark.parametrize(("was_started", "appended"), [(False, 0), (True, 0), (True, 9)])
@@ -92,7 +93,7 @@ def test_an_old_disk_parks_a_log_that_has_since_grown_and_been_saved_under_anoth
     (machine.data / "day.jsonl").rename(machine.data / "day.jsonl.1")
     machine.night()
     old.append("day.jsonl", range(110, 110 + appended))
-    assert (old.night(), old.counts["unsure"]) == (list(range(116, 110 + appended)), min(16, 10 + appended))
+    assert (old.night(), old.counts["unsure"]) == (list(range(110, 110 + appended)), 10)
 
 
 @pytest.mark.parametrize("offset", [40, MAX_LINE_BYTES - 5, MAX_LINE_BYTES, 3 * MAX_LINE_BYTES + 1])
@@ -103,8 +104,8 @@ def test_lines_after_the_zero_bytes_that_copytruncate_leaves_are_trained(tmp_pat
     assert (machine.night(), machine.counts) == (list(range(10)), {"usable": 10})
 
 
-@pytest.mark.parametrize("files", MODES)
-def test_mending_a_copy_leaves_its_original_in_the_bookmark(tmp_path, files):
+@pytest.mark.parametrize("files", [None, "unique"])
+def test_mending_a_copy_leaves_its_original_saved(tmp_path, files):
     machine, (one, two, three) = Machine(tmp_path, files=files), numbered([1, 2, 3])
     for name in "a.jsonl", "b.jsonl":
         (machine.data / name).write_bytes(jsonl(b"{cut", two, three))

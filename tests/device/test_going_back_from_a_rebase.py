@@ -37,7 +37,7 @@ def test_a_night_is_still_known_by_its_legs(tmp_path, leaves_by, then):
 
 
 @pytest.mark.parametrize("rows_are_forgotten", [False, True])
-def test_no_batch_is_parked_though_the_bookmark_has_forgotten_the_older_ones(tmp_path, rows_are_forgotten):
+def test_going_back_from_a_rebase_parks_none_of_many_batches(tmp_path, rows_are_forgotten):
     ledger = (machine := Machine(tmp_path)).ledger
     for number in range(60):
         machine.queue.add(numbered([number]), batch=f"day-{number}")

@@ -88,24 +88,20 @@ class History:
         vanished = sum(each.pop("vanished", 0) for each in counts.values())
         for path in self.machine.data.iterdir():
             assert counts[path.name].total() == len(self._read(path)), self.log
+            untrained = set(self._read(path)).difference(self.ledger.trained, self.ledger.held_back)
+            assert counts[path.name]["saved"] <= len(self._read(path)) - len(untrained), f"called saved: {self.log}"
         lost = self._untrained().difference(self._present())
         assert vanished >= len(lost), f"lost in silence, after {self.log}"
         is_in_doubt = DISKS.keys() & {*self.log} or self._has_parked_any()
         assert vanished == len(lost) or is_in_doubt, f"a false alarm, after {self.log}"
 
-    def examples_on(self, machine: Machine) -> dict[int, int]:
-        """The furthest state of each example that the machine has."""
+    def added_on(self, machine: Machine) -> dict[int, int]:
+        """The furthest state of each example whose text is in the machine's queue."""
         found = dict[int, int]()
         with Database(machine.state).reading() as db:
-            rows = db.execute(
-                "SELECT json, kind, name, seq, state FROM queues JOIN rows ON queue = queues.id "
-                "LEFT JOIN texts ON row = rows.id WHERE json IS NOT NULL OR (kind = 0 AND is_open)"
-            ).fetchall()
-        files = {path.name: self._read(path) for path in machine.data.iterdir()}
-        for text, _, name, seq, state in rows:
-            number = int(json.loads(text)["prompt"]) if text else files[name][seq]
-            found[number] = max(state, found.get(number, 0))
-        assert found.keys() >= {number for numbers in files.values() for number in numbers}
+            for text, state in db.execute("SELECT json, state FROM texts JOIN rows ON id = row"):
+                number = int(json.loads(text)["prompt"])
+                found[number] = max(state, found.get(number, 0))
         return found
 
     def _some(self) -> list[int]:
@@ -277,8 +273,8 @@ SCENARIOS = {
     ),
     "mended_files": (
         {"append_a_broken_line": 5, "mend": 4, "change_the_fields": 2, "new_file": 1, "rotate": 1} | NIGHTS,
-        "append",
-        False,
+        None,
+        True,
     ),
     "mended_files_with_restores": (
         {"append_a_broken_line": 5, "mend": 4, "change_the_fields": 2} | NIGHTS | RESTORES,
@@ -315,20 +311,17 @@ SCENARIOS = {
 def check(folder: Path, scenario: str, seed: int) -> Counter[int]:
     weights, files, may_be_unsure = SCENARIOS[scenario]
     (history := History(folder, seed, files)).run(weights)
-    done, states = Counter(history.ledger.trained + history.ledger.held_back), Counter[int]()
+    done = Counter(history.ledger.trained + history.ledger.held_back)
     assert max(done.values()) == 1, "trained twice"
     for machine, _, numbers in history.batches if "forget" in weights else ():
-        assert history.examples_on(machine).keys() | done >= {*numbers}, f"not added again, after {history.log}"
+        assert history.added_on(machine).keys() | done >= {*numbers}, f"not added again, after {history.log}"
     for machine in history.machines:
-        for number, state in history.examples_on(machine).items():
-            states[state] += 1
-            if state in (Row.REWRITTEN, Row.PARKED):
-                assert may_be_unsure and machine.counts["unsure"], f"{number} is unsure, after {history.log}"
-            elif number in machine.encoder.too_long and number not in done:
-                assert state == Row.SKIPPED
-            else:
-                assert number in done, f"{number} is {Row(state).name} and was never trained, after {history.log}"
-    return states
+        history.machine, added = machine, history.added_on(machine)
+        assert may_be_unsure or not machine.counts["unsure"], f"some are unsure, after {history.log}"
+        parked = {number for number, state in added.items() if state == Row.PARKED}
+        left = {*history._present(), *added} - done.keys() - machine.encoder.too_long
+        assert left <= parked and len(parked) <= machine.counts["unsure"], f"never trained, after {history.log}"
+    return done
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -13,17 +13,13 @@ from fleettune.device.disk import forget_examples
 from fleettune.device.examples import inbox
 from fleettune.device.examples.database import Database
 from fleettune.device.examples.inbox import Inbox
-from fleettune.device.examples.leg_notes import LegNotes
 from fleettune.device.examples.old_batches import shrink_oldest
 from fleettune.device.examples.retention import forget_oldest_batch
-from fleettune.device.examples.saving import taught_rows
 from fleettune.device.limits import Stopped
 from fleettune.device.queue import Queue
 from fleettune.model.fields import Fields
-from fleettune.wire import fleet_pb2 as pb
 from tests.device.test_queue import drop
-from tests.device.test_vanished_and_dropped import as_of_0_2
-from tests.support.examples import KEY, Machine, numbered
+from tests.support.examples import Machine, numbered
 
 
 @pytest.fixture
@@ -161,7 +157,6 @@ def test_a_new_file_is_trained_or_kept_though_its_namesakes_bytes_are_not_known(
     else:
         with Database(machine.state).writing() as db:
             db.execute("UPDATE queues SET checksum = NULL")
-        as_of_0_2(machine)
     (folder / "notes.csv").write_text("prompt,completion,day\n1,yes,2027-01-02\n")
     assert Inbox(folder, Queue(machine.state)).take() or machine.night() or machine.counts["unsure"]
 
@@ -173,7 +168,7 @@ def test_after_a_lost_state_folder_only_the_very_same_file_is_called_saved(tmp_p
         machine.wipe()
         (folder / "notes.csv").write_text(f"prompt,completion,day\n1,yes,2027-01-{day}\n")
         assert (Inbox(folder, machine.queue).take(), machine.night()) == (0, trained)
-        assert machine.queue.counts() == {"notes.csv": {state: 1}}
+        assert machine.queue.counts() == {"notes.csv": {"saved": 1, state: 1}}
     assert (machine.queue.settle(train=True), machine.night()) == (1, [1])
 
 
@@ -203,20 +198,17 @@ def test_a_namesake_is_kept_though_the_device_is_killed_as_it_adds_it(tmp_path, 
     assert (folder / "rejected/notes.csv").read_text() == text
 
 
-@pytest.mark.parametrize(("name", "replayed"), [("notes.csv", 2), ("other.csv", 0)])
-def test_a_lost_disks_leg_is_replayed_from_a_file_that_comes_again_with_other_bytes(tmp_path, name, replayed):
-    def deliver(name: str, day: int) -> LegNotes:
+@pytest.mark.parametrize(("name", "trained"), [("notes.csv", []), ("other.csv", [0, 1, 2])])
+def test_a_lost_disks_file_that_comes_again_with_other_bytes_is_parked(tmp_path, name, trained):
+    def deliver(name: str, day: int) -> None:
         (folder / name).write_text("prompt,completion,day\n" + "".join(f"{n},yes,{day}\n" for n in range(3)))
         Inbox(folder, machine.queue).take()
-        return LegNotes(Database(machine.state), KEY)
 
     (folder := tmp_path / "inbox").mkdir()
     machine = Machine(tmp_path)
-    taught = pb.Taught(leg=1, examples=2, rows=deliver("notes.csv", 1).of([1, 2, 3]))
-    machine.wipe()
-    deliver(name, 2).recall(taught)
-    with Database(machine.state).reading() as db:
-        assert taught_rows(db, 1, 2)[0] == [1, 2][:replayed]
+    deliver("notes.csv", 1), machine.night(most_legs=1, killed="in mid-leg"), machine.wipe()
+    deliver(name, 2)
+    assert (machine.night(), machine.counts["unsure"]) == (trained, 3 - len(trained))
 
 
 def test_an_inbox_that_cannot_be_listed_is_reported(tmp_path, caplog):

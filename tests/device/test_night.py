@@ -54,7 +54,7 @@ async def test_losing_every_reply_once_changes_nothing(tmp_path):
         await servers.open_round(["a"])
         await night(servers.device("a", sums(5 * servers.recipe.batch), Meddler(servers.link("a"), lose_once)))
 
-        assert {name for name, _ in lost} == {"Hello", "Open", "Forward", "Backward", "Close", "HandIn"}
+        assert {name for name, _ in lost} == {"Hello", "StoreList", "Open", "Forward", "Backward", "Close", "HandIn"}
         assert not history(servers, "a", "abandoned", "refused")
         sent = history(servers, "a", "sent")
         assert sum(line["examples"] for line in sent) == 5 * servers.recipe.batch

@@ -10,7 +10,7 @@ import pytest
 from fleettune.aggregator import intake
 from fleettune.coordinator.admission.validation import MAX_ROWS_BYTES
 from fleettune.device import recounting
-from fleettune.device.examples import leg_notes
+from fleettune.device.examples import ranges
 from fleettune.device.limits import Limits
 from fleettune.device.queue import Queue
 from fleettune.ledger import records
@@ -18,7 +18,7 @@ from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
 from tests.device.test_night import Meddler, history, night
-from tests.support.examples import KEY, Machine
+from tests.support.examples import Machine
 from tests.support.fleets import ENCODER
 from tests.support.servers import running_servers, sums
 
@@ -125,7 +125,7 @@ async def test_no_example_is_in_the_replica_twice_after_a_disk_is_lost_in_mid_le
     assert servers.ledger.state.devices["a"].pull + leg.stored_examples == EXAMPLES
 
 
-@pytest.mark.parametrize(("most_runs", "batches"), [(20, EXAMPLES), (leg_notes.MOST_RUNS, 270)])
+@pytest.mark.parametrize(("most_runs", "batches"), [(20, EXAMPLES), (ranges.MOST_RANGES, 270)])
 async def test_a_lost_disks_leg_of_many_small_batches_is_not_taught_twice(tmp_path, monkeypatch, most_runs, batches):
     def add_each_as_a_batch():
         for number, pair in enumerate(sums(batches)):
@@ -138,7 +138,7 @@ async def test_a_lost_disks_leg_of_many_small_batches_is_not_taught_twice(tmp_pa
         return reply
 
     made = []
-    monkeypatch.setattr(leg_notes, "MOST_RUNS", most_runs)
+    monkeypatch.setattr(ranges, "MOST_RANGES", most_runs)
     async with running_servers(tmp_path) as servers:
         await servers.start_all(codec="exact")
         await servers.open_round(["a"])
@@ -153,39 +153,32 @@ async def test_a_lost_disks_leg_of_many_small_batches_is_not_taught_twice(tmp_pa
         assert servers.ledger.state.devices["a"].pull == batches
 
 
-def replayed_after_a_loss(folder, kept: range, has_a_note: bool = True) -> list[int]:
-    """Of a file of 400 lines, of which a lost disk's leg has taught 110."""
-    (machine := Machine(folder)).write("day.jsonl", range(400))
+@pytest.mark.parametrize(
+    "kept",
+    [range(400), range(300), range(110), range(1, 400), range(399, -1, -1)],
+    ids=["it is the same", "an earlier state", "it ends with them", "it was trimmed", "it was sorted"],
+)
+@pytest.mark.parametrize("files", [None, "append", "unique"])
+def test_a_lost_disks_leg_is_replayed_from_whatever_is_left_of_its_file(tmp_path, kept, files):
+    (machine := Machine(tmp_path, files=files)).write("day.jsonl", range(400))
     machine.night(most_legs=0)
-    note = (notes := leg_notes.LegNotes(machine.backlog.followed.database, KEY)).of(machine.backlog.rows_from(0))
+    taught = pb.Taught(leg=1, examples=110, rows=machine.list.ranges.of(machine.backlog.rows_from(0)))
     machine.wipe()
     machine.write("day.jsonl", kept)
     machine.night(most_legs=0)
-    (backlog := machine.backlog).taught = pb.Taught(leg=1, examples=110, rows=note * has_a_note)
-    notes.recall(backlog.taught)
+    machine.list.ranges.recall(taught), machine.night(most_legs=0)
+    (backlog := machine.backlog).taught = taught
     backlog.select(0)
-    return [int(each[0][0]) for each in backlog.examples.some(0, len(backlog.examples)) if backlog.is_replay]
+    replayed = [int(each[0][0]) for each in backlog.examples.some(0, len(backlog.examples))]
+    assert backlog.is_replay and sorted(replayed) == sorted(each for each in kept if each < 110)
 
 
-def test_a_lost_disks_leg_is_replayed_from_an_earlier_state_of_its_file(tmp_path):
-    assert replayed_after_a_loss(tmp_path, kept=range(300)) == list(range(110))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 1107: the note has no hash that proves these lines")
-@pytest.mark.parametrize(
-    ("kept", "has_a_note"),
-    [(range(110), True), (range(1, 400), True), (range(400), False)],
-    ids=["it ends within a run", "it was trimmed", "an earlier release began the leg"],
-)
-def test_a_lost_disks_leg_is_replayed_from_whatever_is_left_of_its_file(tmp_path, kept, has_a_note):
-    assert replayed_after_a_loss(tmp_path, kept, has_a_note) == list(range(kept.start, 110))
-
-
-def test_the_fullest_note_of_a_leg_is_within_the_limit(tmp_path):
-    (machine := Machine(tmp_path)).write("day.jsonl", range(4 * leg_notes.MOST_RUNS))
+def test_the_fullest_ranges_of_a_leg_are_within_the_limit(tmp_path):
+    (machine := Machine(tmp_path)).write("day.jsonl", range(4 * ranges.MOST_RANGES))
     machine.night(most_legs=0)
-    notes, rows = leg_notes.LegNotes(machine.backlog.followed.database, KEY), machine.backlog.rows_from(0)[::2]
-    assert (len(notes.of(rows)), notes.covered(rows)) == (MAX_ROWS_BYTES, leg_notes.MOST_RUNS)
+    rows = machine.backlog.rows_from(0)[::2]
+    assert len(machine.list.ranges.of(rows[32:], held_back=rows[:32])) <= MAX_ROWS_BYTES
+    assert machine.list.ranges.covered(rows) == ranges.MOST_RANGES
 
 
 async def test_a_leg_that_has_expired_is_replayed_without_moving_the_replica(tmp_path):

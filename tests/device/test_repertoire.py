@@ -20,7 +20,7 @@ def test_a_device_offers_to_rehearse_a_leg_only_if_its_update_was_acknowledged(m
     for name in "all_epochs", "opening_bytes", "step_bytes", "closing_bytes":
         monkeypatch.setattr(legs, name, MagicMock())
     servers = Mock(check_in=Mock(return_value=pb.CheckInReply(finished="not needed")))
-    disk = Mock(position=0, notes=Mock(highest_version=0), bookmark_for=lambda _: b"")
+    disk = Mock(position=0, notes=Mock(highest_version=0))
     device = legs.Legs(servers, Mock(), disk, limits=Mock(traffic=Mock(report=dict)), subscription=Mock())
     device.deliver = lambda: setattr(disk, "position", int(is_acknowledged))
     backlog = Mock(first=0, examples=Mock(some=lambda *_: EXAMPLES))

@@ -32,9 +32,9 @@ def test_an_order_that_is_given_again_covers_the_rows_that_a_replay_has_saved_me
     machine.night(most_legs=0)
     order = pb.Retrain(number=7, last_leg=7, cluster="c1", round=1)
     with machine.backlog.followed.database.writing() as db:
-        saving.save(db, saving.LegRows(7, 1, "c1", [1, 2, 3], [], "append", 0), 1)
+        saving.save(db, saving.LegRows(7, 1, "c1", [1, 2, 3], []), 1)
         assert [retrain(db, orders, 2) for orders in ([order], [])] == [1, 0]
-        saving.save(db, saving.LegRows(8, 2, "c1", [2, 3], [], "append", 1, replayed=7), 2)
+        saving.save(db, saving.LegRows(8, 2, "c1", [2, 3], [], replayed=7), 2)
     machine.ledger.position = 3
     machine.ledger.retrains.append(order)
     assert [machine.night(), machine.night()] == [[0, 1, 2], []]

@@ -6,9 +6,9 @@ import shutil
 from copy import deepcopy
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
-from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.database import Database, Row, one
 from fleettune.device.examples.set_aside import note_stints
@@ -208,7 +208,8 @@ async def test_a_rebase_trains_a_night_that_came_back_while_its_device_was_off(t
         rebased = deepcopy(state)
     if why_not := rebase(rebased, records.Rebase(records.Terms("another model", 32), from_round=1)):
         pytest.fail(why_not)
-    device._disk.train_in(rebased.era, {}, left_out=rebased.left_out)
+    left_out = [pb.Legs(**msgspec.structs.asdict(each)) for each in rebased.left_out]
+    device._disk.train_in(pb.HelloReply(era=rebased.era, left_out=left_out))
     with device._disk.database.reading() as db:
         assert one(db, f"SELECT count(*) FROM rows WHERE state = {Row.PARKED}") == 0
 
@@ -228,7 +229,5 @@ def test_a_night_that_was_rolled_back_is_not_trained_after_a_restore(tmp_path, i
     ledger.restore(backup)
     if is_wiped:
         machine.wipe()
-    machine.queue.add([])
-    left_out = [pb.Legs(cluster="c1", start=leg, stop=leg + 1)]
-    Disk(machine.state).train_in(ledger.era, ledger.era_positions, left_out=left_out)
+    ledger.left_out = [pb.Legs(cluster="c1", start=leg, stop=leg + 1)]
     assert machine.night() == []

@@ -96,7 +96,7 @@ def test_a_restore_reports_what_it_undoes_of_a_batch_of_which_only_hashes_are_ke
     machine.ledger.restore(backup)
     assert (machine.night(), machine.counts["erased"], count(machine, "erased")) == ([], 6, 6)
     machine.queue.add(numbered(range(10)), batch="monday")
-    assert machine.queue.counts() == {"monday": {"parked": 10}}
+    assert machine.queue.counts() == {"monday": {"saved": 4, "waiting": 6}}
 
 
 def test_forgotten_examples_that_an_order_wants_are_reported_as_erased_while_it_stands(tmp_path):

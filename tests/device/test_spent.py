@@ -6,7 +6,6 @@ import pytest
 
 from fleettune.device.examples.database import Database
 from fleettune.device.examples.inbox import Inbox
-from fleettune.device.examples.leg_notes import LegNotes
 from fleettune.device.examples.spent import park_taught
 from fleettune.device.queue import Queue
 from fleettune.ledger import records
@@ -14,7 +13,7 @@ from fleettune.model import noise
 from fleettune.model.recipe import Recipe
 from fleettune.wire import fleet_pb2 as pb
 from tests.security.test_differential_privacy import Killed, Watched
-from tests.support.examples import KEY, Ledger, Machine, numbered
+from tests.support.examples import Ledger, Machine, numbered
 from tests.support.nights import history, night
 from tests.support.servers import running_servers, sums
 
@@ -70,30 +69,48 @@ async def test_under_epsilon_a_wipe_in_mid_leg_parks_none_of_the_next_days_examp
         await servers.until(lambda: servers.ledger.state.devices["a"].taught.unsaved)
         shutil.rmtree(tmp_path / "a")
         await night(servers.device("a", sums(20)), after=1)
+        assert servers.ledger.state.devices["a"].pull == 18  # each of this night's examples was taught once
         await servers.ledger.propose(records.CloseRound(2, "it would wait for the first disk"))
         await servers.until(lambda: servers.ledger.state.reviewed)
         await servers.open_round(["a"])
         await night(servers.device("a", sums(24)), after=2)
         parked, saved = history(servers, "a", "read")[-1]["unsure"], servers.ledger.state.devices["a"].position
-    assert (parked, saved) == (18, 2 + 4)
+    assert (parked, saved) == (0, 24)
+
+
+def lose_the_disk_in_mid_leg(machine: Machine, taught: int) -> None:
+    """The next disk hears that the replica has so many of the leg's examples."""
+    machine.night(most_legs=0)
+    rows = machine.list.ranges.of(machine.backlog.rows_from(machine.ledger.position))
+    machine.wipe(), machine.night()
+    machine.list.ranges.recall(told := pb.Taught(leg=machine.ledger.night, examples=taught, rows=rows))
+    with Database(machine.state).writing() as db:
+        park_taught(db, told, machine.backlog.followed.unseen)
+    machine.night()
 
 
 @pytest.mark.parametrize("idle_nights", [0, 2])
-def test_a_batch_that_comes_again_after_a_wiped_disk_has_heard_of_the_lost_leg_is_parked(tmp_path, idle_nights):
-    machine = Machine(tmp_path, Ledger(is_private=True))
-    machine.night()
-    with (followed := machine.backlog.followed).database.writing() as db:
-        park_taught(db, pb.Taught(leg=1, examples=2), followed, night=1)
+@pytest.mark.parametrize("batch", ["monday", "another name", None])
+def test_a_batch_that_comes_again_after_a_wiped_disk_has_heard_of_the_lost_leg_is_parked(tmp_path, idle_nights, batch):
+    (machine := Machine(tmp_path, Ledger(is_private=True))).queue.add(numbered([1, 2, 3]), batch="monday")
+    lose_the_disk_in_mid_leg(machine, taught=2)
     for _ in range(idle_nights):
         machine.night()
-    machine.queue.add(numbered([1, 2, 3]), batch="monday")
+    machine.queue.add(numbered([1, 2, 3]), batch=batch)
     machine.queue.add(numbered([4]))
-    assert (machine.night(), machine.counts["unsure"]) == ([4], 3)
+    assert machine.night() == [3, 4] and machine.counts["unsure"]
     machine.queue.add(numbered([5]), batch="wednesday")
     assert machine.night() == [5]
 
 
-async def test_under_epsilon_a_wipe_in_mid_leg_parks_only_the_batches_that_the_lost_disk_had(tmp_path):
+def test_saved_examples_that_are_added_again_without_a_name_after_a_wipe_are_parked(tmp_path):
+    (machine := Machine(tmp_path, Ledger(is_private=True))).queue.add(numbered([1, 2]))
+    machine.night(), machine.wipe()
+    machine.queue.add(numbered([1, 2, 3]))
+    assert (machine.night(), machine.counts["unsure"]) == ([3], 2)
+
+
+async def test_under_epsilon_a_wipe_in_mid_leg_parks_only_the_examples_that_the_lost_disk_taught(tmp_path):
     async with running_servers(tmp_path) as servers:
         servers.recipe, servers.guarantee = Recipe(batch=1), noise.Guarantee(4, 1e-8)
         await servers.start_all(codec="exact")
@@ -108,25 +125,25 @@ async def test_under_epsilon_a_wipe_in_mid_leg_parks_only_the_batches_that_the_l
         await servers.ledger.propose(records.CloseRound(1, "it would wait for the first disk"))
         await servers.until(lambda: servers.ledger.state.reviewed)
         await servers.open_round(["a"])
-        queue.add(sums(21), batch="monday")
-        queue.add(sums(20), batch="monday again")
+        taught = servers.ledger.state.devices["a"].taught.stored
+        queue.add(sums(20), batch="monday")
+        queue.add(sums(taught), batch="monday again")
         (inbox := tmp_path / "inbox").mkdir()
         (inbox / "tuesday.csv").write_text("prompt,completion\n1,yes\n2,no\n")
         Inbox(inbox, queue).take()
         await night(servers.device("a", []), after=1)
-    assert queue.counts() == {"monday": {"parked": 21}, "monday again": {"parked": 20}, "tuesday.csv": {"saved": 2}}
+    assert queue.counts() == {
+        "monday": {"parked": taught, "saved": 20 - taught},
+        "monday again": {"parked": taught},
+        "tuesday.csv": {"saved": 2},
+    }
 
 
 def test_a_disk_that_is_lost_in_its_turn_passes_on_the_batches_that_it_doubted(tmp_path):
     machine = Machine(tmp_path, Ledger(is_private=True))
-    notes = LegNotes(Database(machine.state), KEY)
-    for leg, day in enumerate(["monday", "tuesday"], 1):
-        machine.queue.add(numbered([leg]), batch=day)
-        taught = pb.Taught(leg=leg, examples=1, rows=notes.of_batches())
-        machine.wipe()
-        machine.night()
-        with (followed := machine.backlog.followed).database.writing() as db:
-            park_taught(db, taught, followed, machine.ledger.night, notes.batches_in(taught))
+    for number, day in enumerate(["monday", "tuesday"], 1):
+        machine.queue.add(numbered([number]), batch=day)
+        lose_the_disk_in_mid_leg(machine, taught=1)
     for number, day in enumerate(["monday", "tuesday", "wednesday"], 1):
         machine.queue.add(numbered([number]), batch=day)
     assert (machine.night(), machine.counts["unsure"]) == ([3], 2)

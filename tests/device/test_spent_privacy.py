@@ -48,7 +48,7 @@ def spent(monkeypatch):
 
 def check_in(folder, pairs, task="", centres=CENTRES):
     """The examples' clusters, and the fingerprint, from a device that has just started."""
-    (disk := Disk(folder, bytes(32))).prepare()
+    (disk := Disk(folder)).prepare()
     placing = Placing(Mock(), Mock(), BaseModel(SMALL_MODEL), disk, Mock(), pb.HelloReply())
     placing.centres, examples, tasks = centres, Examples.of(pairs, ENCODER), [task] * len(pairs)
     clusters = placing.clusters_of(examples, tasks)

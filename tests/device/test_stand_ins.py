@@ -8,7 +8,7 @@ from fleettune.device.examples import retention
 from fleettune.model.fields import Fields
 from fleettune.wire import fleet_pb2 as pb
 from tests.device.test_retraining import order_for
-from tests.support.examples import Machine, numbered
+from tests.support.examples import Lines, Machine, numbered
 
 
 def write(machine: Machine, lines, name: str = "day.jsonl") -> None:
@@ -21,7 +21,7 @@ def read_by_another_field(machine: Machine) -> None:
     machine.fields = Fields({"system": "metadata"})
 
 
-@pytest.mark.parametrize("files", ["append", "replace", "unique"])
+@pytest.mark.parametrize("files", [None, "append", "unique"])
 @pytest.mark.parametrize("legs_before", [0, 1], ids=["while they wait", "after they are trained"])
 def test_ordered_lines_are_trained_once_more_however_often_their_file_is_mended(tmp_path, files, legs_before):
     write(machine := Machine(tmp_path, files=files), [1, "{", 3, "{", 5])
@@ -140,6 +140,7 @@ def test_parked_lines_that_the_user_calls_new_are_trained_though_a_former_export
     write(machine := Machine(tmp_path, files="unique"), [1, 2, 3])
     machine.night()
     machine.wipe()
+    machine.ledger.lines = Lines()
     write(machine, [3, 2, 1])
     assert machine.night() == []
     read_by_another_field(machine)
@@ -153,6 +154,7 @@ def test_lines_that_the_user_calls_new_are_trained_once_though_their_equals_stay
     write(machine := Machine(tmp_path, files="unique"), [1, 2, 3])
     machine.night()
     machine.wipe()
+    machine.ledger.lines = Lines()
     write(machine, [3, 2, 1])
     assert machine.night() == []
     (machine.data / "day.jsonl").unlink()

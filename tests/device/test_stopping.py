@@ -124,7 +124,7 @@ def test_a_reading_may_be_stopped_before_any_line_and_the_next_one_trains_each_o
         with suppress(Stopped):
             follow(Database(machine.state), partial(folder_sources, machine.data), "append", check)
             break
-        assert (sorted(machine.night()), machine.counts) == ([2, 3, 4, 6], {"usable": 4})
+        assert (sorted(machine.night()), machine.counts) == ([2, 3, 4, 6], {"usable": 4, "unsure": 2, "rewritten": 2})
     assert at > 5
 
 

@@ -17,7 +17,7 @@ def unreadable():
 
 
 @pytest.mark.parametrize("is_mounted", [True, False])
-async def test_they_are_found_by_the_bookmark_of_that_night(tmp_path, is_mounted):
+async def test_lines_that_cannot_be_read_on_the_night_of_a_loss_are_still_known_as_saved(tmp_path, is_mounted):
     old, new = Source("old", lambda: EXAMPLES[:20]), Source("new", lambda: EXAMPLES[20:30])
     away = [Source("old", unreadable), new] if is_mounted else []
     async with running_servers(tmp_path) as servers:

@@ -4,8 +4,7 @@ import shutil
 
 import pytest
 
-from fleettune.device.examples.database import Database, Row
-from tests.support.examples import Machine, numbered
+from tests.support.examples import Lines, Machine, numbered
 
 
 @pytest.mark.parametrize("files", ["append", "replace", "unique"])
@@ -43,58 +42,26 @@ def with_dropped_lines(folder, lines=range(80)) -> Machine:
     return machine
 
 
-def as_of_0_2(machine: Machine) -> None:
-    with Database(machine.state).writing() as db:
-        db.execute(f"UPDATE rows SET position = 0 WHERE state = {Row.DROPPED}")
-        for column in (
-            "rewrite",
-            "settled_at",
-            "settled_length",
-            "has_lapsed",
-            "is_partial",
-            "salt_in_0_2",
-            "written_at",
-            "broken_marks",
-        ):
-            db.execute(f"ALTER TABLE queues RENAME {column} TO unused_{column}")
-        for column in "is_called_new", "copy_of":
-            db.execute(f"ALTER TABLE rows RENAME {column} TO unused_{column}")
-        for column in "doubts_batches_from", "doubted_batches":
-            db.execute(f"ALTER TABLE device RENAME {column} TO unused_{column}")
-        db.execute("DROP TABLE old_batches")
-        db.execute("DROP TABLE forgotten_legs")
-        db.execute("DROP TABLE vanished")
-        db.execute("DROP TABLE stints")
-        db.execute("DROP TRIGGER forget_undone")
-        db.execute("DROP TABLE undone")
-        db.execute("DROP TABLE unsaved_passes")
-        db.execute("DROP TABLE forgotten")
-        db.execute("PRAGMA user_version = 3")
-
-
-@pytest.mark.parametrize("release", ["0.2.0", "this"])
-def test_dropped_lines_are_trained_as_far_as_a_restore_or_a_rebase_undoes_their_training(tmp_path, release):
+def test_dropped_lines_are_trained_as_far_as_a_restore_or_a_rebase_undoes_their_training(tmp_path):
     machine = with_dropped_lines(tmp_path)
-    if release == "0.2.0":
-        as_of_0_2(machine)
     assert (machine.night(), machine.counts) == ([], {})
     machine.ledger.restore(machine.halfway)
     assert (machine.night(), machine.counts) == (list(range(50, 80)), {"usable": 30})
     machine.ledger.rebase()
-    assert (machine.night(), machine.counts) == (list(range(1, 80)), {"usable": 79, "vanished": 1})
+    assert (sorted(machine.night()), machine.counts) == (list(range(1, 80)), {"usable": 79, "vanished": 1})
 
 
-def test_dropped_lines_are_unsure_again_if_a_restore_undoes_only_one_of_their_equals(tmp_path):
+def test_a_line_is_reported_if_a_restore_undoes_only_one_of_the_equals_that_it_was_dropped_for(tmp_path):
     machine = with_dropped_lines(tmp_path, [*range(50), 7, 50])
     machine.ledger.restore(machine.halfway)
-    assert (machine.night(), machine.counts["unsure"]) == ([50], 2)
+    assert (machine.night(), machine.counts["vanished"]) == ([50], 1)
 
 
 def test_parked_examples_that_were_dropped_are_trained_after_a_rebase(tmp_path):
     (machine := Machine(tmp_path)).queue.add(numbered(range(9)), batch="monday")
     machine.night()
     machine.wipe()
-    machine.ledger.bookmark = b"unreadable"
+    machine.ledger.lines = Lines()
     machine.queue.add(numbered(range(9)), batch="monday")
     assert (machine.night(), machine.queue.settle(train=False)) == ([], 9)
     machine.ledger.rebase()
@@ -108,5 +75,5 @@ def test_queue_train_holds_though_the_data_folder_has_a_file_that_cannot_be_read
     (machine.data / "stock.csv").write_text("item,count\n")
     machine.night()
     machine.wipe()
-    (machine.data / "00.jsonl").unlink()
-    assert (machine.night(), machine.queue.settle(train=True), machine.night()) == ([], 10, list(range(2, 12)))
+    machine.ledger.lines = Lines()
+    assert (machine.night(), machine.queue.settle(train=True), machine.night()) == ([], 60, list(range(60)))

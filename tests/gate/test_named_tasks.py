@@ -11,6 +11,7 @@ from fleettune.device.queue import Queue
 from fleettune.device.state_folder import LOCK_FILE
 from fleettune.ledger import records as r
 from fleettune.model.fields import Fields
+from fleettune.wire import fleet_pb2 as pb
 from tests.support.examples import numbered
 from tests.support.gate import RIGHT, WRONG
 
@@ -71,7 +72,7 @@ def test_rows_that_a_restore_undoes_name_a_task_on_an_upgraded_disk_only_if_it_k
         db.execute(f"UPDATE rows SET state = {Row.SAVED}, position = 1, since = 0")
         db.execute("UPDATE device SET position = 1")
     device.adopting.note_tasks(named, 2)  # with no note of what it has seen, as earlier releases leave it
-    device.disk.train_in(99, {})
+    device.disk.train_in(pb.HelloReply(era=99))
     for night in 3, 4:
         device.adopting.note_new_examples(night)
         assert device.folder.memo().tasks == (named or ["damage"])

@@ -131,10 +131,11 @@ def running_site(
     skip_if_quick()
     site = Site(folder, command)
     with free_ports() as port:
+        of_this_release = ["coordinator.held_back=0", "coordinator.quorum=1", "coordinator.files=append"]
         usual = [
             "coordinator.idle_call_s=0.3",
             *(["coordinator.discover_tasks=true"] if discovers else []),
-            *(["coordinator.held_back=0", "coordinator.quorum=1"] if command is FLEETTUNE else []),
+            *(of_this_release if command is FLEETTUNE else []),
         ]
         assignments = [f"--set={each}" for each in (*usual, *settings)]
         site.run("init", "--port", port, *assignments)

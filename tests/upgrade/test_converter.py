@@ -142,11 +142,11 @@ def test_nights_that_were_set_aside_stay_left_out_though_the_old_rules_had_dropp
 def test_a_rebase_does_not_train_a_held_night_of_which_the_old_ledger_has_no_trace():
     reviews = [Review("c1", n, 10 * n, f"w{n}", "held" if n == 2 else "released", "") for n in range(1, 41)]
     old = State(clusters={"c1": Cluster(Version(400, 40), reviews=reviews[-30:], stints=[Stint(391, 40)])})
-    old.devices["van"] = Device(position=4000, bookmark=b"forty nights")
+    old.devices["van"] = Device(position=4000)
     state = from_rules_5.convert(old)
     assert not rebase(state, Rebase(Terms("another model", 32)))
     van = state.devices["van"]
-    assert (van.position, van.bookmark, van.era_positions) == (4000, b"forty nights", {0: 4000})
+    assert (van.position, van.era_positions) == (4000, {0: 4000})
 
 
 @pytest.mark.parametrize("release", ["0.2.0", "0.3.0"], indirect=True)

@@ -6,7 +6,6 @@ import os
 import shutil
 import subprocess
 import sys
-from collections import Counter
 from functools import partial
 from pathlib import Path
 
@@ -23,8 +22,7 @@ from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
 from fleettune.upgrade.frozen import RELEASES
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.identity import Credentials
-from tests.support.examples import KEY, Ledger, Machine, numbered
+from tests.support.examples import Ledger, Machine, numbered
 from tests.upgrade.fixture import EXAMPLES_A_NIGHT, unpack
 
 LINES = 3 * EXAMPLES_A_NIGHT
@@ -41,16 +39,14 @@ def state(written, tmp_path) -> Path:
     return shutil.copytree(written, tmp_path / "scanner-1", symlinks=True) / ".fleettune"
 
 
-def opened(state: Path, key: bytes = b"") -> Disk:
-    (disk := Disk(state, key or Credentials.load(state / "keys").bookmark_key)).prepare()
+def opened(state: Path) -> Disk:
+    (disk := Disk(state)).prepare()
     return disk
 
 
-def read(disk: Disk, data: Path, *bookmark) -> Backlog:
+def read(disk: Disk, data: Path) -> Backlog:
     followed = follow(disk.database, lambda: folder_sources(data), "append")
     backlog = Backlog(followed, 3, partial(encoder, SMALL_MODEL, 192), 192)
-    if bookmark:
-        disk.catch_up(*bookmark, backlog)
     backlog.select(most_held_back=0)
     return backlog
 
@@ -134,21 +130,12 @@ def test_an_inventory_that_outlives_its_conversion_is_not_converted_again(state,
     left_after_the_answer(state)
 
 
-@pytest.mark.parametrize("deleted", [0, 1])
-def test_an_empty_state_folder_finds_its_saved_lines_by_the_old_bookmark(state, tmp_path, deleted):
-    pending, key = (disk := opened(state)).pending(), Credentials.load(state / "keys").bookmark_key
-    waiting, _ = left_after_the_answer(state)
-    Queue(tmp_path / "empty").add([])
-    for path in sorted(state.parent.glob("*.jsonl"))[:deleted]:
-        path.unlink()
-    (state.parent / "new.jsonl").write_text('{"prompt": "Box crushed.", "completion": "claims desk"}\n')
-    counts = read(opened(tmp_path / "empty", key), state.parent, disk.position, pending.request.bookmark).counts
-    assert (counts["usable"], counts["unsure"]) == ((0, waiting + 1) if deleted else (waiting + 1, 0))
-    shown = sum(Queue(tmp_path / "empty").counts().values(), Counter())
-    if deleted:
-        assert (shown["saved"], shown["saved_or_held_back"]) == (0, LINES - EXAMPLES_A_NIGHT - waiting)
-    else:
-        assert (shown["saved"], shown["held_back"]) == (disk.position, 18)
+def test_an_empty_state_folder_parks_all_once_if_only_an_earlier_release_has_saved_under_its_name(state, tmp_path):
+    machine = Machine(tmp_path / "empty", Ledger(opened(state).position))
+    machine.write("day.jsonl", range(30)), machine.queue.add(numbered([30]), batch="monday")
+    assert (machine.night(), machine.counts["unsure"]) == ([], 31)
+    machine.append("day.jsonl", [31]), machine.wipe()
+    assert (machine.night(), machine.counts["unsure"]) == ([31], 31)
 
 
 SAVES_ALL = """
@@ -156,14 +143,13 @@ import pathlib, sys, types
 from fleettune.device.disk import Disk
 from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.sources import folder_sources
-from fleettune.device.forerunners import Bookmarks
 from fleettune.model.tokens import Encoded
 folder = pathlib.Path(sys.argv[1])
 anything = types.SimpleNamespace(encode_or_explain=lambda _: Encoded([1, 0], 1, False))
 disk = Disk(folder / "state")
 total = Backlog(disk.inventory, folder_sources(folder / "data"), anything).total
 disk.save_inventory()
-print(total, Bookmarks(bytes.fromhex(sys.argv[2]), folder).write(disk.inventory, total).hex())
+print(total)
 disk.advance(total)
 (folder / "state/fleettune.lock").touch()
 """
@@ -186,19 +172,16 @@ def test_a_file_whose_lines_the_two_releases_accept_differently_trains_none_agai
             numbered([3])[0] | {"system": "Be brief."},
         ]
     )
-    command = [sys.executable, "-c", SAVES_ALL, tmp_path, KEY.hex()]
-    position, bookmark = subprocess.check_output(
-        command, env=os.environ | RELEASES["0.1.0"].environment, text=True
-    ).split()
-    assert position == "5"
-    machine.ledger = Ledger(int(position), bytes.fromhex(bookmark))
+    command = [sys.executable, "-c", SAVES_ALL, tmp_path]
+    assert subprocess.check_output(command, env=os.environ | RELEASES["0.1.0"].environment, text=True) == "5\n"
+    machine.ledger = Ledger(5)
     if habit == "replaces":
         machine.files = "replace"
         assert machine.night() == [50, 51]
         return
     write([*numbered([4] * (habit == "rewrites")), *lines, *numbered([2, 5])])
     if habit == "rewrites":
-        assert (machine.night(), machine.counts["unsure"], machine.counts["rewritten"]) == ([4, 50, 51, 5], 5, 0)
+        assert (machine.night(), machine.counts["unsure"]) == ([4, 50, 51, 5], 5)
         return
     assert (machine.night(), machine.counts["unsure"]) == ([50, 51, 2, 5], 0)
     machine.wipe()
@@ -254,6 +237,6 @@ def test_a_rebase_parks_a_night_of_the_old_release_that_was_set_aside(state, nig
     [sent] = [each for each in history if each["event"] == "sent" and each["night"] == night]
     (disk := opened(state)).acknowledge(disk.pending())
     leg = int(sent["update"][1:])
-    disk.train_in(10**6, {}, left_out=[pb.Legs(cluster=sent["cluster"], start=leg, stop=leg + 1)])
-    counts = read(disk, state.parent, 0, b"").counts
+    disk.train_in(pb.HelloReply(era=10**6, left_out=[pb.Legs(cluster=sent["cluster"], start=leg, stop=leg + 1)]))
+    counts = read(disk, state.parent).counts
     assert (counts["unsure"], counts["usable"]) == (EXAMPLES_A_NIGHT, LINES - EXAMPLES_A_NIGHT)

@@ -27,6 +27,7 @@ def test_a_device_of_release_0_2_keeps_every_row_and_accounts_for_every_line(tmp
     (disk := Disk(state)).prepare()
     new_format, after = stored(state)
     assert (old_format, new_format) == (3, FORMAT) and disk.held_back.nights
+    assert [each[:6] for each in after.pop("queues")] == [each[:6] for each in before.pop("queues")]
     for table, rows in before.items():
         assert [new[: len(old)] for old, new in zip(rows, after[table], strict=True)] == rows
     follow(disk.database, lambda: folder_sources(data), "append")

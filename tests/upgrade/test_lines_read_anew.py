@@ -10,7 +10,7 @@ from fleettune.device.examples.backlog import Backlog
 from fleettune.device.examples.database import Database
 from fleettune.model import shapes, unused
 from fleettune.model.fields import Fields
-from tests.support.examples import Machine, numbered
+from tests.support.examples import Lines, Machine, numbered
 
 NOTE = {"train": 0}
 
@@ -107,6 +107,7 @@ def test_a_device_that_is_wiped_at_the_upgrade_parks_a_file_that_now_begins_othe
             append(machine, f"{number}.jsonl", numbered([number]))
         machine.night()
     machine.wipe()
+    machine.ledger.lines = Lines()
     assert (machine.night(), machine.counts["unsure"] >= 2) == ([], True)
 
 
@@ -125,13 +126,14 @@ def test_a_batch_whose_line_is_now_skipped_as_broken_is_still_the_same_batch(mac
     assert add(batch="tuesday", fields=Fields({"train": ""})).examples == 1 and machine.night() == [2]
 
 
-def test_a_device_that_is_wiped_at_the_upgrade_parks_all_that_follows_a_line_that_is_now_broken(machine):
+def test_a_device_that_is_wiped_at_the_upgrade_parks_all_of_a_file_that_was_saved_in_parts(machine):
     with as_in_0_2(machine, {}):
         for lines in numbered([1, 2]), [*numbered([3]), numbered([4])[0] | NOTE], numbered([5, 6]):
             append(machine, "log.jsonl", lines)
             machine.night()
     machine.wipe()
-    assert (machine.night(), machine.counts["unsure"]) == ([], 3)
+    machine.ledger.lines = Lines()
+    assert (machine.night(), machine.counts["unsure"]) == ([], 5)
 
 
 @pytest.mark.parametrize("is_wiped", [False, True])

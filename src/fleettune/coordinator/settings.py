@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 from fleettune.coordinator.admission.planning import LIGHT_ABOVE_KB
+from fleettune.wire.repeats import Files
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,8 @@ class Settings:
     discover_tasks: bool | None = None
     """Unset, a fleet of 40 devices or more finds its own tasks, and a smaller one trains only those that you declare.
     With true, a fleet of any size finds them. With false, none does, and all work joins the nearest cluster."""
+    files: Files | None = None
+    """How devices' followed files are written: "append", "replace" or "unique". Until it is said, repeats wait."""
     quorum: int = 3
     """The fewest devices in a step, or half of the cluster's if that is fewer. With 1, no device waits for company."""
     held_back: int | None = None

@@ -40,6 +40,12 @@ def _functions(_context: click.Context, _option: click.Parameter, names: tuple[s
 
 # These two add one device's rules to `privacy.replace`. A finder's gain was not measured.
 # Give them for secrets that only this application knows (journal/planted-secrets.md).
+files_option = click.option(
+    "--files",
+    type=click.Choice(["append", "replace", "unique"]),
+    help="What the application does in the data folder. append: lines are only added. replace: a changed file is "
+    "wholly new. unique: equal lines are one example, in any file.  [default: the deployment's, or else repeats wait]",
+)
 replace_option = click.option(
     "--replace",
     multiple=True,
@@ -101,14 +107,7 @@ _queue_mb_option = click.option(
     type=click.Path(file_okay=False, path_type=Path),
     help="Follow the .jsonl and .json files here, at any depth, without changing them. Try `fleettune check` on it.",
 )
-@click.option(
-    "--files",
-    type=click.Choice(["append", "replace", "unique"]),
-    default="append",
-    show_default=True,
-    help="What the application does in the data folder. replace: a changed file is wholly new. unique: equal lines are "
-    "one example, in any file.",
-)
+@files_option
 @field_option
 @_queue_mb_option
 @click.option(

@@ -8,7 +8,7 @@ import os
 import secrets
 import sqlite3
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
 from functools import partial
@@ -19,14 +19,10 @@ from google.protobuf.message import DecodeError
 
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.download import remove_parts
-from fleettune.device.examples import catching_up, earlier_rounds, from_0_1, saving, set_aside, spent, undone
-from fleettune.device.examples.backlog import Backlog
-from fleettune.device.examples.bookmark import Bookmark
-from fleettune.device.examples.database import Database, Row, damaged, one, unknown_format
+from fleettune.device.examples import earlier_rounds, from_0_1, saving, set_aside, spent, undone
+from fleettune.device.examples.database import OF_PRESENT_FILES, Database, Row, damaged, one, unknown_format
 from fleettune.device.examples.encoding import encoder
-from fleettune.device.examples.following import Followed, settle_alike
 from fleettune.device.examples.held_back import HeldBack
-from fleettune.device.examples.realigning import pass_on
 from fleettune.device.examples.replacing import Replacer, Rule, label_of
 from fleettune.device.queue import Queue
 from fleettune.device.state_folder import require_room
@@ -44,6 +40,14 @@ def forget_examples(folder: Path, waiting_too: bool = False) -> int:
     for name in (from_0_1.SKETCHES, from_0_1.HELD_BACK):
         erase_file(folder / name)
     return Queue(folder).erase(waiting_too)
+
+
+def go_back(hello: pb.HelloReply, db: sqlite3.Connection, position: int) -> None:
+    """Undoes what was saved after that position, but for what the operator has left out."""
+    if not position:
+        earlier_rounds.leave_out(db, hello.from_round)
+    set_aside.park_undone(db, position, hello.era, hello.left_out)
+    spent.rewind(db, position)
 
 
 @dataclass
@@ -105,13 +109,13 @@ def _finders_among(rules: Sequence[Rule]) -> list[str]:
 
 
 class Disk:
-    def __init__(self, folder: Path, bookmark_key: bytes = b"") -> None:
+    def __init__(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self._notes, self._outbox, self._history = folder / "notes.json", folder / "outbox", folder / "history.jsonl"
         stored = _checked(self._notes, self._notes.read_bytes()) if self._notes.exists() else {}
         self.notes = Notes(**{name: stored[name] for name in asdict(Notes()) if name in stored})
         self.fingerprint, self.model = folder / "fingerprint", folder / "model"
-        self.database, self._bookmark_key = Database(folder), bookmark_key
+        self.database = Database(folder)
         self.held_back = HeldBack(self.database)
         self.held_back.replaced_before, self.held_back.encoder = self.notes.replacing, partial(encoder, self.model)
 
@@ -137,23 +141,8 @@ class Disk:
         with self.database.reading() as db:
             return bool(one(db, "SELECT is_private FROM device"))
 
-    @property
-    def lacks_bookmark(self) -> bool:
-        with self.database.reading() as db:
-            return one(db, "SELECT bookmark FROM device") is None
-
-    def bookmark_for(self, pending: PendingUpdate) -> bytes:
-        """What the ledger is to keep once that update, of the committed leg, is acknowledged."""
-        with self.database.writing() as db:
-            leg = saving.committed_leg(db)
-            assert leg
-            saving.save(db, leg, pending.receipt.examples)
-            bookmark = saving.whole_bookmark(db).encrypt(self._bookmark_key)
-            db.rollback()
-        return bookmark
-
     def acknowledge(self, pending: PendingUpdate) -> None:
-        """Marks that update's examples as saved. If the database is not of that time, the bookmark does so later."""
+        """Marks that update's examples as saved. If the database is not of that time, the list does so later."""
         with self.database.writing() as db:
             leg, position, receipt = saving.committed_leg(db), one(db, "SELECT position FROM device"), pending.receipt
             if (
@@ -164,29 +153,14 @@ class Disk:
             ):
                 saving.save(db, leg, receipt.examples)
 
-    def catch_up(self, position: int, encrypted: bytes, backlog: Backlog) -> int:
-        """Takes the ledger's position and bookmark. Returns how many of the examples saved meanwhile are not here."""
-        backlog.examine()
-        with self.database.writing() as db:
-            if position < one(db, "SELECT position FROM device"):
-                spent.rewind(db, position)
-            since = one(db, "SELECT position FROM device")
-            self._catch_up(db, position, encrypted, backlog.followed)
-            found = one(db, f"SELECT count(*) FROM rows WHERE state = {Row.SAVED} AND position > ?", since)
-        return int(max(0, position - since - found))
-
-    def _catch_up(self, db: sqlite3.Connection, position: int, encrypted: bytes, followed: Followed) -> None:
-        bookmark = Bookmark.decrypt(encrypted, self._bookmark_key)
-        is_behind = position > (since := one(db, "SELECT position FROM device"))
-        if bookmark or not from_0_1.catch_up(db, position, encrypted, self._bookmark_key):
-            known = bookmark or (Bookmark.of_anything(position) if is_behind else saving.bookmark_of_rows(db, position))
-            catching_up.catch_up(db, position, known, followed.files, followed.is_whole)
-            openings = known.older.openings if since < known.forgotten_through else 0
-            catching_up.park_lines_read_otherwise(db, followed.sources if is_behind else {}, openings, since)
-        pass_on(db)
-        settle_alike(db, followed.files)
-        if is_behind and one(db, "SELECT is_private FROM device"):
-            spent.park_all(db, followed)
+    def missing_since(self, position: int) -> int:
+        """How many of the examples that were saved after that position are neither in its files nor in its queue."""
+        with self.database.reading() as db:
+            is_here = f"({OF_PRESENT_FILES} OR id IN (SELECT row FROM texts))"
+            here = one(
+                db, f"SELECT count(*) FROM rows WHERE state = {Row.SAVED} AND position > ? AND {is_here}", position
+            )
+            return int(max(0, one(db, "SELECT position FROM device") - position - here))
 
     def leave_name(self) -> None:
         """Makes this the disk of a name that has saved nothing. What it saved under its former name stays saved."""
@@ -194,9 +168,8 @@ class Disk:
         with self.database.writing() as db:
             saving.commit_leg(db, None)
             db.execute("DELETE FROM legs")
-            db.execute(f"UPDATE rows SET position = 1, since = 0 WHERE state > {Row.SKIPPED} AND position > 0")
-            bookmark = saving.bookmark_of_rows(db, 0).to_bytes()
-            db.execute("UPDATE device SET position = 0, sought = x'', bookmark = ?", [bookmark])
+            db.execute("DELETE FROM unsaved_passes")
+            saving.leave_name(db)
         self.notes.era_positions, self.notes.began = [], (0, 0)
         self.save_notes()
 
@@ -226,33 +199,24 @@ class Disk:
             self.held_back.replacer = Replacer(rules, secrets.token_bytes())
         self.held_back.lacks_rules = not set(self.notes.own_finders) <= set(_finders_among(rules))
 
-    def train_in(
-        self,
-        era: int,
-        era_positions: Mapping[int, int],
-        is_private: bool = False,
-        left_out: Sequence[pb.Legs] = (),
-        from_round: int = 0,
-    ) -> None:
-        """Goes back to where this disk's history and the ledger's part. Only the bookmark can tell what came after."""
-        if self.is_private and not is_private:
+    def train_in(self, hello: pb.HelloReply) -> None:
+        """Goes back to where this disk's history and the ledger's part. Only the list can tell what came after."""
+        if self.is_private and not hello.is_private:
             with self.database.writing() as db:
-                db.execute("UPDATE device SET is_private = 0, unseen = '[]'")
-        if self.notes.era != era:
+                db.execute("UPDATE device SET is_private = 0")
+        if self.notes.era != hello.era:
             own = [*self.notes.era_positions, (self.notes.era, position := self.position)]
-            in_common = max(min(its_end, era_positions.get(each, 0)) for each, its_end in own)
+            in_common = min(position, max(min(its_end, hello.era_positions.get(each, 0)) for each, its_end in own))
             with self.database.writing() as db:
-                undone.keep(db, min(in_common, position), own)
-                if not min(in_common, position):
-                    earlier_rounds.leave_out(db, from_round)
-                set_aside.park_undone(db, min(in_common, position), era, left_out)
-                spent.rewind(db, min(in_common, position))
-                undone.bring_back(db, era_positions)
-            self.notes.era, self.notes.era_positions = era, sorted(era_positions.items())
+                undone.keep(db, in_common, own)
+                go_back(hello, db, in_common)
+                undone.bring_back(db, hello.era_positions)
+            self.notes.era, self.notes.era_positions = hello.era, sorted(hello.era_positions.items())
             self.save_notes()
-        if is_private:
+        if hello.is_private and not self.is_private:
             with self.database.writing() as db:
-                db.execute("UPDATE device SET is_private = 1 WHERE NOT is_private")
+                db.execute("UPDATE device SET is_private = 1")
+                saving.list_all_again(db)
 
     def note_round(self, epoch: int, round: int) -> None:
         if (epoch, round) > tuple(self.notes.latest_round):

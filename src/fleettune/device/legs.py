@@ -81,7 +81,6 @@ class Legs:
         if self._disk.is_private:
             request.ClearField("loss")  # it has no noise, and may be one example's
         pending = PendingUpdate(night, ticket.cluster, position, list(reply.aggregators), request)
-        pending.request.bookmark = self._disk.bookmark_for(pending)
         self._disk.put_pending(pending)
         self.deliver()
         if self._disk.position > position:

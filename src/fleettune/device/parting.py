@@ -5,13 +5,17 @@ import shutil
 from pathlib import Path
 
 from fleettune.device.disk import Disk
+from fleettune.device.examples.line_list import LineList, list_key
 from fleettune.device.folder_term import TERM_FILE, Fenced, is_fenced
 from fleettune.device.former_name import note_name
 from fleettune.device.joining import join
+from fleettune.device.servers import Servers
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import depot_of
 from fleettune.wire.identity import CERTIFICATE_FILE, Credentials
+from fleettune.wire.link import GrpcLink
+from fleettune.wire.refusals import Refused
 
 log = logging.getLogger(__name__)
 
@@ -41,6 +45,22 @@ def part(folder: Path, data: Path | None, token: pb.Token, name: str, serial: st
     note_name(folder, data, credentials)
     log.info("This state folder was %s, and has joined again as %s.", name, credentials.name)
     return credentials
+
+
+def inherit_list(folder: Path, own: Credentials, servers: Servers) -> None:
+    """Learns what the clone that kept the former name has saved, or is about to. Call before training."""
+    if not (keys := folder / FORMER_KEYS).exists():
+        return
+    if (keys / CERTIFICATE_FILE).exists() and (former := Credentials.load(keys)).devices_ca_pem == own.devices_ca_pem:
+        link = GrpcLink(former)
+        try:
+            LineList(Disk(folder).database, list_key(former), servers.over(link)).inherit()
+        except Refused as refusal:
+            log.warning("What %s has saved since this folder was copied may be trained again: %s", former.name, refusal)
+        finally:
+            link.hang_up()
+        (keys / CERTIFICATE_FILE).unlink()
+    shutil.rmtree(keys)
 
 
 def finish_parting(folder: Path) -> None:

@@ -7,21 +7,21 @@ from contextlib import suppress
 from functools import partial
 from math import inf
 from pathlib import Path
+from typing import cast
 
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.adopting import Adopting
 from fleettune.device.announcing import OnRelease
 from fleettune.device.asking_again import check_in_until_heard
-from fleettune.device.disk import Disk
+from fleettune.device.disk import Disk, go_back
 from fleettune.device.download import Download
 from fleettune.device.examples.backlog import Backlog
-from fleettune.device.examples.database import Files
 from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.erasing import Erased, void_permits
 from fleettune.device.examples.following import MOST_READINGS, follow
 from fleettune.device.examples.holding_again import hold_again
 from fleettune.device.examples.inbox import Inbox
-from fleettune.device.examples.leg_notes import LegNotes
+from fleettune.device.examples.line_list import LineList, list_key
 from fleettune.device.examples.progress import Progress
 from fleettune.device.examples.replacing import Replacer, Rule
 from fleettune.device.examples.set_aside import legs_with_waiting_rows, note_stints
@@ -30,6 +30,7 @@ from fleettune.device.examples.spent import park_taught
 from fleettune.device.folder_term import Term
 from fleettune.device.legs import Legs
 from fleettune.device.limits import Limits, Stopped
+from fleettune.device.parting import inherit_list
 from fleettune.device.placing import Placing
 from fleettune.device.placing_by_name import PlacingByName
 from fleettune.device.servers import Listen, Servers
@@ -43,6 +44,7 @@ from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.identity import Credentials, derive_key
 from fleettune.wire.link import Link
 from fleettune.wire.refusals import Reason, Refused
+from fleettune.wire.repeats import QUESTION, Files
 from fleettune.wire.task_names import some_names
 
 log = logging.getLogger(__name__)
@@ -68,7 +70,7 @@ class Device:
         on_progress: Callable[[dict[str, Progress]], None] = lambda _: None,
         fetches: bool = True,
         waits_at_cap: bool = False,
-        files: Files = "append",
+        files: Files | None = "append",
         inbox: Inbox | None = None,
         on_release: OnRelease | None = None,
         fields: Fields | None = None,
@@ -84,8 +86,9 @@ class Device:
         """
         self._limits = limits or Limits()
         self._servers = Servers(link, coordinators, credentials.name, self._limits)
-        self._disk = Disk(folder, key := credentials.bookmark_key or derive_key(credentials.key_pem, credentials.name))
-        self._leg_notes = LegNotes(self._disk.database, key)
+        self._disk = Disk(folder)
+        self._list = LineList(self._disk.database, list_key(credentials), self._servers)
+        self._inherit_list = partial(inherit_list, folder, credentials, self._servers)
         self._disk.prepare()
         self._notes = self._disk.notes
         self._given_base, self._download = base, Download(self._servers, self._disk.model)
@@ -304,7 +307,7 @@ class Device:
         note_stints(self._disk.database, hello)
         sources, check = partial(self._sources, self._night), partial(self._limits.sleep, 0)
         left_in_inbox = self._inbox.take(check) if self._inbox else 0
-        followed = follow(self._disk.database, sources, self._files, check)
+        followed = follow(self._disk.database, sources, self._files or cast(Files, hello.files) or None, check)
         fields = (self._fields or Fields()).ignoring(hello.ignore_fields)
         backlog = Backlog(
             followed, self._night, self._encoder, self._token_limit, self._replacer, hello.retrains, fields
@@ -316,21 +319,23 @@ class Device:
         self._limits.sleep(0)  # a long backlog is read a part at a time, and a stop must not wait for all
         return encoder(self._base.folder, self._token_limit)
 
-    def _catch_up(self, reply: pb.CheckInReply, backlog: Backlog) -> None:
-        undone = max(0, self._disk.position - reply.position)
-        self._notes.began = self._night, reply.position - max(0, self._saved - undone)
-        self._leg_notes.recall_earlier(reply.earlier)  # first, since a disk that has caught up is not told again
-        self._missing += self._disk.catch_up(reply.position, reply.bookmark, backlog)
+    def _catch_up(self, hello: pb.HelloReply) -> Backlog:
+        """Learns from the list what another disk has done under this name, and reads the examples."""
+        since, saved = self._disk.position, self._saved
+        self._list.catch_up(hello.era, partial(go_back, hello))
+        undone = max(0, since - self._disk.position)
+        self._notes.began = self._night, self._disk.position - max(0, saved - undone)
+        backlog = self._read(hello)
+        self._missing += self._disk.missing_since(since)
+        return backlog
 
     def _select(self, backlog: Backlog, spent: set[str]) -> None:
         """Loads the next examples to train."""
         self._placing.release()
-        self._leg_notes.recall(backlog.taught)
         backlog.select(self._adopting.most_held_back, spent)
         if self._disk.is_private and (backlog.taught.is_set_aside or not backlog.is_replay):
             with self._disk.database.writing() as db:
-                batches = self._leg_notes.batches_in(backlog.taught)
-                parked = park_taught(db, backlog.taught, backlog.followed, self._night, batches)
+                parked = park_taught(db, backlog.taught, backlog.followed.unseen)
             if parked:
                 backlog.select(self._adopting.most_held_back, spent)
         self._placing.read(backlog)
@@ -340,26 +345,16 @@ class Device:
 
     def _train(self, hello: pb.HelloReply) -> str:
         """Returns why there is no more to do."""
-        self._disk.train_in(
-            hello.era,
-            hello.era_positions,
-            is_private=hello.is_private,
-            left_out=hello.left_out,
-            from_round=hello.from_round,
-        )
+        self._disk.train_in(hello)
+        self._inherit_list()
         self.progress, self._missing = {}, 0
         if hello.is_private:
             self._placing = PlacingByName(self._servers)
         else:
             self._placing = Placing(self._servers, self._link, self._base, self._disk, self._limits, hello)
         self._notes.began = self._night, self._disk.position - self._saved
-        backlog, readings, spent = self._read(hello), 1, set[str]()
-        if hello.position != (position := self._disk.position) or self._disk.lacks_bookmark:
-            request = pb.CheckInRequest(round=self._night, kind=self._kind, wants_bookmark=True)
-            request.backlog.position = request.backlog.total = position
-            if not (reply := self._servers.check_in(request)).HasField("position"):
-                return reply.finished
-            self._catch_up(reply, backlog)
+        backlog = self._catch_up(hello) if self._list.differs_from(hello) else self._read(hello)
+        readings, spent = 1, set[str]()
         self._adopting.note_new_examples(self._night)
         if self._adopting.most_held_back:
             sought = self._notes.unheld
@@ -386,8 +381,12 @@ class Device:
                 self._on_progress(self.progress)
             if backlog.total > position:
                 self._limits.require(self._legs.least_bytes)
+            request = self._describe(backlog, spent)
+            if not self._list.store(hello.era, self._night):
+                backlog, placed_by, is_due = self._catch_up(hello), None, True
+                continue
             started = time.monotonic()
-            reply = self._check_in(request := self._describe(backlog, spent), backlog)
+            reply = self._check_in(request, backlog)
             is_due = reply.WhichOneof("answer") in ("position", "token_limit", "put_off", "taught")
             if reply.HasField("finished"):
                 self._report(backlog, reply.finished)
@@ -396,12 +395,16 @@ class Device:
             if hello.retrains and reply.commanded_in > hello.commanded_in:  # which may have made an order lapse
                 raise Erased
             if reply.HasField("position"):
-                self._catch_up(reply, backlog)
+                backlog, placed_by = self._catch_up(hello), None
             elif reply.HasField("token_limit"):
                 log.warning("Cutting examples to %d tokens, which is the most that it may train.", reply.token_limit)
                 self._token_limit = reply.token_limit
                 backlog = self._read(hello)
             elif reply.HasField("taught"):
+                if self._list.ranges.is_unknown(reply.taught):
+                    self._catch_up(hello)
+                    self._list.ranges.recall(reply.taught)
+                    backlog, placed_by = self._read(hello), None
                 backlog.taught = reply.taught
             elif reply.HasField("centres"):
                 self._placing.centres = reply.centres
@@ -421,19 +424,14 @@ class Device:
                 self._legs.run(self._night, self._base, reply, backlog, partial(self._leg_stop, backlog), waited_s)
 
     def _leg_stop(self, backlog: Backlog, first: int, cluster: str) -> int:
-        """A disk that takes this one's place would teach again any row that the leg's note leaves out."""
-        stop, rows = self._placing.leg_stop(first, cluster), backlog.rows_from(backlog.first + first)
-        return stop if self._disk.is_private else min(stop, first + self._leg_notes.covered(rows))
+        """A leg has only the rows that its ranges name."""
+        covered = self._list.ranges.covered(backlog.rows_from(backlog.first + first))
+        return min(self._placing.leg_stop(first, cluster), first + covered)
 
     def _report(self, backlog: Backlog, why: str) -> None:
         counts = backlog.counts
         if counts["rewritten"]:
-            log.warning(
-                "%d lines of rewritten files equal lines that were saved from them, so they are neither trained nor "
-                "saved. If each rewrite is new data, give --files replace. If equal lines are one example, give "
-                "--files unique. If a file was only edited, run `fleettune queue drop`.",
-                counts["rewritten"],
-            )
+            log.warning("%d lines are neither trained nor saved, since %s", counts["rewritten"], QUESTION)
         if parked := counts["unsure"] - counts["rewritten"]:
             log.warning(
                 "%d examples are parked, since this state folder cannot tell whether they were trained. "
@@ -468,7 +466,7 @@ class Device:
             for_other_clusters=sum(backlog.waiting[name] for name in others if name),
             can_put_off=bool(others - spent),
             taught=backlog.taught if is_private or backlog.taught.leg or backlog.has_an_unfinished_leg() else None,
-            rows=self._leg_notes.of_batches() if is_private else self._leg_notes.of(backlog.rows_from(position)),
+            rows=self._list.ranges.of(backlog.rows_from(position), backlog.held_back_from(position)),
             set_aside_legs=legs_with_waiting_rows(self._disk.database),
             replays=backlog.is_replay and backlog.total > position,
         )

@@ -18,7 +18,7 @@ from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from fleettune.device.examples import old_batches
+from fleettune.device.examples import old_batches, tally
 from fleettune.device.examples.adding import (
     Spool,
     beginning_of,
@@ -32,20 +32,19 @@ from fleettune.device.examples.database import (
     FORGOTTEN,
     OF_FILES,
     OF_PRESENT_FILES,
-    UNSURE,
     Database,
     Kind,
     Row,
-    hashed,
     inserted,
+    new_key,
     one,
     printable,
 )
 from fleettune.device.examples.erasing import erasing
-from fleettune.device.examples.feedback import IS_THUMBS_DOWN
 from fleettune.device.examples.files import NO_FIELDS, Numbered, read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.held_back import IS_CONFIRMED
+from fleettune.device.examples.judging import Answer
 from fleettune.device.examples.retention import erase_oldest_texts, erase_texts, forget_oldest_batch
 from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.device.state_folder import adopt, give_to_the_device, require_room
@@ -58,17 +57,6 @@ from fleettune.wire.task_names import TASK_NAME
 log = logging.getLogger(__name__)
 
 MOST_MB = 1024
-_STATES = {
-    Row.WAITING: "waiting",
-    Row.SAVED: "saved",
-    Row.HELD_BACK: "held_back",
-    Row.SKIPPED: "skipped",
-    Row.REWRITTEN: "unsure",
-    Row.PARKED: "parked",
-    Row.DROPPED: "dropped",
-    Row.TWIN: "copies",
-    Row.COPY: "copies",
-}
 
 _writing = dict[tuple[int, Path, str], tuple[int, int, float]]()
 """For each process, database and task: the queue that it adds to, that queue's chain, and `_booted_at` then."""
@@ -165,26 +153,8 @@ class Queue:
 
         One that `fleettune retrain` wants is under its order's name until it is saved again.
         """
-        counts = dict[str, Counter[str]]()
         with self._using(), self._database.reading() as db:
-            for name, state, word, count in db.execute(
-                f"""SELECT coalesce(name, ''), state, CASE WHEN leg = -1 THEN 'saved_or_held_back'
-                    WHEN {IS_THUMBS_DOWN} THEN 'thumbs_down' WHEN {HAS_VANISHED} THEN 'vanished'
-                    WHEN state = {Row.SKIPPED} AND kind != {Kind.FILE} AND rows.id NOT IN (SELECT row FROM texts)
-                    THEN 'erased' END, sum(state != {Row.SAVED} OR rows.id NOT IN (
-                        SELECT origin FROM rows WHERE origin AND state < {Row.DROPPED} AND state != {Row.AWAY}
-                    )) FROM queues CROSS JOIN rows ON queue = queues.id
-                WHERE ((kind != {Kind.FILE} OR is_open) AND state != {Row.AWAY} OR {HAS_VANISHED})
-                AND (kind != {Kind.RETRAINED} OR state < {Row.DROPPED})
-                GROUP BY 1, 2, 3 ORDER BY min(queue)"""
-            ):
-                counts[name] = counts.get(name, Counter()) + Counter({word or _STATES[state]: count})
-            for name, count in db.execute(
-                "SELECT coalesce(name, ''), count FROM forgotten LEFT JOIN queues ON id = queue "
-                "WHERE is_undone AND has_lapsed IS NOT 1"
-            ):
-                counts.setdefault(name, Counter())["erased"] += count
-        return counts
+            return tally.counts(db)
 
     def settle(self, train: bool, names: Sequence[str] = ()) -> int:
         """Has the unsure and parked examples trained, or dropped: those of the files and batches that match `names`,
@@ -192,17 +162,23 @@ class Queue:
         # They are dropped as trained before, which holds only while the ledger has that position.
         dropped = f"{Row.DROPPED}, position = coalesce(position, (SELECT max(1, position) FROM device))"
         state, count = f"{Row.WAITING}, position = NULL, since = NULL, is_called_new = 1" if train else dropped, 0
+
+        def is_chosen(name: str | None) -> bool:
+            return not names or any(name == each or fnmatch(name or "", each) for each in names)
+
         with self._using(), self._database.writing() as db:
             for queue, name, is_there in db.execute(
                 f"SELECT id, name, kind != {Kind.FILE} OR is_open FROM queues "
-                f"WHERE id IN (SELECT queue FROM rows WHERE state IN {UNSURE})"
+                f"WHERE id IN (SELECT queue FROM rows WHERE state = {Row.PARKED})"
             ).fetchall():
-                if not names or any(name == each or fnmatch(name or "", each) for each in names):
-                    change = f"UPDATE rows SET state = {state} WHERE queue = ? AND +state IN {UNSURE}"
-                    count += db.execute(change, [queue]).rowcount * is_there
-                    db.execute("UPDATE queues SET settled_length = length WHERE name = ? AND is_open", [name])
-                    forget_paths = f"UPDATE queues SET name = NULL WHERE kind = {Kind.FILE} AND NOT is_open"
-                    db.execute(f"{forget_paths} AND name IN (?, '')", [name])
+                if is_chosen(name):
+                    change = f"UPDATE rows SET state = {state} WHERE queue = ? AND +state = {Row.PARKED}"
+                    settled = db.execute(change, [queue]).rowcount
+                    count += settled if is_there else 0
+            for file, path, unsure in db.execute("SELECT id, path, unsure FROM files WHERE unsure").fetchall():
+                if is_chosen(path):
+                    _answer(db, file, Answer.TRAIN if train else Answer.DROP)
+                    count += unsure
         return count
 
     def erase(self, waiting_too: bool = False) -> int:
@@ -216,11 +192,17 @@ class Queue:
         with self._using():
             for _ in range(2):  # the device may read again, or hold back, what the first pass has yet to reach
                 with erasing(self._database) as db:
-                    forgotten = f"state = {Row.DROPPED}, position = iif(state IN {UNSURE}, 0, {FORGOTTEN})"
+                    forgotten = f"state = {Row.DROPPED}, position = iif(state = {Row.PARKED}, 0, {FORGOTTEN})"
                     db.execute(f"UPDATE rows SET {forgotten} WHERE state < {Row.DROPPED} AND {chosen}")
                     if waiting_too:
                         lines = f"state < {Row.DROPPED} AND ({OF_PRESENT_FILES} OR {HAS_VANISHED} OR origin)"
+                        lines += f" AND state != {Row.TWIN}"
                         count += db.execute(f"UPDATE rows SET {forgotten} WHERE {lines}").rowcount
+                        for file, unsure in db.execute("SELECT id, unsure + called_new FROM files").fetchall():
+                            count += unsure
+                            if unsure:
+                                _answer(db, file, Answer.DROP)
+                    db.execute("UPDATE device SET erased_through = position")
                     both = f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK} AND cluster != '' AND {has_text}"
                     count += max(0, one(db, f"SELECT count(*) FROM held_back WHERE {IS_CONFIRMED}") - one(db, both))
                     db.execute("DELETE FROM held_back")
@@ -278,9 +260,9 @@ class Queue:
                 elif queue:
                     return again._replace(examples=give_texts_back(db, queue, name, spool))
                 else:  # a batch's rows are the same on every disk that it is added to
-                    new = f"INSERT INTO queues (kind, name, task, salt, salt_in_0_2) VALUES ({Kind.ADDED}, ?, ?, ?, ?)"
-                    queue = inserted(db, new, name, task, spool.content, spool.content_in_0_2)
-                    db.execute("UPDATE queues SET checksum = ? WHERE id = ?", [checksum, queue])
+                    new = "INSERT INTO queues (kind, key, name, task, salt, salt_in_0_2, checksum)"
+                    facts = new_key(db, name, spool.content, checksum), name, task, spool.content, spool.content_in_0_2
+                    queue = inserted(db, f"{new} VALUES ({Kind.ADDED}, ?, ?, ?, ?, ?, ?)", *facts, checksum)
                     length, chain = 0, first_chain(name, spool.content, checksum)
                 chain = _insert(db, queue, length, chain, spool)
                 self._make_room(db, 0)  # that size was an estimate
@@ -319,8 +301,9 @@ class Queue:
         length = one(db, "SELECT length FROM queues WHERE id = ? AND chain = ? AND is_open", queue, chain)
         if length and abs(_booted_at() - booted_at) < 1:
             return queue, length, chain
-        queue = inserted(db, f"INSERT INTO queues (kind, task, is_open) VALUES ({Kind.ADDED}, ?, 1)", task)
-        return queue, 0, hashed(secrets.token_bytes())
+        key = new_key(db, secrets.token_bytes())
+        new = f"INSERT INTO queues (kind, key, task, is_open) VALUES ({Kind.ADDED}, ?, ?, 1)"
+        return inserted(db, new, key, task), 0, key
 
     def _make_room(self, db: sqlite3.Connection, size: int) -> None:
         def measure(what: str) -> int:
@@ -363,6 +346,15 @@ def _warn_once(why: str) -> None:
         "that option, or set ignore_fields.",
         escaped(why),
     )
+
+
+def _answer(db: sqlite3.Connection, file: int, answer: Answer) -> None:
+    """Notes what is to become of a followed file's unsure lines, which the next reading then does."""
+    db.execute("UPDATE queues SET answer = ? WHERE id = (SELECT reading FROM files WHERE id = ?)", [answer, file])
+    shown = "called_new = called_new + unsure"
+    if answer == Answer.DROP:
+        shown = "dropped = dropped + unsure + called_new, called_new = 0"
+    db.execute(f"UPDATE files SET {shown}, unsure = 0 WHERE id = ?", [file])
 
 
 def _booted_at() -> float:

@@ -39,6 +39,7 @@ class Servers:
         self._hello = pb.HelloRequest(pause="" if limits else None)  # a `fetch` knows nothing of the device's pauses
         self._told: set[str] = set()
         self._coordinators = coordinators
+        self._aggregators = list[str]()
         self._turn = zlib.crc32(device.encode())
         self._until_round_s = 0.0
         """To the next scheduled opening, which renews the byte cap. 0 if none is known."""
@@ -72,6 +73,7 @@ class Servers:
             if not self.term or self.term.hear(hello):
                 break
         self._until_round_s = hello.next_round_s
+        self._aggregators = list(hello.aggregators)
         self.on_rules(hello.replace)
         return hello
 
@@ -134,16 +136,37 @@ class Servers:
 
     def hand_in(self, request: pb.HandInRequest, aggregators: Sequence[str]) -> pb.HandInReply:
         """Until it is answered, or the cap has no room for another try."""
-        sending_s = len(request.factors) / calls.SLOWEST_BYTES_PER_S
+        return self._ask_aggregator(calls.HAND_IN, request, aggregators, len(request.factors))
+
+    def store_list(self, request: pb.StoreListRequest) -> pb.StoreListReply:
+        return self._ask_aggregator(calls.STORE_LIST, request, self._shuffled_aggregators(), len(request.page))
+
+    def fetch_list(self, request: pb.FetchListRequest) -> pb.FetchListReply:
+        """The cap counts its reply, whose size is not known before."""
+        return self._ask_aggregator(calls.FETCH_LIST, request, self._shuffled_aggregators(), 0, calls.PIECE_BYTES)
+
+    def over(self, link: Link) -> "Servers":
+        """The same aggregators, called with another name's key."""
+        other = Servers(link, self._coordinators, "", self._limits)
+        other._aggregators = self._aggregators
+        return other
+
+    def _shuffled_aggregators(self) -> list[str]:
+        return random.sample(self._aggregators, len(self._aggregators))
+
+    def _ask_aggregator(
+        self, call: Call[Request, Reply], request: Request, aggregators: Sequence[str], size: int, reply_size: int = 0
+    ) -> Reply:
+        moving_s = (size + reply_size) / calls.SLOWEST_BYTES_PER_S
         failures = crowds = 0
         while True:
             earlier_crowds = crowds
             for address in [*aggregators[:1], *random.sample(aggregators[1:], len(aggregators[1:]))]:
-                self._limits.require(len(request.factors))
+                self._limits.require(size)
                 try:
-                    return self._link.call(address, calls.HAND_IN, request, sending_s + _timeout_s(failures))
+                    return self._link.call(address, call, request, moving_s + _timeout_s(failures))
                 except TryAgain as error:
-                    log.debug("no answer to the update: %s", error)
+                    log.debug("no answer to %s: %s", call.name, error)
                     self._note_failure(error)
                     if isinstance(error, Crowded):
                         self.back_off(crowds)

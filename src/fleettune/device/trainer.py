@@ -16,7 +16,6 @@ from typing import Any, Self, get_args
 from fleettune.device.adapter_folder import AdapterFolder
 from fleettune.device.announcing import OnRelease
 from fleettune.device.disk import Disk, forget_examples
-from fleettune.device.examples.database import Files
 from fleettune.device.examples.inbox import Inbox
 from fleettune.device.examples.progress import Progress, none_of, summed
 from fleettune.device.examples.replacing import Replacer, Rule
@@ -37,6 +36,7 @@ from fleettune.wire.files import replace_file
 from fleettune.wire.identity import CERTIFICATE_FILE, SERVERS_CA_FILE, Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import REVOKED, Reason, Refused, TryAgain
+from fleettune.wire.repeats import Files
 from fleettune.wire.task_names import TASK_NAME
 
 log = logging.getLogger(__name__)
@@ -56,7 +56,7 @@ class Trainer:
         replace: Sequence[Rule] = (),
         on_progress: Callable[[Progress], None] = lambda _: None,
         data: Path | str | None = None,
-        files: Files = "append",
+        files: Files | None = None,
         fields: Mapping[str, str] | Fields | None = None,
         queue_mb: float = MOST_MB,
         gguf: bool = False,
@@ -75,7 +75,8 @@ class Trainer:
         `data` is the examples' folder, if they have one: a hidden note there tells a wiped device its former name.
 
         `files` says what the application does with followed files and with `train`'s lists: "append" to them, "replace"
-        them with new data, or keep each line "unique". `fields` says where a line has its prompt, label and so on.
+        them with new data, or keep each line "unique". Without it the deployment says, or a file's repeats wait until
+        one does; a list with a new name is then new. `fields` says where a line has its prompt, label and so on.
 
         With `gguf`, each adapter also has an adapter.gguf, for llama.cpp. `on_release` is called in the training thread
         with a `Released`, once other weights are in place. If it raises, it is called again in the next round.
@@ -85,7 +86,7 @@ class Trainer:
         """
         if on_release and (not callable(on_release) or iscoroutinefunction(on_release)):
             raise UserError("on_release is called in the training thread: give a function that is not async.")
-        if files not in get_args(Files):
+        if files not in (None, *get_args(Files)):
             raise UserError(f"There is no way with files named {files!r}: choose from {', '.join(get_args(Files))}.")
         if not is_a_kind(kind):
             raise UserError(f"The kind {kind!r} cannot be reported: give 1 to {LONGEST_KIND} printable characters.")
@@ -150,7 +151,7 @@ class Trainer:
             self.progress = Progress(0, len(records))
             with suppress(Stopped):
                 while True:
-                    after, device = self._take_part(lambda _: [source], after, measure, waits_at_cap=True)
+                    after, device = self._take_part(lambda _: [source], after, measure, is_a_list=True)
                     if device.progress:
                         break
             return self.progress
@@ -246,14 +247,15 @@ class Trainer:
             raise UserError(self._disk_trouble(error)) from None
 
     def _take_part(
-        self, sources: Callable[[int], Sequence[Source]], after: int, measures: bool, waits_at_cap: bool = False
+        self, sources: Callable[[int], Sequence[Source]], after: int, measures: bool, is_a_list: bool = False
     ) -> tuple[int, Device]:
+        files = self._files or ("append" if is_a_list else None)
         try:
             link = GrpcLink(self._credentials, self._limits.traffic, self._coordinators_to_spare)
             device = Device(
                 self._credentials, self._coordinators, self._folder, None, sources, self._memory_bytes, self._kind,
-                link, self._limits, measures, self._replace, self._report, waits_at_cap=waits_at_cap,
-                files=self._files, inbox=self._inbox, on_release=self._on_release, fields=self._fields,
+                link, self._limits, measures, self._replace, self._report, waits_at_cap=is_a_list,
+                files=files, inbox=self._inbox, on_release=self._on_release, fields=self._fields,
                 listen=link.listen, term=self._term,
             )  # fmt: skip
             return device.night(after), device
@@ -263,7 +265,7 @@ class Trainer:
             if not (self._serial and self._token and self._token.name != self.name):  # only a depot's can be used again
                 raise
             self._start_as(part(self._folder, self._data, self._token, self.name, self._serial))
-            return self._take_part(sources, after, measures, waits_at_cap)
+            return self._take_part(sources, after, measures, is_a_list)
         except TryAgain as error:
             raise _Setback(f"The model's download failed ({error}): it will be tried again.") from None
         except Refused as refusal:
@@ -272,7 +274,7 @@ class Trainer:
         # A restored backup may be older than this device's enrollment.
         token, self._token = self._token, None
         self._start_as(join_as_itself(self._folder, self._data, token, self._credentials, self._serial))
-        return self._take_part(sources, after, measures, waits_at_cap)
+        return self._take_part(sources, after, measures, is_a_list)
 
     def _coordinators_to_spare(self) -> list[str]:
         """For questions that only save time, and so get nothing of a byte cap's second half."""

@@ -84,6 +84,7 @@ def _afresh(device: Device) -> Device:
         folder_term=device.folder_term,
         fenced_terms=device.fenced_terms,
         serial=device.serial,
+        lines=device.lines,
         why_paused=device.why_paused,
         memory_bytes=device.memory_bytes,
     )
@@ -94,7 +95,6 @@ def _in_its_place(device: Device, era: int, stays_private: bool) -> Device:
     return replace(
         _afresh(device),
         position=device.position,
-        bookmark=device.bookmark,
         taught=replace(device.taught, cluster="") if stays_private else Taught(),
         joined=device.joined,
         saved_leg=device.saved_leg,

@@ -89,6 +89,8 @@ class CheckInService:
             era_positions=device.era_positions,
             from_round=state.from_round,
             position=device.position,
+            list_number=device.lines.number,
+            files=self._settings.files or "",
             left_out=[
                 pb.Legs(cluster=x.cluster, start=x.start, stop=x.stop, is_back=x.is_back)
                 for x in state.left_out
@@ -130,12 +132,7 @@ class CheckInService:
         if request.rehearses:
             return await self._stand_by(name, device, request)
         if backlog.position != device.position or request.wants_bookmark:
-            earlier = [
-                pb.Taught(leg=each.leg, examples=each.stored, cluster=each.cluster, rows=each.rows)
-                for each in device.earlier_taught
-                if each.unsaved and each.cluster
-            ]
-            return pb.CheckInReply(position=device.position, bookmark=device.bookmark, earlier=earlier)
+            return pb.CheckInReply(position=device.position)
         if device.excuse and device.excuse not in OWN_LIMITS:
             raise Refused(device.excuse, "too many of its updates in a row were refused or lost tonight")
         if answer := await self._replay_first(name, device, request):

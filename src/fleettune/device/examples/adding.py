@@ -128,7 +128,7 @@ _as_trained = json.JSONEncoder(default=_trainable, ensure_ascii=False).encode
 
 
 def first_chain(name: str, content: int, checksum: bytes | None) -> int:
-    """That of a batch before its first row. An inbox file's has its bytes, so a bookmark proves only that very file."""
+    """That of a batch before its first row. An inbox file's has its bytes."""
     return hashed(name, content, checksum) if checksum else hashed(name, content)
 
 
@@ -174,7 +174,11 @@ def give_texts_back(db: sqlite3.Connection, queue: int, name: str, spool: Spool)
     """
     if one(db, "SELECT count(*) FROM rows WHERE queue = ?", queue) < spool.count:
         _remake_rows(db, queue, name, spool)
-        db.execute("DELETE FROM forgotten WHERE queue = ?", [queue])
+    db.execute("DELETE FROM forgotten WHERE queue = ?", [queue])
+    unlisted = f"UPDATE rows SET digest = ? WHERE queue = {queue} AND seq = ? AND digest = 0"
+    if db.executemany(unlisted, ((each.mark, seq) for seq, each in enumerate(spool))).rowcount:
+        origins = "SELECT digest FROM rows AS its WHERE its.id = rows.origin"
+        db.execute(f"UPDATE rows SET digest = coalesce(({origins}), 0) WHERE origin AND digest = 0")
     ordered_again = f"""SELECT id FROM rows WHERE queue IN (SELECT id FROM queues WHERE kind = {Kind.RETRAINED})
         AND digest IN (SELECT digest FROM rows WHERE queue = {queue})"""
     is_erased = f"""id IN (SELECT id FROM rows WHERE queue = {queue} UNION ALL {ordered_again})

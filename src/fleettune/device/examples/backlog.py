@@ -14,22 +14,21 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.device.examples import feedback, saving
-from fleettune.device.examples.bookmark import Bookmark
-from fleettune.device.examples.catching_up import seek
-from fleettune.device.examples.database import AMONG, UNSURE, Kind, Row, one
+from fleettune.device.examples import feedback, saving, tally
+from fleettune.device.examples.database import AMONG, Kind, Row, one
 from fleettune.device.examples.encoding import Examples
 from fleettune.device.examples.erasing import Permit
 from fleettune.device.examples.feedback import Rating
 from fleettune.device.examples.findings import Findings
-from fleettune.device.examples.following import Followed, settle_alike
+from fleettune.device.examples.following import Followed
 from fleettune.device.examples.held_back import IS_CONFIRMED, Held, hold, how_many
-from fleettune.device.examples.progress import Progress, none_of
+from fleettune.device.examples.merging import park_namesakes
+from fleettune.device.examples.progress import Progress
 from fleettune.device.examples.replacing import Changes, Replacer
 from fleettune.device.examples.retention import retrain, tidy
 from fleettune.device.examples.rule_counts import count_rules
 from fleettune.device.examples.set_aside import note_unsaved_passes
-from fleettune.device.examples.spent import park_batches, park_unseen
+from fleettune.device.examples.spent import park_copies, park_unseen
 from fleettune.device.examples.texts import Text, Texts
 from fleettune.device.examples.vanishing import HAS_VANISHED
 from fleettune.model.batch import Tokens
@@ -47,8 +46,6 @@ WINDOW_ROWS, WINDOW_TOKENS = 4096, 4 << 20
 """The most that is in memory at once."""
 _OVERLAP = 4 * TELLING
 """Rows that two windows share as they are placed, so that an edge cuts no run too short to tell."""
-QUEUE = "the queue"
-"""Stands for all added examples among the names of the sources."""
 _ERASED = "it is wanted again, but its text has been erased or its file has gone"
 _IS_THERE = f"(kind != {Kind.FILE} OR is_open)"
 _IS_NEW = "origin IS NULL"
@@ -121,7 +118,6 @@ class Backlog:
         self._window, self._held, self._cached = Window(), Window(), Window()
         self.first = self.total = 0
         """The position of the first of `examples`, and that which the device will have when nothing is left."""
-        self._began_at: int | None = None
         self.cluster = ""
         self.taught = pb.Taught()
         """What a coordinator has said that a replica has of an unfinished leg. Those rows come first."""
@@ -148,13 +144,11 @@ class Backlog:
                 log.info("The operator has asked for %d examples to be trained again.", again)
             self._last = one(db, "SELECT coalesce(max(id), 0) FROM rows")
             db.execute(f"UPDATE queues SET is_open = 0 WHERE kind = {Kind.ADDED} AND is_open")
-            is_seeking = Bookmark.from_bytes(one(db, "SELECT sought FROM device")) != Bookmark()
+            park_unseen(db, followed.unseen)
+            park_namesakes(db)
+            park_copies(db, of_saved_too=False)
         self._is_counted, self._skipped = np.zeros(self._last + 1, bool), Findings()
-        self.examine(Row.WAITING if is_seeking else Row.SKIPPED)
-        with database.writing() as db:
-            seek(db, followed.files, followed.is_whole)
-            park_unseen(db, followed)
-            park_batches(db, night)
+        self.examine(Row.SKIPPED)
         tidy(database, night, followed.is_whole)
 
     @property
@@ -205,8 +199,6 @@ class Backlog:
         The cluster of the device's latest work is trained last, since a device is said to be in its last one. Only
         "", and then those whose allowance is `spent`, come after it.
         """
-        with self._database.writing() as db:  # rows that were skipped or unsure at the reading may wait by now
-            settle_alike(db, self.followed.files)
         counts, window = self._next_window(spent)
         self.counts["unknown_task"] = sum(self.unknown_tasks.values())
         for words in self._skipped.in_words("skipped because"):
@@ -216,10 +208,9 @@ class Backlog:
             position = one(db, "SELECT position FROM device")
             to_hold = {name: _to_hold(db, self._night, name, counts, most_held_back) for name in counts}
             held = one(db, f"SELECT count(*) FROM held_back WHERE night = ? AND {IS_CONFIRMED}", self._night)
-            self.counts["unsure"], self.counts["rewritten"] = db.execute(
-                f"SELECT count(*), count(*) FILTER (WHERE state = {Row.REWRITTEN}) "
-                f"FROM rows JOIN queues ON queues.id = queue WHERE state IN {UNSURE} AND {_IS_THERE}"
-            ).fetchone()
+            parked = f"SELECT count(*) FROM rows JOIN queues ON queues.id = queue WHERE state = {Row.PARKED}"
+            self.counts["rewritten"] = one(db, "SELECT coalesce(sum(unsure), 0) FROM files")
+            self.counts["unsure"] = self.counts["rewritten"] + one(db, f"{parked} AND {_IS_THERE}")
             self._count_vanished(db)
             self.feedback = feedback.by_task(db, self._night)
             self.counts["thumbs_down"] = sum(each[Rating.DOWN] for each in self.feedback.values())
@@ -235,7 +226,7 @@ class Backlog:
         if not counts:
             self.first, self._held = position - len(self.examples), Window()
             return False
-        self.first, self._began_at = position, position if self._began_at is None else self._began_at
+        self.first = position
         # From the middle, since the rows at either end may lie beside another task's, and be of that.
         count = to_hold[self.cluster]
         middle = set(new[max(0, len(new) - count + 1) // 2 :][: min(count, len(window.rows) - 1)])
@@ -254,7 +245,7 @@ class Backlog:
             f"WHERE {HAS_VANISHED} AND position IS NULL"
         ).fetchone()
         if count > self.counts["vanished"]:
-            log.warning("%d lines have gone untrained from %.200s: put them back.", count, names or "files")
+            log.warning("%d lines have gone untrained from %.200s: put them back.", count, names or "its data")
         self.counts["vanished"] = count
 
     def _next_window(self, spent: Collection[str]) -> tuple[dict[str, int], Window]:
@@ -287,6 +278,10 @@ class Backlog:
     def rows_from(self, position: int) -> Sequence[int]:
         return self._window.rows[position - self.first :]
 
+    def held_back_from(self, position: int) -> Sequence[int]:
+        """The rows that a leg from this position holds back."""
+        return self._held.rows if position == self.first else ()
+
     def is_spent(self, position: int) -> bool:
         """Whether `select` is due: the examples in memory are trained, or another process has withdrawn some."""
         rest = self.rows_from(position)
@@ -306,8 +301,6 @@ class Backlog:
             ticket.cluster,
             rows,
             held.rows.tolist(),
-            self.followed.files,
-            self._began_at or 0,
             replayed=self.taught.leg if ticket.is_replay else 0,
         )
         with self._database.writing() as db:
@@ -331,8 +324,9 @@ class Backlog:
             return self.is_replay or bool(one(db, f"SELECT 1 FROM legs WHERE {saving.IS_UNFINISHED}"))
 
     def saved_tonight(self, most: int) -> Iterator[tuple[str, list[Tokens]]]:
-        """For each cluster, a random sample of the examples that this disk has saved there in this round."""
+        """For each cluster, a random sample of the examples saved there in this round, since any `forget`."""
         saved = f"FROM rows WHERE state = {Row.SAVED} AND round = {self._night} AND cluster != ''"
+        saved += " AND position > (SELECT erased_through FROM device)"
         with self._database.reading() as db:
             sample = f"SELECT id {saved} AND cluster = ? ORDER BY random() LIMIT {most}"
             clusters = db.execute(f"SELECT DISTINCT cluster {saved}").fetchall()
@@ -369,21 +363,8 @@ class Backlog:
     def progress(self) -> dict[str, Progress]:
         """For each followed file, and for the added examples that are remembered."""
         with self._database.reading() as db:
-            planned = one(db, "SELECT position FROM device") == self.first and self._held.rows.tolist()
-            found = db.execute(
-                f"""SELECT iif(kind = {Kind.FILE}, queue, 0), sum(state IN ({Row.SAVED}, {Row.COPY})),
-                    sum(state NOT IN ({Row.SKIPPED}, {Row.HELD_BACK}, {Row.DROPPED})
-                        AND rows.id NOT IN (SELECT value FROM json_each(?))),
-                    sum(state = {Row.SKIPPED} AND {_IS_NEW} AND NOT {feedback.IS_THUMBS_DOWN})
-                FROM queues CROSS JOIN rows ON queue = queues.id WHERE {_IS_THERE} GROUP BY 1""",
-                [json.dumps(planned or [])],
-            ).fetchall()
-        names = {0: QUEUE} | {queue: source.name for queue, source in self.followed.sources.items()}
-        progress = {name: none_of(count) for name, count in self.followed.left_out.items()}
-        for queue, saved, usable, skipped in found:
-            skipped += self.followed.left_out.get(names[queue], 0)
-            progress[names[queue]] = Progress(saved, usable + skipped, skipped)
-        return progress
+            planned = self.held_back_from(one(db, "SELECT position FROM device"))
+            return tally.progress(db, self.followed, planned)
 
     def examine(self, first: Row = Row.WAITING) -> None:
         """Finds all the rows that must be skipped tonight. Otherwise each is found when it is first loaded."""

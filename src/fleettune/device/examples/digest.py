@@ -1,4 +1,4 @@
-"""The hash of an example's content. State folders and bookmarks hold it, so it must never change."""
+"""The hash of an example's content. State folders and lists hold it, so it must never change."""
 
 import hashlib
 import json
@@ -7,13 +7,11 @@ from typing import Any
 
 from fleettune.model.shapes import identifying
 
-WITHOUT_SYSTEM = 2**40 - 1
-"""The bits that a line's `system` leaves alone. Release 0.1.0 did not read that field, so they match its digests."""
 _spelt = json.JSONEncoder(sort_keys=True, default=str).encode
 
 
 def digest_of(example: Mapping[str, Any]) -> int:
-    """64 bits. Spacing, escapes and the order of keys make no difference."""
+    """64 bits. Spacing, escapes and the order of keys make no difference, and `system` only to the high 24."""
     if "system" in example:
         return (
             digest_of({name: example[name] for name in example if name != "system"}) ^ _hash(example["system"], 3) << 40

@@ -10,7 +10,7 @@ _LEFT_OUT = -3
 
 
 def leave_out(db: sqlite3.Connection, from_round: int) -> None:
-    """Call before a new era rewinds all rows. Those of which only a bookmark tells have no round, and are parked."""
+    """Call before a new era rewinds all rows. Those whose round an earlier release did not note are parked."""
     db.execute(f"UPDATE rows SET state = {Row.SAVED}, position = 1, since = 0 WHERE position = {_LEFT_OUT}")
     if from_round <= 1:
         return

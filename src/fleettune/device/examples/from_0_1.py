@@ -1,24 +1,20 @@
-"""Reads what release 0.1.0 kept of a device's examples: its inventory, its held-back file, and its bookmark."""
+"""Reads what release 0.1.0 kept of a device's examples: its inventory and its held-back file."""
 
 import hashlib
 import itertools
 import json
 import re
 import sqlite3
-import struct
+import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from fleettune.device.examples import saving
-from fleettune.device.examples.catching_up import settle
 from fleettune.device.examples.database import (
-    OF_PRESENT_FILES,
     UNKNOWN_PATH,
     Database,
     Kind,
@@ -26,19 +22,23 @@ from fleettune.device.examples.database import (
     chained,
     damaged,
     inserted,
+    new_key,
     one,
+    signed,
     unknown_format,
 )
+from fleettune.device.examples.digest import digest_of
+from fleettune.device.examples.files import spelt
 from fleettune.device.examples.held_back import hold
-from fleettune.wire.bookmark_label import unlabelled
+from fleettune.model.fields import Fields
+from fleettune.model.shapes import Broken
 from fleettune.wire.files import erase_file
 
 INVENTORY, HELD_BACK, SKETCHES = "inventory", "held-back.json", "sketches"
 _LINE = np.dtype([("digest", "<i8"), ("position", "<u4"), ("status", "u1")])
 _QUEUED, _SAVED, _HELD_BACK = 2, 3, 6
 _STATES = [Row.AWAY] * 3 + [Row.SAVED, Row.SAVED, Row.PARKED, Row.HELD_BACK, Row.HELD_BACK]
-_HEADER, _SPAN = struct.Struct("<BBIIH"), struct.Struct("<5I")
-_MIXERS = np.array([1, 0x9E3779B1, 0x85EBCA6B, 0xC2B2AE35], np.uint32)
+_FIELDS = Fields.as_stored("{}")
 _LONGEST_LEG = 4096
 
 
@@ -124,7 +124,7 @@ def _note_legs(db: sqlite3.Connection, histories: Iterable[Path]) -> None:
         sent,
     )
     db.execute("DROP INDEX by_position")
-    if (unsent := saving.committed_leg(db)) and sent and sent[-1][0] == unsent.reading:
+    if (unsent := saving.committed_leg(db)) and sent and sent[-1][0] == one(db, "SELECT position FROM device"):
         db.execute("UPDATE device SET leg = ?", [json.dumps(unsent._replace(replayed=sent[-1][2])._asdict())])
 
 
@@ -168,100 +168,33 @@ def _import(
             elif is_unconfirmed:
                 to_hold.append(row)
         db.execute(
-            "UPDATE queues SET length = ?, chain = ?, family = id, is_open = ? WHERE id = ?",
-            [len(lines), chain, path is not None, queue],
+            "UPDATE queues SET length = ?, chain = ?, key = ?3, family = ?3, is_open = ? WHERE id = ?",
+            [len(lines), chain, new_key(db, None, chain), path is not None, queue],
         )
-    # Saved lines that were still sought are found by the ledger's bookmark, as after any loss.
-    bookmark = None if is_searching and not unsent else saving.bookmark_of_rows(db, position).to_bytes()
-    db.execute(
-        "UPDATE device SET position = ?, bookmark = ?, most_lines = ?, is_converted = 1",
-        [position, bookmark, sum(map(len, present + gone))],
-    )
+    most_lines = sum(map(len, present + gone))
+    db.execute("UPDATE device SET position = ?, most_lines = ?, is_converted = 1", [position, most_lines])
     if unsent:
-        saving.commit_leg(
-            db, saving.LegRows(0, *unsent, [queued[each] for each in sorted(queued)], to_hold, "append", position)
-        )
+        saving.commit_leg(db, saving.LegRows(0, *unsent, [queued[each] for each in sorted(queued)], to_hold))
     for night, cluster, its_position, examples in nights:
         if cluster or (unsent and its_position == position):
             hold(db, night, cluster or (unsent or (0, ""))[1], its_position, examples)
-    if bookmark is None:
+    if is_searching and not unsent:  # it was still seeking saved lines, so it counts as a lost disk
         db.execute("UPDATE device SET position = 0")
     return queued, to_hold
 
 
-def catch_up(db: sqlite3.Connection, position: int, data: bytes, key: bytes) -> bool:
-    """Takes the ledger's position, and finds the saved lines by that release's sums. False if it is no such bookmark.
+def digest_then(db: sqlite3.Connection, record: object, *, seq: int, chain: int) -> int | None:
+    """A line's digest as that release had it, or None if it left the line out. It read no `system`.
 
-    If any of its sums is not found, the followed lines that are left are parked.
+    A line that only that release could read is taken for the one which it had after the lines of that `chain`.
     """
-    try:
-        plain = AESSIV(key).decrypt(unlabelled(data), None)
-        count, samples, older_newest, older_total, ever_held_back = _HEADER.unpack_from(plain)
-        end = _HEADER.size + count * _SPAN.size
-        spans, has_older = list(_SPAN.iter_unpack(plain[_HEADER.size : end])), len(plain) > end + 4 * samples
-    except (InvalidTag, ValueError, struct.error):
-        return False
-    since = one(db, "SELECT position FROM device")
-    queues = [
-        queue for (queue,) in db.execute(f"SELECT id FROM queues WHERE kind = {Kind.FILE} ORDER BY id").fetchall()
-    ]
-    files = {queue: _words_of(db, queue) for queue in queues}
-    before_spans, is_accounted_for = {queue: len(words) for queue, (words, _) in files.items()}, True
-
-    def mark(queue: int, start: int, stop: int, newest: int, with_skipped: bool) -> None:
-        rows = f"queue = {queue} AND seq >= {start} AND seq < {stop} AND +state < {Row.SKIPPED + with_skipped}"
-        settle(db, rows, Row.SAVED, newest + 1, since)
-
-    for newest, length, total, head, _ in spans:
-        places = (
-            (queue, start, with_skipped)
-            for queue, sums in files.items()
-            for start in _starts(sums[0], head, length)
-            for with_skipped in (False, True)
-            if int(sums[not with_skipped][start : start + length].sum()) % 2**32 == total
-        )
-        if place := next(places, None) if newest < position else None:  # or a restore has undone its update
-            queue, start, with_skipped = place
-            mark(queue, start, start + length, newest, with_skipped)
-            before_spans[queue] = min(before_spans[queue], start)
-        is_accounted_for &= bool(place) or newest < since or since == position
-    if has_older and since <= min(older_newest, position - 1):
-        totals = np.cumsum([files[queue][1][: before_spans[queue]].sum() for queue in queues], dtype=np.uint32)
-        verified = np.flatnonzero(totals == older_total)
-        for queue in queues[: verified[0] + 1] if len(verified) else ():
-            mark(queue, 0, before_spans[queue], older_newest, with_skipped=False)
-        is_accounted_for &= bool(len(verified))
-    found = f"FROM rows WHERE state = {Row.SAVED} AND position > {since}"
-    # Its sums have the held-back lines among the saved, and it counts them over all files, those that have gone too.
-    held_back = one(db, f"SELECT count(*) {found}") - (position - since)
-    known = one(db, f"SELECT count(*) FROM rows WHERE state = {Row.HELD_BACK}")
-    if held_back >= 0 and (known + held_back) % 2**16 == ever_held_back:
-        db.execute(f"UPDATE rows SET state = {Row.HELD_BACK} WHERE id IN (SELECT id {found} LIMIT {held_back})")
-    elif ever_held_back:
-        db.execute(f"UPDATE rows SET leg = -1 WHERE id IN (SELECT id {found})")
-    if not is_accounted_for:
-        settle(db, f"{OF_PRESENT_FILES} AND state <= {Row.SKIPPED}", Row.PARKED, position, since)
-    saving.commit_leg(db, None)
-    db.execute(
-        "UPDATE device SET position = ?, bookmark = ?", [position, saving.bookmark_of_rows(db, position).to_bytes()]
-    )
-    return True
-
-
-def _words_of(db: sqlite3.Connection, queue: int) -> tuple[np.ndarray, np.ndarray]:
-    """The low half of each line's digest, and the same with 0 for the skipped ones."""
+    if isinstance(record, Broken) or one(db, "SELECT 1 FROM refused WHERE checksum = ?", zlib.crc32(spelt(record))):
+        return None
+    if example := _FIELDS.example_in(record):
+        return signed(digest_of({name: value for name, value in example.items() if name != "system"}))
     rows = db.execute(
-        f"SELECT digest & 0xFFFFFFFF, state != {Row.SKIPPED} FROM rows WHERE queue = ? ORDER BY seq", [queue]
+        f"""SELECT digest, rows.chain FROM queues CROSS JOIN rows ON queue = queues.id AND seq = ?
+        WHERE kind = {Kind.FILE} AND fields IS NULL""",
+        [seq],
     )
-    words, is_usable = np.fromiter(itertools.chain.from_iterable(rows), np.uint32).reshape(-1, 2).T
-    return words, words * is_usable
-
-
-def _starts(words: np.ndarray, head: int, length: int) -> list[int]:
-    """Where a span may begin: at the file's opening, or where one line or a run of four has its head's hash."""
-    starts = {0}
-    for width in {1, min(len(_MIXERS), length)}:
-        count = max(0, len(words) - width + 1)
-        hashes = sum((words[at : at + count] * _MIXERS[at] for at in range(width)), np.zeros(count, np.uint32))
-        starts.update(np.flatnonzero(hashes == head).tolist())
-    return sorted(start for start in starts if start + length <= len(words))
+    return next((digest for digest, its_chain in rows if its_chain == chained(chain, digest)), 0)

@@ -5,7 +5,7 @@ from functools import reduce
 from itertools import islice
 
 from fleettune.device.examples.adding import Spool
-from fleettune.device.examples.database import Kind, chained, hashed, inserted, one
+from fleettune.device.examples.database import Kind, chained, hashed, inserted, new_key, one
 
 AT_ONCE = 100
 
@@ -40,8 +40,8 @@ def revive(db: sqlite3.Connection, name: str, task: str, spool: Spool) -> None:
     """Gives a queue again, with no rows, to each one of that name with which these examples begin."""
     stored = db.execute("SELECT content, settled_at, count, is_of_0_2 FROM old_batches WHERE name = ?", [hashed(name)])
     by_content, content = {each[0]: each[1:] for each in stored}, hashed()
-    new = f"""INSERT INTO queues (kind, name, task, salt, length, chain, settled_at, salt_in_0_2)
-        VALUES ({Kind.ADDED}, ?, ?, ?, ?, ?, ?, ?)"""
+    new = f"""INSERT INTO queues (kind, key, name, task, salt, length, chain, settled_at, salt_in_0_2)
+        VALUES ({Kind.ADDED}, ?, ?, ?, ?, ?, ?, ?, ?)"""
     found = [
         (length, content)
         for length, each in enumerate(spool if by_content else (), 1)
@@ -50,7 +50,10 @@ def revive(db: sqlite3.Connection, name: str, task: str, spool: Spool) -> None:
     for length, content in found:
         settled_at, count, is_of_0_2 = by_content[content]
         chain = reduce(chained, (each.mark for each in islice(spool, length)), hashed(name, content))
-        queue = inserted(db, new, name, task, content, length, chain, settled_at, None if is_of_0_2 else content)
+        queue = one(db, f"SELECT id FROM queues WHERE name = ? AND kind = {Kind.ADDED} AND salt = ?", name, content)
+        if not queue:  # or a list has brought it back
+            facts = name, task, content, length, chain, settled_at, None if is_of_0_2 else content
+            queue = inserted(db, new, new_key(db, name, content, None), *facts)
         db.execute("DELETE FROM old_batches WHERE name = ? AND content = ?", [hashed(name), content])
         db.execute("UPDATE forgotten SET queue = ? WHERE queue = ?", [queue, -hashed(name) - content])
         if count:

@@ -8,6 +8,7 @@ from itertools import groupby
 from pathlib import Path
 from typing import Any
 
+from fleettune.device.examples.digest import digest_of
 from fleettune.device.examples.feedback import Rating
 from fleettune.device.examples.files import read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
@@ -15,7 +16,9 @@ from fleettune.device.examples.replacing import KINDS, Replacer
 from fleettune.model.batch import Batch, Tokens, sequences_of
 from fleettune.model.broken import Broken, ThumbsDown, UnknownField
 from fleettune.model.fields import Fields
+from fleettune.model.shapes import identity_of
 from fleettune.model.tokens import Encoder, Unusable
+from fleettune.wire.repeats import QUESTION, Files
 
 SCORED = "⟦{}⟧"
 NEXT_SEQUENCE = "\n\n(The next turn has a prompt of its own.)\n"
@@ -43,6 +46,10 @@ class Preview:
     """Those that must be named or passed over. Their lines are among the broken."""
     feedback: Counter[str] = field(default_factory=Counter)
     unreadable: list[str] = field(default_factory=list)
+    repeats: Findings = field(default_factory=Findings)
+    """Lines that equal one of an earlier file. A device leaves them waiting until it is told how files are written."""
+    files: Files | None = None
+    _first_in: dict[int, str] = field(default_factory=dict)
 
     def read(self, path: Path, name: str, fields: Fields) -> None:
         try:
@@ -74,6 +81,9 @@ class Preview:
         if self.unknown_fields:
             names = json.dumps(sorted(name for name, _ in self.unknown_fields.most_common(20)), ensure_ascii=False)
             yield f"If no answer depends on those fields, put ignore_fields = {names} in cluster.toml for all devices."
+        if self.repeats.total():
+            yield from self.repeats.in_words("repeated, since")
+            yield f"Unless their file is a whole copy of another, a device leaves them waiting, since {QUESTION}"
         yield from (f"{why}." for why in self.unreadable)
         yield from self.replaced.in_words("with secrets that are replaced, found by")
         yield from self.exposed.in_words("with secrets that are NOT replaced, of the kind")
@@ -113,6 +123,8 @@ class Preview:
         except Unusable as why:
             return self.skipped.add(str(why), source, line)
         self.usable += 1
+        if not self.files and self._first_in.setdefault(digest_of(identity_of(record)), source) != source:
+            self.repeats.add("they are in an earlier file too", source, line)
         self.tokens += encoded.size
         self.scored_tokens += encoded.scored
         if encoded.trimmed:

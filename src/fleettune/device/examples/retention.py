@@ -6,8 +6,6 @@ from collections.abc import Sequence
 from itertools import groupby
 
 from fleettune.device.examples.database import (
-    OF_FILES,
-    OF_PRESENT_FILES,
     UNKNOWN_PATH,
     Database,
     Kind,
@@ -15,10 +13,10 @@ from fleettune.device.examples.database import (
     chained,
     hashed,
     inserted,
+    new_key,
     one,
 )
 from fleettune.device.examples.set_aside import AWAITS_RETRAINING, WITH_PASSES_BACK
-from fleettune.device.examples.stand_ins import move_to_copies
 from fleettune.wire import fleet_pb2 as pb
 
 TEXT_ROUNDS = 14
@@ -47,17 +45,22 @@ def _forget_rows(db: sqlite3.Connection, night: int, is_whole: bool) -> None:
         db.execute(f"UPDATE queues SET name = NULL WHERE name = '{UNKNOWN_PATH}' AND kind = {Kind.FILE}")
     # With `OR` in place of the union, SQLite would hold every row's number in memory.
     with_text, waiting = (f"SELECT queue FROM rows WHERE {each}" for each in (_WITH_TEXT, f"state = {Row.WAITING}"))
-    is_needed = f"is_open OR id IN ({with_text} UNION {waiting})"
+    is_needed = f"is_open OR is_needed OR id IN ({with_text} UNION {waiting})"
     db.execute(f"UPDATE queues SET open_in = ?1 WHERE open_in != ?1 AND ({is_needed})", [night])
     forgotten = db.execute(
         f"""SELECT id FROM (
-            SELECT id, sum(length) OVER (ORDER BY open_in DESC, id DESC) - length AS later FROM queues
-            WHERE NOT ({is_needed}) AND EXISTS (SELECT 1 FROM rows WHERE queue = queues.id)
+            SELECT id, sum(size) OVER (ORDER BY open_in DESC, id DESC) - size AS later FROM (
+                SELECT id, open_in, (SELECT count(*) FROM rows WHERE queue = queues.id) AS size FROM queues
+                WHERE NOT ({is_needed})
+            ) WHERE size
         ) WHERE later >= {REMEMBERED_ROWS} + (SELECT most_lines FROM device)"""
     ).fetchall()
-    if forgotten:
-        move_to_copies(db, [queue for (queue,) in forgotten])
-        _forget(db, forgotten, Row.WAITING)
+    _forget(db, forgotten, Row.WAITING)
+    db.execute(
+        f"""DELETE FROM queues WHERE kind = {Kind.FILE} AND open_in <= ?
+        AND NOT EXISTS (SELECT 1 FROM rows WHERE queue = queues.id)""",
+        [night - TEXT_ROUNDS],
+    )
     db.execute("DELETE FROM forgotten_legs WHERE round < ?", [night - TEXT_ROUNDS])
 
 
@@ -68,7 +71,7 @@ def forget_oldest_batch(db: sqlite3.Connection) -> bool:
     """
     oldest = db.execute(
         f"""SELECT id FROM queues WHERE kind != {Kind.FILE} AND (
-            SELECT min(+state) >= {Row.SKIPPED} AND max(+state) >= {Row.DROPPED} FROM rows WHERE queue = queues.id
+            SELECT min(+state) > {Row.WAITING} AND max(+state) >= {Row.DROPPED} FROM rows WHERE queue = queues.id
         ) AND NOT EXISTS (SELECT 1 FROM rows WHERE queue = queues.id AND +state >= {Row.DROPPED} AND {_WITH_TEXT})
         ORDER BY id LIMIT 1"""
     ).fetchall()
@@ -82,7 +85,7 @@ def _forget(db: sqlite3.Connection, queues: list[tuple[int]], first: Row) -> Non
     chosen, is_settled = f"{its} AND +state >= {first}", f"+state >= {Row.DROPPED} AND coalesce(position, 0) > 0"
     for statement in (
         f"""INSERT INTO forgotten (queue, count, position) SELECT ?1, count(*), position {chosen} AND {is_settled}
-        AND ((SELECT kind FROM queues WHERE id = ?1) != {Kind.FILE} OR +state >= {Row.HELD_BACK} AND heir IS NULL)
+        AND ((SELECT kind FROM queues WHERE id = ?1) != {Kind.FILE} OR +state >= {Row.HELD_BACK})
         GROUP BY position""",
         f"""INSERT INTO forgotten_legs SELECT leg, cluster, round, position, count(*) {chosen}
         AND +state = {Row.SAVED} AND leg > 0 AND position > 0 GROUP BY 1, 2, 3, 4
@@ -91,6 +94,7 @@ def _forget(db: sqlite3.Connection, queues: list[tuple[int]], first: Row) -> Non
             (SELECT iif(min({is_settled}), max(position), NULL) {chosen}),
             iif((SELECT count(*) {its}) < length, settled_at, 0)
         ) WHERE id = ?1""",
+        f"UPDATE device SET forgotten_through = (SELECT max(forgotten_through, coalesce(max(position), 0)) {chosen})",
         f"DELETE {chosen}",
         f"DELETE FROM queues WHERE id = ?1 AND (kind = {Kind.FILE} OR name IS NULL) AND NOT EXISTS (SELECT 1 {its})",
     ):
@@ -153,16 +157,6 @@ def retrain(db: sqlite3.Connection, orders: Sequence[pb.Retrain], night: int) ->
     ):
         db.execute(f"UPDATE rows SET {change} AND {_IS_RETRAINED}")
     db.execute("DROP TABLE wanted")
-    # A line whose file has gone, as in a new export, is read from any file that has the same.
-    is_lost = f"""origin AND +state <= {Row.SKIPPED} AND EXISTS
-        (SELECT 1 FROM rows AS its WHERE its.id = rows.origin AND its.{OF_FILES} AND NOT its.{OF_PRESENT_FILES})"""
-    if one(db, f"SELECT 1 FROM rows WHERE {is_lost}"):
-        db.execute(
-            f"""UPDATE rows SET origin = equal FROM (
-                SELECT digest AS wanted, min(id) AS equal FROM rows
-                WHERE {OF_PRESENT_FILES} AND digest IN (SELECT digest FROM rows WHERE {is_lost}) GROUP BY 1
-            ) WHERE digest = wanted AND {is_lost}"""
-        )
     return int(max(0, one(db, untrained) - before))
 
 
@@ -204,13 +198,16 @@ def _add_again(db: sqlite3.Connection, order: pb.Retrain, name: str) -> None:
         if known := db.execute(f"SELECT id, length, chain {queues} AND task = ? AND length", [name, task]).fetchone():
             queue, length, chain = known
         else:
-            queue = inserted(db, f"INSERT INTO queues (kind, name, task) VALUES ({Kind.RETRAINED}, ?, ?)", name, task)
-            length, chain = 0, hashed(name, task)
+            queue, length, chain = _new_order(db, name, task), 0, hashed(name, task)
         for seq, (_, row, digest, origin) in enumerate(rows, length):
             new = "INSERT INTO rows (queue, seq, digest, chain, origin, cluster, copy_of) VALUES (?, ?, ?, ?, ?, ?, ?)"
             copy = inserted(db, new, queue, seq, digest, chain := chained(chain, digest), origin, order.cluster, row)
             db.execute("INSERT INTO texts SELECT ?, json FROM texts WHERE row = ?", [copy, row])
         db.execute("UPDATE queues SET length = ?, chain = ? WHERE id = ?", [seq + 1, chain, queue])
     if made is None and (count := one(db, f"SELECT sum(count) FROM forgotten_legs WHERE {is_ordered}", *values)):
-        queue = inserted(db, f"INSERT INTO queues (kind, name) VALUES ({Kind.RETRAINED}, ?)", name)
-        db.execute("INSERT INTO forgotten (queue, count, is_undone) VALUES (?, ?, 1)", [queue, count])
+        db.execute("INSERT INTO forgotten (queue, count, is_undone) VALUES (?, ?, 1)", [_new_order(db, name), count])
+
+
+def _new_order(db: sqlite3.Connection, name: str, task: str = "") -> int:
+    new = f"INSERT INTO queues (kind, key, name, task) VALUES ({Kind.RETRAINED}, ?, ?, ?)"
+    return inserted(db, new, new_key(db, name, task), name, task)

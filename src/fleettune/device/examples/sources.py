@@ -42,10 +42,13 @@ class Source:
     """Of its bytes, if it has any. While that stays the same, it need not be parsed again."""
     written_at: int = 0
 
-    def numbered(self, fields: Fields | None = None) -> Numbered:
-        """The records in our names, by its own fields unless others are given."""
-        records = self.read_numbered() if self.read_numbered else enumerate(self.read(), 1)
-        return ((number, (fields or self.fields).apply(record)) for number, record in records)
+    def records(self) -> Numbered:
+        """As they are written, each with its line's number."""
+        return self.read_numbered() if self.read_numbered else enumerate(self.read(), 1)
+
+    def numbered(self) -> Numbered:
+        """The same in our names."""
+        return ((number, self.fields.apply(record)) for number, record in self.records())
 
 
 def jsonl_source(path: Path, name: str = "", fields: Fields = NO_FIELDS) -> Source:

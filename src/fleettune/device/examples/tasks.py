@@ -18,10 +18,10 @@ def new_tasks(database: Database, seen_row: int, *, has_named: bool) -> tuple[se
     with database.reading() as db:
         last = one(db, "SELECT seq FROM sqlite_sequence WHERE name = 'rows'") or 0
         since = seen_row if seen_row <= last else 0  # or the database has been replaced
-        gone = f"FROM rows AS old JOIN queues AS its ON its.id = queue WHERE state = {Row.AWAY} AND old.id <= {since}"
+        gone = f"FROM rows WHERE state IN ({Row.AWAY}, {Row.TWIN}) AND id <= {since}"
         new = f"""SELECT queue FROM rows WHERE state = {Row.WAITING} AND origin IS NULL AND id > {since}
-            AND {_may_be_news(has_named)} AND digest NOT IN (SELECT digest {gone})
-            AND (queue << 32 | seq) NOT IN (SELECT its.heir << 32 | old.heir {gone} AND its.heir AND old.heir >= 0)"""
+            AND {_may_be_news(has_named)} AND digest NOT IN (SELECT digest {gone} AND (heir OR state = {Row.AWAY}))
+            AND id NOT IN (SELECT heir {gone} AND heir)"""
         return {task for (task,) in db.execute(f"SELECT DISTINCT task FROM queues WHERE id IN ({new})")}, last
 
 

@@ -1,70 +1,90 @@
-"""Finds the followed lines that were read, and left their files before they were trained."""
+"""Follows the untrained lines that have left their reading: to an equal line that has come, or else to a report."""
 
+import json
+import logging
 import sqlite3
 
-from fleettune.device.examples.database import NO_ROW, OF_FILES, OF_GONE_FILES, UNKNOWN_PATH, Files, Kind, Row, one
-from fleettune.device.examples.saving import SAME_LINE
+from fleettune.device.examples.database import OF_FILES, Kind, Row, one
+from fleettune.device.examples.saving import IS_UNFINISHED
+from fleettune.wire.repeats import Files
 
-_IS_UNTRAINED = f"state IN ({Row.AWAY}, {Row.SKIPPED}, {Row.PARKED})"
-"""As far as this disk knows."""
-_IS_LISTED = "rows.id IN (SELECT row FROM vanished)"
-HAS_VANISHED = f"(+{_IS_UNTRAINED} AND {_IS_LISTED})"
-"""A bookmark may show that a listed row is saved."""
+log = logging.getLogger(__name__)
 
-
-def list_vanished(db: sqlite3.Connection, files: Files) -> None:
-    """Call after each reading. Lists the untrained rows of files that have gone, but for those that live on."""
-    db.execute("DELETE FROM vanished")
-    has_an_heir = f"coalesce(heir, {NO_ROW}) != {NO_ROW} AND queue IN (SELECT id FROM queues WHERE heir)"
-    gone = f"SELECT id FROM rows WHERE {_IS_UNTRAINED} AND {OF_GONE_FILES} AND NOT ({has_an_heir})"
-    if not db.execute(f"INSERT INTO vanished {gone}").rowcount:
-        return
-    if files == "append":
-        _strike_rewritten(db)
-    _strike_twins(db, "digest" if files == "unique" else SAME_LINE)
-    # Earlier releases did not note which file took another's path, and may not have kept the path.
-    has_no_path = f"coalesce(name, '') = '{UNKNOWN_PATH}' AND rewrite IS NULL"
-    _strike_twins(db, "digest", f"queue IN (SELECT id FROM queues WHERE {has_no_path})")
+HAS_VANISHED = f"(+state = {Row.AWAY} AND queue IN (SELECT id FROM queues WHERE kind != {Kind.FILE} OR NOT is_open))"
+"""Whether a row is untrained, and its text is nowhere: its file has gone, or a lost disk had it."""
+_WITH_VIEWS = f"""rows CROSS JOIN queues ON queues.id = queue AND kind = {Kind.FILE}
+    CROSS JOIN views ON views.fields IS queues.fields"""
 
 
-def note_rewrites(db: sqlite3.Connection) -> None:
-    """Links each file that has gone to the one that took its path, which may later be renamed."""
-    in_its_place = f"SELECT id FROM queues AS later WHERE name = queues.name AND kind = {Kind.FILE} AND is_open"
-    db.execute("UPDATE queues SET rewrite = NULL WHERE is_open AND rewrite")
-    db.execute(
-        f"""UPDATE queues SET rewrite = ({in_its_place})
-        WHERE kind = {Kind.FILE} AND NOT is_open AND rewrite IS NULL AND EXISTS ({in_its_place})"""
-    )
+def find_heirs(db: sqlite3.Connection, files: Files | None) -> None:
+    """Call after each reading. A row has not vanished if an equal line has come, in any file that may have its own."""
+    strike = f"UPDATE rows SET state = {Row.TWIN}, position = NULL WHERE state = {Row.AWAY}"
+    db.execute(f"{strike} AND heir")  # a restore has undone it, and its heir too
+    has_any = one(db, f"SELECT 1 FROM rows WHERE state = {Row.AWAY}")
+    if has_any:  # a restore of another history has saved the row whose place it took
+        first = f"SELECT heir FROM rows WHERE state > {Row.PARKED} AND heir"
+        heirs = f"WITH heirs (id) AS ({first} UNION SELECT heir FROM rows JOIN heirs USING (id)) SELECT id FROM heirs"
+        db.execute(f"{strike} AND id IN ({heirs})")
+    if has_any and files == "unique":
+        away = f"SELECT digest FROM rows WHERE state = {Row.AWAY}"
+        others = f"SELECT digest FROM rows WHERE {OF_FILES} AND +state NOT IN ({Row.AWAY}, {Row.TWIN})"
+        db.execute(f"{strike} AND digest IN ({others} AND digest IN ({away}))")
+    scope = "family" if files in ("append", "replace") else "0"
+    formers = f"SELECT rows.id, views.id, digest, {scope}, rows.id FROM {_WITH_VIEWS} WHERE state = {Row.AWAY}"
+    laters = f"""SELECT row, open_digests.view, digest, {scope}, arrivals.rowid FROM arrivals
+        CROSS JOIN open_digests USING (file, number) CROSS JOIN files ON files.id = file
+        CROSS JOIN queues ON queues.id = reading"""
+    if _pair(db, formers, laters):
+        count = one(db, f"SELECT count(*) FROM moves CROSS JOIN rows ON id = former WHERE {HAS_VANISHED}")
+        db.execute(f"UPDATE rows SET state = {Row.TWIN}, position = NULL, heir = later FROM moves WHERE id = former")
+        if count:
+            log.info("%d lines have left their files untrained, and as many equal lines are taken for them.", count)
 
 
-def _strike_rewritten(db: sqlite3.Connection) -> None:
-    """A line lives on in the file that took its own file's path, as often as that has it.
+def move_unfinished_legs(db: sqlite3.Connection) -> None:
+    """Call after each reading. A replica may have a line whose row no longer waits, so an equal one takes its place.
 
-    Only the part of that file counts which is taken for the former one: see `moved_rewrites.py`.
+    Under `privacy.epsilon` all equal ones are parked instead.
     """
-    listed = f"SELECT queue FROM rows WHERE {_IS_LISTED}"
-    for queue, rewrite in db.execute(f"SELECT id, rewrite FROM queues WHERE rewrite AND id IN ({listed})").fetchall():
-        stop = one(db, "SELECT coalesce(settled_length, length) FROM queues WHERE id = ?", rewrite)
-        db.execute(
-            """DELETE FROM vanished WHERE row IN (
-                SELECT id FROM (
-                    SELECT id, queue, row_number() OVER (PARTITION BY digest, queue ORDER BY seq) AS nth,
-                        sum(queue = :rewrite AND seq < :stop) OVER (PARTITION BY digest) AS kept
-                    FROM rows WHERE queue IN (:queue, :rewrite)
-                ) WHERE queue = :queue AND nth <= kept
-            )""",
-            {"queue": queue, "rewrite": rewrite, "stop": stop},
-        )
+    if one(db, "SELECT is_private FROM device"):
+        return
+    begun = f"SELECT value FROM legs, json_each(legs.rows) WHERE {IS_UNFINISHED}"
+    unfinished = db.execute(f"SELECT number, rows, held_back FROM legs WHERE {IS_UNFINISHED}").fetchall()
+    for leg, rows, held_back in unfinished:
+        both = json.dumps(json.loads(rows) + json.loads(held_back))
+        if _pair_with_waiting(db, f"SELECT key, value FROM json_each('{both}')"):
+            moved = "SELECT coalesce(later, value) FROM json_each(?) LEFT JOIN moves ON former = value ORDER BY key"
+            lists = [json.dumps([row for (row,) in db.execute(moved, [each])]) for each in (rows, held_back)]
+            db.execute("UPDATE legs SET rows = ?, held_back = ? WHERE number = ?", [*lists, leg])
+            db.execute("UPDATE OR IGNORE unsaved_passes SET row = later FROM moves WHERE row = former")
+    if _pair_with_waiting(db, "SELECT DISTINCT row AS key, row AS value FROM unsaved_passes", but_not=begun):
+        db.execute("UPDATE OR IGNORE unsaved_passes SET row = later FROM moves WHERE row = former")
 
 
-def _strike_twins(db: sqlite3.Connection, same: str, which: str = "TRUE") -> None:
-    """Rows that are one example count once, and not at all if any of them is still there, or is settled."""
+def _pair_with_waiting(db: sqlite3.Connection, rows: str, but_not: str = "SELECT 0") -> bool:
+    """`rows` gives each one's turn as `key`, and its id as `value`."""
+    formers = f"""SELECT rows.id, views.id, digest, 0, its.key FROM ({rows}) AS its CROSS JOIN {_WITH_VIEWS}
+        WHERE rows.id = value AND +state IN ({Row.AWAY}, {Row.TWIN})"""
+    laters = f"""SELECT row, view, digest, 0, row FROM chosen CROSS JOIN open_digests USING (file, number)
+        WHERE row NOT IN (SELECT value FROM ({rows}) UNION {but_not})"""
+    return _pair(db, formers, laters)
+
+
+def _pair(db: sqlite3.Connection, formers: str, laters: str) -> bool:
+    """Pairs equal lines one to one, in the table `moves`. Each query gives an id, a view, a digest, a scope and a turn.
+
+    Returns whether there is any pair.
+    """
+    db.execute("CREATE TEMP TABLE IF NOT EXISTS moves (former INTEGER PRIMARY KEY, later INTEGER)")
+    db.execute("DELETE FROM moves")
+    if not one(db, formers):
+        return False
+    numbered = "SELECT *, row_number() OVER (PARTITION BY view, digest, scope ORDER BY turn) AS nth"
     db.execute(
-        f"""DELETE FROM vanished WHERE row IN (
-            SELECT id FROM (
-                SELECT id, queue, row_number() OVER (PARTITION BY {same} ORDER BY {_IS_LISTED}, id DESC) AS nth
-                FROM rows WHERE {OF_FILES} AND {same} IN (SELECT {same} FROM rows WHERE {_IS_LISTED} AND {which})
-                AND ({_IS_LISTED} OR NOT (+{_IS_UNTRAINED} AND {OF_GONE_FILES}))
-            ) WHERE nth > 1 AND {which}
-        )"""
+        f"""WITH formers (id, view, digest, scope, turn) AS ({formers}),
+        laters (id, view, digest, scope, turn) AS ({laters})
+        INSERT OR IGNORE INTO moves SELECT former.id, later.id FROM ({numbered} FROM formers) AS former
+        JOIN ({numbered} FROM laters WHERE digest IN (SELECT digest FROM formers)) AS later
+        USING (view, digest, scope, nth)"""
     )
+    return bool(one(db, "SELECT 1 FROM moves"))

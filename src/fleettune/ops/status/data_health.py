@@ -13,6 +13,7 @@ from fleettune.ledger.records import LineCounts
 from fleettune.ledger.state import Device, State
 from fleettune.ops.status.words import plural
 from fleettune.wire.calls import KEPT_ROUNDS
+from fleettune.wire.repeats import QUESTION
 
 PROBLEMS = {
     "broken": "broken",
@@ -43,7 +44,7 @@ class Problem(Struct):
     worst: dict[str, int]
     """The devices with the most."""
     rewritten: int = 0
-    """Of unsure examples, those whose files were rewritten. The rest are parked."""
+    """Of unsure examples, the followed lines that equal earlier ones. The rest are parked."""
     tasks: Sequence[str] = ()
     """The unknown names that the most devices give."""
     retired: Sequence[str] = ()
@@ -133,14 +134,10 @@ def _unknown(names: Sequence[str], retired: Sequence[str]) -> Iterator[str]:
 
 def _causes(unsure: int, rewritten: int) -> Iterator[str]:
     if rewritten:
-        yield (
-            f"{rewritten:,} equal saved lines of a file that was rewritten: start the device with `--files replace` if "
-            "each rewrite is new data, or `--files unique` if equal lines are one example. If the file was only "
-            "edited, run `fleettune queue drop` there."
-        )
+        yield f"{rewritten:,} wait, since {QUESTION}"
     if unsure > rewritten:
         yield (
-            f"{unsure - rewritten:,} are parked, as after an upgrade, a lost, old or cloned disk, or a restore or "
+            f"{unsure - rewritten:,} are parked, as after a lost disk that no list tells of, or a restore or "
             "rebase that undid nights which were set aside, out of date or under privacy.epsilon: on the device, "
             "`fleettune queue` lists them, and `fleettune queue train` or `drop` settles them."
         )

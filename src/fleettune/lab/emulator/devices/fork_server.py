@@ -12,10 +12,10 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
 from fleettune.coordinator.admission.planning import smallest_plan_bytes
 from fleettune.device.examples.backlog import Backlog
-from fleettune.device.examples.bookmark import Bookmark
 from fleettune.device.examples.database import Database
 from fleettune.device.examples.encoding import encoder
 from fleettune.device.examples.following import follow
@@ -104,7 +104,7 @@ def _warm(base: BaseModel, token_limit: int) -> None:
         backlog = Backlog(followed, 1, partial(encoder, base.folder, token_limit), token_limit)
         backlog.select(most_held_back=0)
     examples = backlog.examples
-    Bookmark().encrypt(bytes(32))
+    AESSIV(bytes(32)).encrypt(b"a list", None)
     fingerprint(Sketcher(base), [examples[0]])
     np.unique([0])  # it imports `numpy.ma`, and so does `np.isin` for all but short arrays
     identity_of(base)

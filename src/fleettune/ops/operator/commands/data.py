@@ -9,7 +9,7 @@ from typing import Any
 
 import click
 
-from fleettune.device.commands import finder_option, replace_option
+from fleettune.device.commands import files_option, finder_option, replace_option
 from fleettune.device.field_option import field_option
 from fleettune.device.terminal import escaped
 from fleettune.model.fields import Fields
@@ -36,6 +36,7 @@ from fleettune.ops.operator.options import model_path
     type=click.IntRange(min=2),
     help="[default: the deployment's; or 1024, and 192 for the small model]",
 )
+@files_option
 @field_option
 @replace_option
 @finder_option
@@ -46,6 +47,7 @@ def check(
     deployment_file: Path | None,
     model: Path | None,
     token_limit: int | None,
+    files: Any,
     fields: Fields,
     replace: tuple[str, ...],
     finders: list[Any],
@@ -74,6 +76,7 @@ def check(
         model, token_limit = model or deployment.model, token_limit or deployment.token_limit
         replace += tuple(deployment.privacy.rules)
         fields = fields.ignoring(deployment.ignore_fields)
+        files = files or deployment.coordinator.files
         guarantee = deployment.privacy.guarantee
     downloaded = path / ".fleettune" / "model"
     model = model or (downloaded if (downloaded / "tokenizer.json").exists() else SMALL_MODEL)
@@ -81,7 +84,7 @@ def check(
         folder = as_folder(folder_of(model, weights=False), Path(scratch))
         check_end_tokens(BaseModel(folder))
         encoder = Encoder(folder, token_limit or default_limit(model))
-    preview = Preview(encoder, Replacer([*replace, *finders], os.urandom(32)), show)
+    preview = Preview(encoder, Replacer([*replace, *finders], os.urandom(32)), show, files=files)
     for source in folder_sources(path) if path.is_dir() else ():
         if is_table(path / source.name):
             preview.unreadable.append(f"Cannot read {source.name} (give a table to `fleettune add`, not to --data)")

@@ -1,0 +1,42 @@
+# A list of lines in place of the bookmark
+
+The bookmark had 1,536 bytes: a hash of each of 24 spans, and three lines of each. Whatever did not fit was guessed, by six modules that each knew one kind of rewrite. Bugs 1902, 1380, 1826, 1904, 1107, 1564, 1722 and 1029 were the guesses that could not be right.
+Now a device stores every line's hash before it trains it, and one function, `judging.judge`, calls a line saved, unsure or new.
+
+## Options
+
+| Option | For | Against |
+| --- | --- | --- |
+| A larger bookmark | No new call | It goes with every update and into every snapshot: 52 MB at 40,000 devices already |
+| Equal lines are always one example | No question | A scanner's honest repeats are most of its lines |
+| Equal lines under a new path are always new, as before | No question | In the research's 100 histories for each habit, 41 and 63 trained a line twice, in silence |
+| **A list in the store, and one question** | A wiped disk knows what the old one knew | Blobs for each device, and a default that waits |
+
+## What was built
+
+- A *reading* is what a file had on some night. A file that begins with it has its rows. The list is `examples.db` without the text, so the database is a cache of it.
+- The list is appended to in pages of 64 KB. When the changes outgrow twice the last whole list, a whole one replaces them. A device has 16 MB at most.
+- A leg names up to 223 ranges of the list. The ledger keeps the latest legs that the list does not yet tell of, and the device writes the list again before there are 16.
+- The fields by which a file was read are in the list. A file is read by each earlier set too, so another `--field` changes no line's fate.
+- Digests are not compressed, since the size would then show which lines are equal. Pages are padded to 256 bytes.
+
+## Measured
+
+60,000 lines over several nights, with one wipe and the whole list sent again after it, cost 1.31 MB. That is about 11 bytes for each line each time that it is sent. A tiny file costs about 130 bytes.
+
+## What went wrong
+
+- The aim was 1,000 fewer lines in `device/examples/`. It is about as long as it was. Eight modules went, but the list's format, its merge into an old disk and the conversion of two earlier formats took their room. The prototype had no held-back rows, retraining, erasing, ε or `--field`.
+- The first draft's `UPDATE … FROM` on a temporary table was quadratic, which only a profile showed.
+- Carrying a broken line's mend over without asking was dropped. It was the cause of 1029, since a new day's file can have the same bytes.
+- A row that a restore of another history had saved again left its heir reported as vanished. `test_histories.py` found that.
+
+## Tests
+
+`tests/device/test_lines_at_random.py` knows each line's true identity, and checks that none is trained twice or wrongly called saved. `python -m benchmarks.data.histories FIRST COUNT` runs it on other seeds.
+The cases of `test_moved_rewrites.py` and `test_files_changed_across_a_loss.py`, many of them expected failures, are now a product of rewrites, names and disks in `test_catching_up.py`.
+In `test_histories.py`, mended files may now be unsure, since the device asks about them. Its check reads files and counts, and no longer one row for each line.
+
+## Not measured
+
+A device has two to seven blobs for its list. The sweep lists every blob, so at 40,000 devices it lists 80,000 more. Nothing packs them.
