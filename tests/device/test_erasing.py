@@ -155,6 +155,27 @@ async def test_held_back_examples_measure_a_release_under_a_rule_that_came_later
                 assert (state / "adapter").exists() and measured and unreplaced.isdisjoint(measured) == bool(rules)
 
 
+async def test_a_fetch_sends_no_example_unless_it_is_given_the_devices_function(tmp_path, monkeypatch, caplog):
+    def customers(_text):
+        return []
+
+    state, measure = tmp_path / "a", Mock(wraps=losses_under)
+    async with running_servers(tmp_path) as servers:
+        await servers.start_all(held_back=4)
+        await servers.open_round(["a"])
+        await asyncio.to_thread(servers.device("a", sums(200), replace=[customers]).night)
+        await servers.until(lambda: servers.ledger.state.reviewed)
+        servers.trio.authority.issue("device", "a").save(state / "keys")
+        (state / "coordinators").write_text(servers.contexts["coordinator"].address)
+        shutil.copytree(servers.base.folder, state / "model")
+        shutil.rmtree(state / "adapters")  # and with it the losses that it has measured
+        monkeypatch.setattr("fleettune.device.training.measuring.losses_under", measure)
+        await asyncio.to_thread(fetch_adapter, state)
+        assert not measure.called and "--finder" in caplog.text
+        shutil.rmtree(state / "adapters")
+        assert (await asyncio.to_thread(fetch_adapter, state, replace=[customers])).version and measure.called
+
+
 @pytest.mark.parametrize("moment", ["it has read", "it has handed in", "it has finished"])
 async def test_a_rule_that_is_added_in_mid_round_holds_for_all_later_legs_and_votes(tmp_path, monkeypatch, moment):
     def after(call, reply):

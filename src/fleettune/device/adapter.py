@@ -1,5 +1,6 @@
 """Fetches released adapters: no worse than the device's own, checked by hash, and never under a lower number."""
 
+import logging
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import replace
@@ -35,6 +36,8 @@ from fleettune.wire.identity import Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Reason, Refused, TryAgain
 
+log = logging.getLogger(__name__)
+
 
 class Released(NamedTuple):
     folder: Path
@@ -58,7 +61,7 @@ def fetch_adapter(
     it, but it leaves the device that much less.
 
     If the device has functions for secrets, give them in `replace`. Without them no example is sent, so the device
-    takes only a release that it has measured already.
+    keeps its adapter unless it has measured the release already.
     """
     with calling(state := Path(state), replace) as (servers, link, disk, limits):
         if has_damage(state / "model"):
@@ -67,6 +70,8 @@ def fetch_adapter(
         if gguf:
             folder.want_gguf()
         hello = servers.hello()
+        if disk.held_back.lacks_rules:
+            log.warning("This fetch can measure no release: give it the device's functions for secrets, as --finder.")
         comparer = Comparer(servers, Measurer(link, model, disk, folder, limits, hello.token_limit), folder)
         adapters = Adapters(servers, model.config, folder, limits, comparer, disk.notes.model)
         home, on_offer = home_after_retraining(disk.database), partial(disk.record_fetch, disk.notes.spending[0])
