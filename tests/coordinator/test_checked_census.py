@@ -54,6 +54,21 @@ def test_the_ledger_has_what_each_cluster_was_checked_by():
     assert len(checks) == len(TASKS) and all(each.devices > 25 and each.odds <= checking.APART for each in checks)
 
 
+def test_a_later_census_adds_no_centre_to_a_checked_cluster():
+    (fleet := Fleet()).begin_night([])
+    centre = wire.encode_centre(SKETCHER.mean(tokens(labelled("bank", 400, Random(5)))), blur=0.01)
+    fleet.write(records.Regroup(0, {}, [records.NewCluster(centre, None, check=records.CensusCheck(40, -9.0))], ""))
+    depot = tokens(labelled("bank", 400, Random(6), favour=0.8))
+    fleet.write(records.Enroll(names := ["a", "b", "c"]))
+    for seed, name in enumerate(names):
+        fleet.stray(name, noised(depot, seed))
+    fleet.regroup()
+    sighting = Sighting(1, 400, wire.encode_evidence(np.ones(len(fleet.state.all_centres))))
+    for name in names:
+        fleet.reports[name] = fleet.reports[name]._replace(grouping=fleet.state.grouping, sighting=sighting)
+    assert fleet.regroup() and fleet.state.centres == {"c1": [centre]}
+
+
 def test_work_that_fits_two_checked_clusters_waits_until_they_have_releases():
     centres = centres_message(first_night(TASKS, 0.0)[0].state)
     centres.centres[1] = centres.centres[0]

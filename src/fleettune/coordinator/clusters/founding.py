@@ -84,6 +84,8 @@ def _weighed(state: State, witnesses: Mapping[str, Witness], quorum: int) -> lis
     tasks = [_Task(list(centres), name) for name, centres in state.centres.items()]
     for cluster, group in sorted(_groups(state, witnesses, quorum), key=lambda each: -_examples(each[1])):
         centres = _centres_of(state, group, quorum if tasks else 1)
+        if cluster and state.clusters[cluster].check:
+            continue  # the usual odds could give it a like task's depot, whose devices would then choose it
         if cluster:
             next(task for task in tasks if task.name == cluster).centres += centres
         elif centres and (not tasks or _examples(group) >= ENOUGH_EXAMPLES):

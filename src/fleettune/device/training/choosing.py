@@ -30,7 +30,7 @@ TIE = 2 * wire.SURE
 SAME_LABELS = 0.5
 """The cosine above which two centres have the same labels. Chance gives one of 0.125 or so."""
 AT_HOME = 2.0
-"""A run with less evidence for every cluster asks for a census. It takes as much against a declared one."""
+"""A run with less evidence for every cluster asks for a census. It takes as much against a declared or checked one."""
 SAME_PROMPTS = 0.06
 """Prompts from one template are within 0.05, and those of most tasks 0.1 or more apart."""
 FEW_LABELS = 0.24
@@ -235,8 +235,8 @@ class Chooser:
         likely = [name for name in names if odds[name] >= most - DOUBT]
         tied = _fitting_best(likely, names_C, centres_CD, misfits(*sample)) if likely[1:] else likely
         best = nearest_cluster(self._likeness(run, range(*run[:2])), centres, tied) if tied[1:] else tied[0]
-        is_declared = not blurs_C[names_C == best].all()
-        is_stray = bool(sighting) and most < (-AT_HOME if is_declared else AT_HOME)
+        is_whole_task = best in centres.checked or not blurs_C[names_C == best].all()
+        is_stray = bool(sighting) and most < (-AT_HOME if is_whole_task else AT_HOME)
         is_sure = is_stray and most <= -wire.SURE
         if is_sure:
             mean_D = self._sketcher.mean(self._examples.some(start, min(stop, start + PIECE)))
