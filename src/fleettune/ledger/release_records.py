@@ -73,7 +73,6 @@ class Holding(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What a device has of one cluster, and what it made of that cluster's release. `fleet.proto` has the fields."""
 
     sha256: str = ""
-    is_in_use: bool = False
     offered_sha256: str = ""
     examples: int = 0
     loss: float = 0.0

@@ -32,7 +32,7 @@ class HoldingsService:
     async def report(self, name: str, request: pb.HoldingsRequest) -> pb.HoldingsReply:
         device, ledger = await self._enrolled(name), self._view.ledger
         known = (each for each in request.holdings if each.cluster in ledger.state.clusters)
-        adapters = {each.cluster: _holding(each, device) for each in known}
+        adapters = {each.cluster: _holding(each) for each in known}
         if request.era == ledger.state.era and adapters != device.adapters:
             if not self._limiter.take(name, ledger.now()):
                 raise TryAgain("this device's adapters change too often")
@@ -43,12 +43,11 @@ class HoldingsService:
         return pb.HoldingsReply()
 
 
-def _holding(said: pb.Holding, device: Device) -> Holding:
+def _holding(said: pb.Holding) -> Holding:
     if {len(said.sha256), len(said.offered_sha256)} - {0, 32}:
         raise Refused(Reason.MALFORMED, "an adapter is named by its SHA-256")
     return Holding(
         sha256=said.sha256.hex(),
-        is_in_use=said.cluster == device.linked_cluster,
         offered_sha256=said.offered_sha256.hex(),
         examples=min(said.examples, MOST_MEASURED),
         loss=bounded(said.loss),
