@@ -17,7 +17,7 @@ from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.ops.operator import heldout, session, versions
 from tests.support.ledger_nights import TASK, Nights
 
-DEPLOYMENT = SimpleNamespace(token_limit=192, coordinator=SimpleNamespace(metrics=()))
+DEPLOYMENT = SimpleNamespace(token_limit=192, ignore_fields=(), coordinator=SimpleNamespace(metrics=()))
 
 
 def after(*outcomes):

@@ -41,7 +41,7 @@ async def test_weights_that_were_stored_under_another_clusters_name_are_not_rele
 
     monkeypatch.setattr(tasks, "_upload", upload_while_another_is_founded)
     with pytest.raises(UserError, match="run the command again"):
-        await tasks.declare(Mock(), Mock(), ledger, "scales", Path(), Path())
+        await tasks.declare(Mock(ignore_fields=()), Mock(), ledger, "scales", Path(), Path())
     assert list(ledger.state.clusters) == ["c1"]
 
 
@@ -58,12 +58,12 @@ async def test_the_operator_says_what_becomes_of_a_cluster_that_looks_alike(ledg
     for name in alike:
         before = deepcopy(ledger.state)
         with pytest.raises(UserError, match=f"`fleettune retire {name}`.*`fleettune name {name} NAME`"):
-            await tasks.declare(Mock(), Mock(), ledger, "scales", Path(), Path())
+            await tasks.declare(Mock(ignore_fields=()), Mock(), ledger, "scales", Path(), Path())
         assert ledger.state == before
         await (tasks.retire(ledger, name) if is_replaced else ledger.propose(r.NameCluster(name, f"like-{name}")))
 
     sequence = ledger.state.sequence
-    await tasks.declare(Mock(), Mock(), ledger, "scales", Path(), Path())
+    await tasks.declare(Mock(ignore_fields=()), Mock(), ledger, "scales", Path(), Path())
     assert ledger.state.sequence == sequence + 1, "a kill could fall between two records"
     assert [name for name, cluster in ledger.state.clusters.items() if cluster.ended] == (alike if is_replaced else [])
 
@@ -71,5 +71,5 @@ async def test_the_operator_says_what_becomes_of_a_cluster_that_looks_alike(ledg
 async def test_a_retired_task_is_not_declared_onto_the_cluster_that_took_in_its_devices(ledger):
     await ledger.propose(r.Regroup(0, {}, [r.NewCluster(NEAR, None), r.NewCluster(FAR, None)], ""))
     assert await tasks.retire(ledger, "c1", into="c2") == "c2"
-    await tasks.declare(Mock(), Mock(), ledger, "scales", Path())
+    await tasks.declare(Mock(ignore_fields=()), Mock(), ledger, "scales", Path())
     assert ledger.state.centres == {"c2": [FAR], "c3": [NEAR]} and ledger.state.title("c3") == "scales"
