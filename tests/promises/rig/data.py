@@ -100,6 +100,13 @@ class Data:
     def clone(self, name: str) -> None:
         self.feeds[twin_of(name)] = self.feeds[name].copy_for(twin_of(name))
 
+    def write_after_cloning(self, name: str, is_twin: bool) -> None:
+        """The device and its twin get other examples, in a file or a batch of one name."""
+        machine, mark = (twin_of(name), "b") if is_twin else (name, "a")
+        dice = random.Random(f"{self._options.seed} {machine} alone")
+        lines = self._lines(name, self._task[name], self._options.examples // 4, dice, mark=mark)
+        self.feeds[machine].give(lines, "own.jsonl", dice)
+
     def write_evaluation_set(self, task: str) -> Path:
         """The store may hold it, and so examples that begin like it."""
         examples = pool_of(task)[:UNSEEN]
@@ -117,12 +124,14 @@ class Data:
     def _share_of(self, name: str) -> float:
         return SLOW_TIMES if name in self._slow else 1
 
-    def _lines(self, name: str, task: str, count: int, dice: random.Random, is_shuffled: bool = False) -> bytes:
+    def _lines(
+        self, name: str, task: str, count: int, dice: random.Random, is_shuffled: bool = False, mark: str = ""
+    ) -> bytes:
         """New examples, which are noted with their lengths in tokens."""
         examples = []
         for n in range(count):
             source, other = dice.choices(self._pool[task], k=2)
-            prompt = f"{source['prompt']} {CANARY}{SECRET * self.has_secrets} {name}.{self._operator.night}.{n}"
+            prompt = f"{source['prompt']} {CANARY}{SECRET * self.has_secrets} {name}.{self._operator.night}.{n}{mark}"
             completion = (other if is_shuffled else source)["completion"]
             answer = [*self.tokens_of(completion), self._eos]
             ids = self._tokenizer.encode(prompt + "\n").ids + answer  # with the start token, if it adds one

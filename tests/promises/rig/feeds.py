@@ -28,7 +28,7 @@ class Files:
         """After the device has lost its disk, or got an old one."""
 
     def copy_for(self, twin: str) -> "Files":
-        """The application on a clone of the machine."""
+        """The application on a clone of the machine. It goes on to use the same names for other examples."""
         copy = type(self)(twin, self._operator)
         shutil.copytree(self.folder, copy.folder, dirs_exist_ok=True)
         copy._batches = list(self._batches)

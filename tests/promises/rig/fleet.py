@@ -7,7 +7,7 @@ import shutil
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from importlib.resources import files
 from pathlib import Path
@@ -42,6 +42,7 @@ class Fleet:
         self.slow = set(self.dice.sample(self.names, round(SLOW_SHARE * options.devices) * options.has_links))
         self.revoked: set[str] = set()
         self.cloned: set[str] = set()
+        self._twins_at_work: set[str] = set()
         self._caps: dict[str, int] = {}
         self.skews_s = dict.fromkeys(HOSTS, 0)
         self.computing = HOSTS[-options.computing :]
@@ -137,8 +138,9 @@ class Fleet:
         with Path("histories", f"{name}.jsonl").open("a") as history:
             print(json.dumps(restarted | {"disk": disk}), file=history)
 
-    def clone(self, name: str, meanwhile: Callable[[], object]) -> None:
-        """Its twin, which has copies of its folders under the same paths, has its name until `meanwhile` returns.
+    @contextmanager
+    def twinned(self, name: str) -> Iterator[None]:
+        """Its twin, which has copies of its folders under the same paths, has its name meanwhile.
 
         The device must end before that, and stay refused. It then takes its name back, by a new token.
         """
@@ -148,12 +150,16 @@ class Fleet:
                 self.data.clone(name)
             self.operator.note(cloned=name)
             self.cloned.add(name)
+            self.data.write_after_cloning(name, is_twin=False)
             self.start_device(name, is_twin=True)
             self._expect_to_be_fenced(name)
             self.start_device(name)
             self._expect_to_be_fenced(name)
-            meanwhile()
-            self.processes.kill(twin_of(name))
+            self._twins_at_work.add(name)
+            yield
+            with self.processes.reserve(twin_of(name)):
+                self._twins_at_work.remove(name)
+                self.processes.kill(twin_of(name))
             self._replaced_keys[name].add(_key_on(disks.of_device(name)))
             self.start_device(name)
 
@@ -270,6 +276,12 @@ class Fleet:
                     if is_free and not self._is_over and (code := self.processes[name].poll()) is not None:
                         self._note_end(name, code)
                         self.power_on(name) if name in HOSTS else self.start_device(name)
+            for name in list(self._twins_at_work):
+                with self.processes.claim(twin_of(name)) as is_free:
+                    code = self.processes[twin_of(name)].poll()
+                    if is_free and name in self._twins_at_work and code is not None:
+                        self._note_end(name, code)
+                        self.start_device(name, is_twin=True)
             time.sleep(0.5)
 
     def _note_end(self, name: str, code: int) -> None:

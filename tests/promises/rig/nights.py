@@ -4,7 +4,6 @@ import json
 import threading
 import time
 from pathlib import Path
-from threading import Barrier, Event
 from traceback import format_exception
 
 from tests.promises.calls.examples import task_of_each_cluster
@@ -16,7 +15,6 @@ from tests.promises.rig.flood import hoard
 from tests.promises.rig.network import HOSTS, HUBS, LENT_HOST, address_set
 from tests.promises.rig.night import OF_A_STORM, Night
 from tests.promises.rig.options import Options
-from tests.promises.rig.processes import beside
 from tests.promises.rig.runbook import rekey, reload, reorder, restore, retrain, thieves, trial
 from tests.promises.rig.shell import wait
 from tests.promises.rig.upgrade import upgrade_in_mid_round
@@ -167,19 +165,17 @@ def devices(night: Night) -> None:
 
 
 def clones(night: Night) -> None:
-    """Three machines are cloned with tonight's examples, and their twins have their names as a storm begins."""
+    """Three machines are cloned, and get more examples. In a storm, two twins are cut short, and one finishes."""
     night.write_data()
     fleet = night.fleet
     fit = [name for name in fleet.enrolled if not isinstance(fleet.data.feeds[name], feeds.UniqueFiles)]
-    names = night.dice.sample(sorted(set(fit) - fleet.cloned), 3)
-    are_fenced, may_go_back = Barrier(len(names) + 1), Event()
-    cloning = [beside(fleet.clone, name, lambda: (are_fenced.wait(), may_go_back.wait())) for name in names]
-    are_fenced.wait()
-    night.open_in_a_storm()
-    night.sleep(10, 30)
-    may_go_back.set()
-    for thread in cloning:
-        thread.join()
+    finishing, second, third = night.dice.sample(sorted(set(fit) - fleet.cloned), 3)
+    with fleet.twinned(finishing):
+        fleet.data.write_after_cloning(finishing, is_twin=True)
+        with fleet.twinned(second), fleet.twinned(third):
+            night.open_in_a_storm()
+            night.sleep(10, 30)
+        wait(lambda: fleet.has_finished(finishing), morning.CLOSE_S)
 
 
 def capped(night: Night) -> None:
