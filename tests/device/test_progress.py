@@ -33,8 +33,10 @@ def test_files_with_broken_lines_or_that_cannot_be_read_may_not_be_deleted(tmp_p
 
 
 def test_a_line_that_waits_for_a_field_is_owed_and_a_thumbs_down_is_not(tmp_path):
-    line = {"prompt": "a", "completion": "b"}
-    lines = {"rated": line | {"verdict": "down"}, "unknown": line | {"context": "what the answer depends on"}}
+    lines = {
+        "rated": {"prompt": "a", "completion": "b", "verdict": "down"},
+        "unknown": {"prompt": "c", "completion": "d", "context": "what the answer depends on"},
+    }
     sources = [Source(name, lambda own=own: [own]) for name, own in lines.items()]
     progress = backlog_of(tmp_path, sources).progress()
     assert {name: each.may_delete for name, each in progress.items()} == {"rated": True, "unknown": False}
