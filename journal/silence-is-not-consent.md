@@ -32,24 +32,50 @@ The deadline counts from the first ticket, so an outage before it costs the vote
 
 "Could not change it" is tested by counting the votes three times: as they are, with the missing ones at their best, and at their worst. That took 0.4 s of a core for 512 voters, so it runs in a thread, and only when a vote has come.
 
+## Two hundred fleets
+
+`benchmarks.quality.marked_nights` trained eight sound nights of each of four tasks on the small model, through the real commands: banking77 (PolyAI's), 50 intents of CLINC150 (by Larson and others), made-up chats, and made-up notes with 5% wrong labels.
+After each it trained two nights of swapped answers, a depot's and everybody's. Every version was marked on 600 to 1,200 unseen examples.
+
+`python -m benchmarks.quality.verdicts --fleets 200 --first-seed 300` replays those losses through the real ledger, wait and devices, in simulated time. A fleet has 3 to 40 devices of uneven size, and 15% of its voters take 30 to 200 s.
+On three nights in ten some voters are absent or silent, and on half of the nights that ruin a depot, all of the depot is. Four devices trained the versions, whatever the size of the replayed fleet, and a replayed verdict changes no later version.
+
+| Nights released | 0.3.0 | Now |
+| --- | --- | --- |
+| Ruined for a depot | 50 of 93 | **0 of 93** |
+| Ruined for everybody | 1 of 107 | **1 of 99** |
+| Swapped answers, but no worse than the release | There were none | 6 of 8 |
+| Sound, and all voters answer | 496 of 503, and 1 held | **484 of 491**, and none held |
+| Sound, and some do not | 196 of 201 | 27 of 213 |
+
+- **The aim was no ruined night, and one got through** (seed 372). On the third night of banking77, swapped answers took accuracy from 21.5% to 10.3%, yet the mean loss fell by 1% and the typical answer rose by only 7%. Four devices' 112 examples did not show that. Losses cannot see wrong labels on a task that is hardly learnt, and an evaluation set's accuracy can.
+- **Waiting has a price of its own.** After several nights that waited, the release is old, and a night of swapped answers can still beat it. That is the third row. Comparing with the last night that waited would take a fourth version's passes, and was not built.
+- **The last row is the cost of the rule.** Each such night goes out with the next one on which those devices vote.
+
 ## Sound nights
 
-### What each change gains by itself
+These fleets were released as often before, so the smallest were looked at apart. Three or ten devices of one task, with about 160 examples each a night, were replayed with the functions of `model/votes.py` alone. Each figure is the percentage of 280 or 105 sound nights that was released, and is good to 2 or 3 points.
 
-Three or ten devices of uneven size, with about 160 examples each a night, were replayed on the same losses, with the functions of `model/votes.py` alone. Each figure is the share of 280 or 105 sound nights that was released, and is good to 2 or 3 points.
+| Held back | The mean loss | banking77: 3 devices, 10 | CLINC150 | Noisy notes | Noisy notes held, % |
+| --- | --- | --- | --- | --- | --- |
+| 1 in 20, at most 8 | Does not count | 93, 97 | 94, 100 | 82, 86 | 1.4, 1.0 |
+| 1 in 10, at most 16 | Does not count | 96, 99 | 98, 100 | 83, 85 | 4.6, 6.7 |
+| 1 in 20, at most 8 | Must rise too, or the night is released | 96, 99 | 95, 100 | 88, 96 | 1.1, 0 |
+| 1 in 10, at most 16 | The same | 98, 99 | 99, 100 | 90, 98 | 1.4, 0 |
+| **1 in 10, at most 16** | **Must rise too, or the night only waits** | **96, 99** | **98, 100** | **83, 85** | **3.9, 0** |
 
-| Held back | A version is worse if | banking77: 3 devices, 10 | CLINC150 | Noisy notes |
-| --- | --- | --- | --- | --- |
-| 1 in 20, at most 8 | Its typical answer is | 93, 97 | 94, 100 | 82, 86 |
-| 1 in 10, at most 16 | The same | 96, 99 | 98, 100 | 83, 85 |
-| 1 in 20, at most 8 | Its mean loss is too | 96, 99 | 95, 100 | 88, 96 |
-| **1 in 10, at most 16** | **Its mean loss is too** | **98, 99** | **99, 100** | **90, 98** |
+With three devices of about 64 examples each, the first row gives 90, 88 and 82, and the bold one 90, 96 and 81.
 
-The wrong guess was that more examples would be enough. They help a task that is still being learnt. On one that is learnt but for its wrong labels, the typical answer truly wanders by a few percent, and more examples only show that more clearly: ten devices *held* 6.7% of those nights, up from 1.0%. With the mean loss as a second witness they held none. An evaluation set was already judged that way.
+The first wrong guess was that more examples would be enough. They help a task that is still being learnt. On one that is learnt but for its wrong labels, the typical answer truly wanders by a few percent, and more examples only show that more clearly. Such a task still has one sound night in six wait, which costs it nothing, since its accuracy stayed within 0.3 points.
 
-With three devices of about 64 examples each, the bold row gives 91, 96 and 85. So the smallest pilots of a learnt, noisy task still miss nine in ten.
+The second was that the mean loss could overrule the vote, as it does for an evaluation set. That won every column, and was built in `fe8d07f1`. Then the two hundred fleets found it releasing a night of swapped answers whose typical answer was about 14% worse: a version that has learnt wrong labels is less sure of everything, which lowers its worst losses.
+`8b848851` let it soften a verdict by one step only, and released 487 of 491 sound nights, three more than now. It was taken out too, since it can only release more of such nights: with the mean's word, three devices had released slight harm to banking77 on about 60% of 30 nights, against 50%. The mean now only keeps a night from being held.
 
-**What it costs.** Up to 5% of a small fleet's examples are not trained, which [an earlier replay](limits-of-the-verdict.md) put at 0.4 to 1.1 points of accuracy. The second witness sees a little less slight harm: with a tenth of banking77's examples harmed, three devices released 57 to 67% of 30 nights, against 47 to 50% without it. On the other two tasks the difference was 0 to 3 points. Ruin is judged for each device as before.
+**What holding back more costs.** Up to 5% of a small fleet's examples are not trained, which [an earlier replay](limits-of-the-verdict.md) put at 0.4 to 1.1 points of accuracy.
+
+## Size
+
+The aim was a shorter source, and it is about 170 lines longer. The timing that went was 45 lines. The test of whether missing votes matter, the standing of a silence and the new messages came, and the old dense lines were spelt out.
 
 ## Names
 
