@@ -797,3 +797,4 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2016 | [A sound night was withheld, by a message whose figures disagreed](2016-a-sound-night-was-withheld-by-figures-that-disagreed.md) | mended |
 | 2018 | [A large fleet's labelling tasks were mixed on its first night](2018-a-large-fleets-tasks-were-mixed.md) | mended in part |
 | 2100 | [A wiped voter with nothing left to train never said that it had no vote](2100-a-wiped-voter-never-said-that-it-had-no-vote.md) | mended |
+| 2200 | [A parted clone trained again the lines that it shared with its original](2200-a-parted-clone-trained-shared-lines-again.md) | mended |

@@ -128,7 +128,7 @@ def fence(site, name: str, tmp_path: Path) -> Path:
 
 def test_examples_that_both_clones_have_are_saved_under_one_name_only(site, tmp_path):
     lines = sums(30, seed=400)
-    with Trainer(folder := tmp_path / "first/state", site.run("enroll", "cart")) as original:
+    with Trainer(folder := tmp_path / "first/state", site.run("enroll", "buggy")) as original:
         assert original.train("day", lines[:10], measure=False).may_delete
         original.queue.add(sums(6, seed=500), batch="shared")
         with Trainer(shutil.copytree(folder, tmp_path / "clone/state")) as clone:
@@ -140,8 +140,21 @@ def test_examples_that_both_clones_have_are_saved_under_one_name_only(site, tmp_
         parted.queue.add(sums(3, seed=700), batch="tuesday")
         assert parted.train("day", lines, measure=False).may_delete
         assert parted.queue.counts()["shared"] == {"saved": 6}
-    assert (saved_by(site, "cart"), saved_by(site, "barrow")) == (20 + 6 + 4, 10 + 3)
+    assert (saved_by(site, "buggy"), saved_by(site, "barrow")) == (20 + 6 + 4, 10 + 3)
     assert not (folder / "keys.former").exists()
+
+
+def test_what_a_clone_had_when_it_was_parted_is_parked_if_the_other_has_not_read_it_yet(site, tmp_path):
+    with Trainer(folder := tmp_path / "first/state", site.run("enroll", "wagon")) as original:
+        original.queue.add(sums(6, seed=500), batch="shared")
+    copy = shutil.copytree(folder, tmp_path / "clone/state")
+    with Trainer(copy, site.run("enroll", "sledge"), name="SN-9") as parted:
+        parted.queue.add(sums(3, seed=700), batch="own")
+        parted.train("none", [], measure=False)
+        assert parted.queue.counts() == {"shared": {"parked": 6}, "own": {"saved": 3}}
+    with Trainer(folder) as original:
+        train(original)
+    assert (saved_by(site, "wagon"), saved_by(site, "sledge")) == (6, 3)
 
 
 def test_a_fenced_folder_keeps_its_examples_and_trains_only_the_unsaved_ones_under_its_own_name(site, tmp_path):

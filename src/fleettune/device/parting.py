@@ -1,11 +1,13 @@
 """Gives a clone a name of its own. It keeps its examples, and what it saved under the shared name stays saved."""
 
+import json
 import logging
 import shutil
 from pathlib import Path
 
 from fleettune.device.disk import Disk
-from fleettune.device.examples.line_list import LineList, list_key
+from fleettune.device.examples.line_list import LineList, Shared, list_key
+from fleettune.device.examples.sources import files_in, is_data_file
 from fleettune.device.folder_term import TERM_FILE, Fenced, is_fenced
 from fleettune.device.former_name import note_name
 from fleettune.device.joining import join
@@ -13,6 +15,7 @@ from fleettune.device.servers import Servers
 from fleettune.errors import UserError
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import depot_of
+from fleettune.wire.files import replace_file
 from fleettune.wire.identity import CERTIFICATE_FILE, Credentials
 from fleettune.wire.link import GrpcLink
 from fleettune.wire.refusals import Refused
@@ -20,6 +23,7 @@ from fleettune.wire.refusals import Refused
 log = logging.getLogger(__name__)
 
 FORMER_KEYS, _NEXT_KEYS = "keys.former", "keys.next"
+_SHARED = "shared.json"
 
 
 def is_to_part(folder: Path, token: pb.Token, name: str, serial: str) -> bool:
@@ -41,7 +45,7 @@ def part(folder: Path, data: Path | None, token: pb.Token, name: str, serial: st
             raise
         log.warning("%s", error)
         raise Fenced(folder, name) from None
-    finish_parting(folder)
+    finish_parting(folder, data)
     note_name(folder, data, credentials)
     log.info("This state folder was %s, and has joined again as %s.", name, credentials.name)
     return credentials
@@ -52,9 +56,9 @@ def inherit_list(folder: Path, own: Credentials, servers: Servers) -> None:
     if not (keys := folder / FORMER_KEYS).exists():
         return
     if (keys / CERTIFICATE_FILE).exists() and (former := Credentials.load(keys)).devices_ca_pem == own.devices_ca_pem:
-        link = GrpcLink(former)
+        link, shared = GrpcLink(former), Shared(*json.loads((keys / _SHARED).read_bytes()))
         try:
-            LineList(Disk(folder).database, list_key(former), servers.over(link)).inherit()
+            LineList(Disk(folder).database, list_key(former), servers.over(link)).inherit(shared)
         except Refused as refusal:
             log.warning("What %s has saved since this folder was copied may be trained again: %s", former.name, refusal)
         finally:
@@ -63,12 +67,15 @@ def inherit_list(folder: Path, own: Credentials, servers: Servers) -> None:
     shutil.rmtree(keys)
 
 
-def finish_parting(folder: Path) -> None:
+def finish_parting(folder: Path, data: Path | None) -> None:
     """Puts the new key in the old one's place, if it has joined. Each step may be repeated after a crash."""
     keys, next_keys = folder / "keys", folder / _NEXT_KEYS
     if not (next_keys / CERTIFICATE_FILE).exists():
         return
     if (keys / CERTIFICATE_FILE).exists() and Credentials.load(keys).name != Credentials.load(next_keys).name:
+        if not (keys / _SHARED).exists():
+            has_files = bool(data and any(map(is_data_file, files_in(data))))
+            replace_file(keys / _SHARED, json.dumps(Shared.of(Disk(folder).database, has_files)).encode())
         Disk(folder).leave_name()
         shutil.rmtree(folder / FORMER_KEYS, ignore_errors=True)
         keys.rename(folder / FORMER_KEYS)

@@ -290,7 +290,7 @@ class Trainer:
 
     def _identify(self) -> Credentials:
         """A device that has joined keeps its name, and takes from a later token only the coordinators' addresses."""
-        finish_parting(self._folder)
+        finish_parting(self._folder, self._data)
         keys, token = self._folder / "keys", self._token
         known = Credentials.load(keys) if (keys / CERTIFICATE_FILE).exists() else None
         if token is None:

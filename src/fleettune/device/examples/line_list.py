@@ -10,7 +10,7 @@ import sqlite3
 import struct
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
-from typing import IO, Protocol
+from typing import IO, NamedTuple, Protocol
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
@@ -44,6 +44,20 @@ def list_key(credentials: Credentials) -> bytes:
 class ListServers(Protocol):
     def store_list(self, request: pb.StoreListRequest) -> pb.StoreListReply: ...
     def fetch_list(self, request: pb.FetchListRequest) -> pb.FetchListReply: ...
+
+
+class Shared(NamedTuple):
+    """What a disk had when it left its name to a clone, which may have all of that too."""
+
+    list_number: int
+    last_row: int
+    has_files: bool
+
+    @classmethod
+    def of(cls, database: Database, has_files: bool) -> "Shared":
+        with database.reading() as db:
+            last_row = one(db, "SELECT coalesce(max(id), 0) FROM rows")
+            return cls(one(db, "SELECT list_number FROM device"), last_row, has_files)
 
 
 class LineList:
@@ -125,14 +139,19 @@ class LineList:
                     self._take(db, reply, None if has_the_list else ListReader(file), go_back)
         self.ranges.recall_earlier(reply.earlier)
 
-    def inherit(self) -> None:
-        """Call on the list of a name that this disk has left, before it trains under its new one."""
+    def inherit(self, shared: Shared) -> None:
+        """Call on the list of a name that this disk has left, before it trains under its new one.
+
+        If the clone has not added to the list, nothing tells what it has, so all that may be `shared` is parked.
+        """
         with tempfile.TemporaryFile(dir=self._database.path.parent) as file:
             reply = self._download(file)
             with self._database.writing() as db:
                 merging.inherit(db, reader := ListReader(file), reply.position)
                 self._take_legs(db, reply, reader.heading.position)
                 saving.rewind(db, reply.position)
+                if reply.number == shared.list_number:
+                    spent.park_through(db, shared.last_row, shared.has_files)
                 saving.leave_name(db)
 
     def _download(self, file: IO[bytes], known: int = 0) -> pb.FetchListReply:

@@ -20,6 +20,13 @@ def park_all(db: sqlite3.Connection) -> int:
     return db.execute(_PARK).rowcount
 
 
+def park_through(db: sqlite3.Connection, last_row: int, files_too: bool) -> None:
+    """As `park_all`, but not the rows that came later."""
+    db.execute(f"{_PARK} AND id <= ?", [last_row])
+    if files_too:
+        db.execute("""UPDATE device SET unseen = '[""]'""")
+
+
 def park_unseen(db: sqlite3.Connection, still_unseen: Set[str]) -> None:
     """Call after each reading. Parks the files that `park_all` has yet to reach, as they are when first read."""
     unseen = json.loads(one(db, "SELECT unseen FROM device"))
