@@ -124,6 +124,19 @@ def test_an_open_file_gives_each_line_once_though_the_device_is_killed_as_it_add
     assert (Inbox(folder, machine.queue).take(), machine.night()) == (0, [1, 2, 3])
 
 
+@pytest.mark.parametrize("killed_in", [(Inbox, "_delete_if_finished"), (Queue, "add_dropped")], ids=["after", "before"])
+def test_a_file_that_begins_as_its_namesake_did_is_added_whole_though_the_device_is_killed(tmp_path, folder, killed_in):
+    machine = Machine(tmp_path)
+    with (folder / "day.jsonl").open("w") as file:
+        write(file, [1, 2])
+    assert (Inbox(folder, machine.queue).take(), machine.night()) == (0, [1, 2])
+    with (folder / "day.jsonl").open("w") as file:
+        write(file, [1, 2, 3])
+    with patch.object(*killed_in, side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+        Inbox(folder, machine.queue).take()
+    assert (Inbox(folder, machine.queue).take(), machine.night()) == (0, [1, 2, 3])
+
+
 def test_a_half_written_file_that_was_rejected_is_taken_once_it_is_whole_though_the_device_restarted(tmp_path, folder):
     machine = Machine(tmp_path)
     with (folder / "day.jsonl").open("w") as file:

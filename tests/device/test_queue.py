@@ -417,6 +417,14 @@ def test_examples_that_forget_erases_as_they_wait_for_retraining_are_reported(tm
     assert (machine.night(), machine.counts["erased"]) == ([], 3)
 
 
+def test_followed_lines_that_were_saved_before_a_forget_are_not_rehearsed(tmp_path):
+    (machine := Machine(tmp_path)).write("day.jsonl", range(3))
+    machine.night()
+    assert [len(examples) for _, examples in machine.backlog.saved_tonight(10)] == [3]
+    forget_examples(machine.state)
+    assert not list(machine.backlog.saved_tonight(10))
+
+
 def test_followed_lines_that_wait_for_retraining_are_never_trained_once_all_is_forgotten(tmp_path):
     (machine := with_two_nights(tmp_path, "files")).night(most_legs=0)
     for waiting_too in True, False:

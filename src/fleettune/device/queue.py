@@ -131,17 +131,25 @@ class Queue:
             )
         return added
 
+    def last_batch(self) -> int:
+        """A number that is below that of every batch to come."""
+        with self._using(), self._database.reading() as db:
+            return int(one(db, "SELECT coalesce(max(id), 0) FROM queues"))
+
     def add_rest(
-        self, records: Numbered, name: str, task: str, checksum: bytes | None = None, *, must_gain: bool = False
+        self, records: Numbered, name: str, task: str, checksum: bytes | None = None, *, after: int | None = None
     ) -> int:
-        """Adds what a file has gained since `add_dropped` took it. Returns how many examples."""
+        """Adds what a file has gained since `add_dropped` took it. Returns how many examples.
+
+        If that call may have been cut off, give the `last_batch` before it as `after`. The file must then have gained.
+        """
         with self._spooled(records, name) as (spool, _), self._database.writing() as db:
             self._make_room(db, spool.size)
             old_batches.revive(db, printable(name), task, spool)
-            if not (known := beginning_of(db, printable(name), spool)):
+            if not (known := beginning_of(db, printable(name), spool, after or 0)):
                 raise NotExamples(f"Nothing was added, since {name} no longer begins with what was taken from it.")
             queue, length, chain = known
-            if must_gain and length == spool.count:
+            if after is not None and length == spool.count:
                 raise NotExamples(f"Nothing was added, since {name} has gained no example.")
             _insert(db, queue, length, chain, islice(spool, length, None))
             db.execute("UPDATE queues SET salt = ?, checksum = ? WHERE id = ?", [spool.content, checksum, queue])

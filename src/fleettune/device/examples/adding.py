@@ -152,9 +152,11 @@ def was_added_by_0_2(db: sqlite3.Connection, name: str, spool: Spool) -> bool:
     return bool(one(db, either, name, hashed(name), spool.content_in_0_2))
 
 
-def beginning_of(db: sqlite3.Connection, name: str, spool: Spool) -> tuple[int, int, int] | None:
-    """The queue, length and chain of the longest batch of that name with which these examples begin."""
-    batches = db.execute(f"SELECT salt, id, length, chain FROM queues WHERE name = ? AND kind = {Kind.ADDED}", [name])
+def beginning_of(db: sqlite3.Connection, name: str, spool: Spool, after: int) -> tuple[int, int, int] | None:
+    """The queue, length and chain of the longest batch of that name with which these examples begin, of those
+    that came `after` that queue."""
+    namesakes = f"SELECT salt, id, length, chain FROM queues WHERE name = ? AND kind = {Kind.ADDED} AND id > ?"
+    batches = db.execute(namesakes, [name, after])
     by_content, content, found = {each[0]: each[1:] for each in batches}, hashed(), None
     for each in spool:
         found = by_content.get(content := chained(content, each.mark), found)

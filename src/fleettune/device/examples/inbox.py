@@ -16,7 +16,7 @@ from fleettune.device.examples.writers import boot_id, has_writer
 from fleettune.device.limits import Stopped
 from fleettune.device.queue import Added, NotExamples, Queue, QueueFull, records_in
 from fleettune.model.fields import Fields
-from fleettune.wire.files import sync_folder_of
+from fleettune.wire.files import replace_file, sync_folder_of
 
 log = logging.getLogger(__name__)
 
@@ -120,15 +120,19 @@ class Inbox:
             log.info("Took %s examples from %s%s.%s", f"{added.examples:,}", path.name, again, kept)
 
     def _add_noting(self, note: Path, path: Path, stamp: str, may_grow: bool, check: Check) -> Added:
-        """If the device is killed before the file is kept, the note says that the queue may have its beginning."""
+        """If the device is killed before the file is kept, the note says that the queue may have its beginning.
+
+        It names the last batch before, so that an earlier namesake is not taken for that beginning.
+        """
         records = partial(self._records, path, stamp, may_grow, check)
         facts = path.name, self._task_of(path), jsonl_source(path).checksum()
         if note.exists():
             with suppress(NotExamples):  # with no more examples it may be a namesake, which only its bytes tell
-                return Added(self.queue.add_rest(records(), *facts, must_gain=True), Findings(), was_there=True)
+                count = self.queue.add_rest(records(), *facts, after=int(note.read_bytes() or 0))
+                return Added(count, Findings(), was_there=True)
             return self.queue.add_dropped(records(), *facts)
         if may_grow:
-            note.touch()
+            replace_file(note, b"%d" % self.queue.last_batch())
         try:
             return self.queue.add_dropped(records(), *facts)
         except (NotExamples, QueueFull, OSError, Stopped):
