@@ -76,6 +76,7 @@ TINY = {
     "data.histories": Tiny("0 1"),
     "data.long_queue": Tiny("100"),
     "data.numbering_plans": Tiny("--count=2"),
+    "data.real_histories": Tiny("{out} --devices=2 --nights=2"),
     "quality.feedback": Tiny(
         "{inputs}/task-specific-datasets/banking_data {out} --corrected=0.3", "DEVICES, LABELLED, NIGHT = 1, 200, 40"
     ),
