@@ -96,8 +96,7 @@ def _training(state: State, legs: list[Leg], cycles: int) -> Batches:
 
 
 def update(leg: Leg, work: r.Work = _WORK) -> r.Update:
-    """A device that has a new file each day soon has a bookmark of the largest size."""
-    return r.Update(leg.number, f"half.{leg.number}.{_HASH}", work, 1.0, _PROBE, bookmark=leg.number.to_bytes(241))
+    return r.Update(leg.number, f"half.{leg.number}.{_HASH}", work, 1.0, _PROBE)
 
 
 def versions(state: State, replicas: dict[str, r.ReplicaUpdate]) -> list[r.AnyRecord]:

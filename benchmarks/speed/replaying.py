@@ -9,7 +9,6 @@ holds nothing back and fetches no release, and what it teaches is worthless. `re
 
 import asyncio
 import json
-import os
 import pickle
 import resource
 import tempfile
@@ -206,9 +205,7 @@ class Replayer:
         receipt, backlog, started = pb.Receipt.FromString(sealed.body), self._request.backlog, time.monotonic()
         work = {"examples": receipt.examples, "tokens": receipt.tokens, "steps": receipt.steps}
         self._record("sent", update=(update := f"u{receipt.leg}"), cluster=cluster, position=backlog.position, **work)
-        request = pb.HandInRequest(
-            receipt=sealed, factors=self._fleet.recording.factors, loss=1, bookmark=os.urandom(256)
-        )
+        request = pb.HandInRequest(receipt=sealed, factors=self._fleet.recording.factors, loss=1)
         try:
             carried = self._servers.hand_in(request, aggregators).carried
         except Refused as refusal:

@@ -25,12 +25,14 @@ async def test_a_fifth_call_of_a_name_is_answered_while_four_stand_by(tmp_path, 
             request = pb.CheckInRequest(round=1, kind="scanner", memory_bytes=1 << 25, **more)
             return asyncio.create_task(asyncio.to_thread(servers.link("a").call, address, calls.CHECK_IN, request, 600))
 
-        while (await call(wants_bookmark=True)).finished:  # until the coordinator has heard of the round
+        while (
+            await call(backlog=pb.Backlog(position=1, total=1))
+        ).finished:  # until the coordinator has heard of the round
             await asyncio.sleep(0.05)
         four = [call(rehearses=["c1"], stays=True) for _ in range(4)]
         try:
             await servers.until(lambda: sum(each.done() for each in four) == 3)
-            await asyncio.wait([fifth := call(wants_bookmark=True)])
+            await asyncio.wait([fifth := call(backlog=pb.Backlog(position=1, total=1))])
         finally:
             monkeypatch.setattr(companions.Companions, "_may_rehearse", lambda *_: {})
             await asyncio.gather(*four)

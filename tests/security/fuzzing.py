@@ -15,7 +15,6 @@ import numpy as np
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 
-from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES
 from fleettune.ledger import records
 from fleettune.model.adapter import unpack
 from fleettune.model.base import SMALL_MODEL, BaseModel
@@ -143,10 +142,8 @@ class Fuzzer:
 
     async def _receipt(self, device: Light, good: pb.HandInRequest) -> None:
         def is_sound(request: pb.HandInRequest) -> bool:
-            return (
-                _is_same_seal(request.receipt, good.receipt)
-                and len(request.bookmark) <= MAX_BOOKMARK_BYTES
-                and _decodes(unpack, request.factors, CONFIG, range(1), 8, Codec.INT8)
+            return _is_same_seal(request.receipt, good.receipt) and _decodes(
+                unpack, request.factors, CONFIG, range(1), 8, Codec.INT8
             )
 
         await self._send(device, self._rig.address("aggregator-1"), calls.HAND_IN, good, is_sound, FOR_EACH_RECEIPT)

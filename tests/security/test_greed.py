@@ -2,7 +2,6 @@
 
 import asyncio
 from collections import Counter
-from contextlib import suppress
 
 import pytest
 
@@ -10,7 +9,6 @@ from fleettune.ledger import records
 from fleettune.store.labels import HALF, Label
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
-from fleettune.wire.refusals import Refused
 from fleettune.wire.serving import CALLS_AT_ONCE
 from tests.security.scene import NAMES, with_rig
 from tests.support.light import OK, check_in, framed
@@ -51,17 +49,6 @@ async def test_replies_that_are_never_read_count_as_calls(rig):
     for line in lines:
         line.close()
     await eve.insist([eve.coordinator], calls.HELLO, pb.HelloRequest())
-
-
-@with_rig
-async def test_a_bookmark_may_be_as_long_as_the_documents_say_and_no_longer(rig):
-    for name, size, is_saved in ("ann", 1536, True), ("eve", 1537, False):
-        request = await rig.trained_leg(name)
-        request.bookmark = bytes(size)
-        with suppress(Refused):
-            await rig.light(name).insist([rig.address("aggregator-1")], calls.HAND_IN, request)
-        await rig.until(lambda name=name: rig.ledger.state.devices[name].leg is None)
-        assert (rig.ledger.state.devices[name].bookmark == request.bookmark) == is_saved
 
 
 @with_rig

@@ -30,7 +30,6 @@ from fleettune.wire.enrollment import depot_of
 from fleettune.wire.refusals import REVOKED, Crowded, Reason, Refused, TryAgain
 from fleettune.wire.tensors import refusing_bad_tensors
 
-MAX_BOOKMARK_BYTES = 1536
 RECOUNT_HOLD_S = 2.0
 """A device waits 3 s for its answer."""
 MAX_WAITING = 96
@@ -158,7 +157,7 @@ class Intake:
             leg = pb.Receipt.FromString(request.receipt.body).leg
         if not 0 < leg < state.epoch * EPOCH:
             return False
-        if (known := state.devices.get(device)) and (known.saved_leg, known.bookmark) == (leg, request.bookmark):
+        if (known := state.devices.get(device)) and known.saved_leg == leg:
             return True
         raise Refused(
             Reason.LEG_VOID, "a restore has ended the leg, and its receipt is not of the servers' present keys"
@@ -181,14 +180,12 @@ class Intake:
         return answer
 
     async def _store(self, leg: Leg, receipt: pb.Receipt, request: pb.HandInRequest) -> records.Update:
-        if len(request.bookmark) > MAX_BOOKMARK_BYTES:
-            raise Refused(Reason.MALFORMED, f"a bookmark has at most {MAX_BOOKMARK_BYTES} bytes")
         change, checksum = await in_turn(self._check, leg, request.factors)
         key = await self._context.store.blobs.put(str(Label(HALF, leg.number)), request.factors)
         self._cache.put(key, change)
         work = records.Work(receipt.steps, receipt.examples, receipt.tokens, receipt.answer_tokens, receipt.seconds)
         loss = request.loss if math.isfinite(request.loss) else 0.0
-        return records.Update(leg.number, key, work, loss, checksum, request.bookmark)
+        return records.Update(leg.number, key, work, loss, checksum)
 
     def _check(self, leg: Leg, factors: bytes) -> tuple[Adapter, bytes]:
         with refusing_bad_tensors():

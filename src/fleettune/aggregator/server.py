@@ -8,7 +8,7 @@ from functools import partial
 from typing import NoReturn
 
 from fleettune.aggregator.cadence import Cadence
-from fleettune.aggregator.intake import MAX_BOOKMARK_BYTES, Intake
+from fleettune.aggregator.intake import Intake
 from fleettune.aggregator.line_lists import ListService
 from fleettune.aggregator.owner import Owner
 from fleettune.aggregator.settings import Settings
@@ -50,7 +50,7 @@ async def run(context: Context, settings: Settings) -> None:
     # Updates for each slot: one as matrices, four in the cache or being summed, and nine as they travel.
     slots = min(MAX_SLOTS, max(1, (settings.budget_mb << 20) // (10 * update_bytes)))
     # An update is a quarter of that size, except under the exact codec.
-    request_bytes = max(update_bytes + MAX_BOOKMARK_BYTES, calls.PAGE_BYTES) + 1024
+    request_bytes = max(update_bytes, calls.PAGE_BYTES) + 1024
     limits = Limits(request_bytes, 5 + update_bytes / 4 / calls.SLOWEST_BYTES_PER_S, MAX_CONNECTIONS, idle_s=1)
     peers = await Roster.of(context.store, "aggregator")
     tree = Tree(context.credentials, context.route)

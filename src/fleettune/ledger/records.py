@@ -404,7 +404,6 @@ class Update(Record, frozen=True):
     loss: float
     probe: bytes
     """Little-endian float32."""
-    bookmark: bytes = b""
 
 
 class ListBlob(msgspec.Struct, frozen=True, array_like=True, gc=False):

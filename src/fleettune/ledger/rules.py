@@ -314,7 +314,7 @@ def _first_answer(state: State, record: r.Update | r.Refusal) -> Answer:
     if leg.assignment.is_replay:
         stints.note_replay(cluster, leg.taught_by, leg.assignment.round)
     releases.count_work(cluster, leg.assignment.device, record.work.examples)
-    device.position, device.bookmark = leg.assignment.position + record.work.examples, record.bookmark
+    device.position = leg.assignment.position + record.work.examples
     device.strikes, device.saved_leg, device.heard_at = 0, leg.number, state.time
     if device.done and device.backlog_report and device.backlog_report.home in state.centres:
         device.cluster = device.backlog_report.home

@@ -203,8 +203,6 @@ class Device(Struct, gc=False):
     revoked: bool = False
     position: int = 0
     """How many of its examples have ever been acknowledged."""
-    bookmark: bytes = b""
-    """Which examples those are, encrypted so that only the device can read it."""
     lines: Lines = Lines()
     """Which examples those are."""
     highest_version: int = 0

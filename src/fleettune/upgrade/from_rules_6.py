@@ -19,7 +19,8 @@ NOT_COPIED: dict[str, set[str]] = {
     "Review": {"opened_in"},
     "Assignment": {"lost_leg", "nonce"},
     "BacklogReport": {"nonce"},
-    "Device": {"clones", "earlier_twins", "newest_nonce", "nonce", "twins", "unplaced_nights"},
+    "Update": {"bookmark"},
+    "Device": {"bookmark", "clones", "earlier_twins", "newest_nonce", "nonce", "twins", "unplaced_nights"},
 }
 """By the struct that took their place: the old fields that `convert` moves elsewhere, or that nothing needs."""
 

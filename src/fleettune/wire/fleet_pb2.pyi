@@ -1502,7 +1502,6 @@ class CheckInRequest(_message.Message):
     ERA_FIELD_NUMBER: _builtins.int
     FOLDER_TERM_FIELD_NUMBER: _builtins.int
     RULE_COUNTS_FIELD_NUMBER: _builtins.int
-    WANTS_BOOKMARK_FIELD_NUMBER: _builtins.int
     LAYERS_FIELD_NUMBER: _builtins.int
     MEASURES_FIELD_NUMBER: _builtins.int
     LINES_FIELD_NUMBER: _builtins.int
@@ -1542,8 +1541,6 @@ class CheckInRequest(_message.Message):
     """the one in which its night began"""
     folder_term: _builtins.int
     """as in a HelloRequest"""
-    wants_bookmark: _builtins.bool
-    """it asks only for its position and bookmark"""
     layers: _builtins.int
     """how many of the model's layers it holds; 0 if all"""
     measures: _builtins.bool
@@ -1628,7 +1625,6 @@ class CheckInRequest(_message.Message):
         era: _builtins.int | None = ...,
         folder_term: _builtins.int = ...,
         rule_counts: Global___RuleCounts | None = ...,
-        wants_bookmark: _builtins.bool = ...,
         layers: _builtins.int = ...,
         measures: _builtins.bool = ...,
         lines: Global___LineCounts | None = ...,
@@ -1657,7 +1653,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "rule_counts", b"rule_counts", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "feedback", b"feedback", "fingerprint", b"fingerprint", "folder_term", b"folder_term", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "rule_counts", b"rule_counts", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_fields", b"unknown_fields", "unknown_tasks", b"unknown_tasks", "wants_bookmark", b"wants_bookmark"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "feedback", b"feedback", "fingerprint", b"fingerprint", "folder_term", b"folder_term", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "rule_counts", b"rule_counts", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_fields", b"unknown_fields", "unknown_tasks", b"unknown_tasks"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -1965,8 +1961,6 @@ class CheckInReply(_message.Message):
     AGGREGATORS_FIELD_NUMBER: _builtins.int
     WHY_FIELD_NUMBER: _builtins.int
     MAY_REHEARSE_FIELD_NUMBER: _builtins.int
-    BOOKMARK_FIELD_NUMBER: _builtins.int
-    EARLIER_FIELD_NUMBER: _builtins.int
     COMMANDED_IN_FIELD_NUMBER: _builtins.int
     REPLACE_FIELD_NUMBER: _builtins.int
     call_again_s: _builtins.float
@@ -1986,8 +1980,6 @@ class CheckInReply(_message.Message):
     """with a ticket: why it has that cut, rank and batch. With a wait: for what"""
     may_rehearse: _builtins.bool
     """with a wait: devices whose own wait is earlier may need its company meanwhile"""
-    bookmark: _builtins.bytes
-    """with a position: that of the last acknowledged update"""
     commanded_in: _builtins.int
     """as in a HelloReply"""
     @_builtins.property
@@ -2003,10 +1995,6 @@ class CheckInReply(_message.Message):
     @_builtins.property
     def aggregators(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """with a ticket: the one to try first leads"""
-
-    @_builtins.property
-    def earlier(self) -> _containers.RepeatedCompositeFieldContainer[Global___Taught]:
-        """with a position: cut-off legs before its latest, each with its cluster"""
 
     @_builtins.property
     def replace(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
@@ -2028,14 +2016,12 @@ class CheckInReply(_message.Message):
         aggregators: _abc.Iterable[_builtins.str] | None = ...,
         why: _builtins.str = ...,
         may_rehearse: _builtins.bool = ...,
-        bookmark: _builtins.bytes = ...,
-        earlier: _abc.Iterable[Global___Taught] | None = ...,
         commanded_in: _builtins.int = ...,
         replace: _abc.Iterable[_builtins.str] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "fetch_layers", b"fetch_layers", "finished", b"finished", "position", b"position", "put_off", b"put_off", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "bookmark", b"bookmark", "call_again_s", b"call_again_s", "centres", b"centres", "commanded_in", b"commanded_in", "earlier", b"earlier", "fetch_layers", b"fetch_layers", "finished", b"finished", "may_rehearse", b"may_rehearse", "position", b"position", "put_off", b"put_off", "replace", b"replace", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["aggregators", b"aggregators", "answer", b"answer", "call_again_s", b"call_again_s", "centres", b"centres", "commanded_in", b"commanded_in", "fetch_layers", b"fetch_layers", "finished", b"finished", "may_rehearse", b"may_rehearse", "position", b"position", "put_off", b"put_off", "replace", b"replace", "stray_wait_s", b"stray_wait_s", "taught", b"taught", "ticket", b"ticket", "token_limit", b"token_limit", "why", b"why"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType_answer: _TypeAlias = _typing.Literal["ticket", "call_again_s", "position", "finished", "put_off", "fetch_layers", "token_limit", "stray_wait_s", "centres", "taught"]  # noqa: Y015
     _WhichOneofArgType_answer: _TypeAlias = _typing.Literal["answer", b"answer"]  # noqa: Y015
@@ -2657,12 +2643,9 @@ class HandInRequest(_message.Message):
     RECEIPT_FIELD_NUMBER: _builtins.int
     FACTORS_FIELD_NUMBER: _builtins.int
     LOSS_FIELD_NUMBER: _builtins.int
-    BOOKMARK_FIELD_NUMBER: _builtins.int
     factors: _builtins.bytes
     loss: _builtins.float
     """the leg's mean, for reports"""
-    bookmark: _builtins.bytes
-    """encrypted: which examples are saved once this update is. At most 1,536 bytes"""
     @_builtins.property
     def receipt(self) -> Global___Sealed: ...
     def __init__(
@@ -2671,11 +2654,10 @@ class HandInRequest(_message.Message):
         receipt: Global___Sealed | None = ...,
         factors: _builtins.bytes = ...,
         loss: _builtins.float = ...,
-        bookmark: _builtins.bytes = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark", b"bookmark", "factors", b"factors", "loss", b"loss", "receipt", b"receipt"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["factors", b"factors", "loss", b"loss", "receipt", b"receipt"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 

@@ -52,7 +52,7 @@ class Credentials:
     servers_ca_pem: bytes = field(repr=False)
     devices_ca_pem: bytes = field(repr=False)
     bookmark_key: bytes = field(default=b"", repr=False)
-    """A device encrypts its bookmark with this. The operator's is the one that those derive from. No server has one."""
+    """A device encrypts its list of lines with this. Devices' keys derive from the operator's. No server has one."""
 
     @property
     def knock(self) -> str:
@@ -104,7 +104,7 @@ class Authority:
         """Whatever the folder's last authority signed or sealed is worthless to those who trust this one."""
         for kind in ("servers", "devices"):
             Signer.create(folder, kind)
-        if not _bookmark_key(folder):  # it stays, or the bookmarks in a backup could not be read
+        if not _bookmark_key(folder):  # it stays, or the lists in a backup could not be read
             _write(folder / _BOOKMARK_FILE, secrets.token_bytes(32))
         _write(folder / _SEAL_FILE, secrets.token_bytes(32))
         return cls.load(folder)

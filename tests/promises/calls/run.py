@@ -159,7 +159,7 @@ class Run(Record):
         A refusal for want of company stands until a later call is answered in the open round.
         """
         calls = (call for call in self.calls[device] if call["call"] == "CheckIn" and call["t0"] < before)
-        telling = (call for call in calls if call["sent"].keys().isdisjoint(["rehearses", "wants_bookmark"]))
+        telling = (call for call in calls if "rehearses" not in call["sent"])
         last: Line = {}
         for call in sorted(telling, key=lambda call: call["t0"]):
             is_unheard = "no_answer" in call or call.get("got", {}).get("finished") == "the round has closed"

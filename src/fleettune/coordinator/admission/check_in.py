@@ -131,7 +131,7 @@ class CheckInService:
             return pb.CheckInReply(finished="the device has stopped") if is_recorded else rate_limited()
         if request.rehearses:
             return await self._stand_by(name, device, request)
-        if backlog.position != device.position or request.wants_bookmark:
+        if backlog.position != device.position:
             return pb.CheckInReply(position=device.position)
         if device.excuse and device.excuse not in OWN_LIMITS:
             raise Refused(device.excuse, "too many of its updates in a row were refused or lost tonight")
