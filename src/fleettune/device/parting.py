@@ -36,8 +36,17 @@ def is_to_part(folder: Path, token: pb.Token, name: str, serial: str) -> bool:
     return is_fenced(folder) or (bool(serial) and token.name not in ("", name))
 
 
-def part(folder: Path, data: Path | None, token: pb.Token, name: str, serial: str) -> Credentials:
-    """Joins with a new key. A token for the same `name` takes that back. If the join fails, nothing has changed."""
+def shared_now(folder: Path, data: Path | None) -> Shared:
+    return Shared.of(Disk(folder).database, has_files=bool(data and any(map(is_data_file, files_in(data)))))
+
+
+def part(
+    folder: Path, data: Path | None, token: pb.Token, name: str, serial: str, shared: Shared | None = None
+) -> Credentials:
+    """Joins with a new key. A token for the same `name` takes that back. If the join fails, nothing has changed.
+
+    Give what it `shared` if it is known to have been a copy by then.
+    """
     try:
         credentials = join(token, folder / _NEXT_KEYS, serial=serial, leaves=name)
     except UserError as error:
@@ -45,7 +54,7 @@ def part(folder: Path, data: Path | None, token: pb.Token, name: str, serial: st
             raise
         log.warning("%s", error)
         raise Fenced(folder, name) from None
-    finish_parting(folder, data)
+    finish_parting(folder, data, shared)
     note_name(folder, data, credentials)
     log.info("This state folder was %s, and has joined again as %s.", name, credentials.name)
     return credentials
@@ -67,15 +76,14 @@ def inherit_list(folder: Path, own: Credentials, servers: Servers) -> None:
     shutil.rmtree(keys)
 
 
-def finish_parting(folder: Path, data: Path | None) -> None:
+def finish_parting(folder: Path, data: Path | None, shared: Shared | None = None) -> None:
     """Puts the new key in the old one's place, if it has joined. Each step may be repeated after a crash."""
     keys, next_keys = folder / "keys", folder / _NEXT_KEYS
     if not (next_keys / CERTIFICATE_FILE).exists():
         return
     if (keys / CERTIFICATE_FILE).exists() and Credentials.load(keys).name != Credentials.load(next_keys).name:
         if not (keys / _SHARED).exists():
-            has_files = bool(data and any(map(is_data_file, files_in(data))))
-            replace_file(keys / _SHARED, json.dumps(Shared.of(Disk(folder).database, has_files)).encode())
+            replace_file(keys / _SHARED, json.dumps(shared or shared_now(folder, data)).encode())
         Disk(folder).leave_name()
         shutil.rmtree(folder / FORMER_KEYS, ignore_errors=True)
         keys.rename(folder / FORMER_KEYS)

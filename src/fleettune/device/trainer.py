@@ -24,7 +24,7 @@ from fleettune.device.folder_term import Fenced, Term
 from fleettune.device.former_name import join_as_itself, note_name, refuse_anothers_token
 from fleettune.device.limits import Limits, NotNow, Stopped
 from fleettune.device.memory import spare_bytes
-from fleettune.device.parting import finish_parting, is_to_part, part
+from fleettune.device.parting import finish_parting, is_to_part, part, shared_now
 from fleettune.device.program import Device
 from fleettune.device.queue import MOST_MB, Queue
 from fleettune.device.state_folder import TRAINING_LOCK_FILE, claim
@@ -264,7 +264,8 @@ class Trainer:
         except Fenced:
             if not (self._serial and self._token and self._token.name != self.name):  # only a depot's can be used again
                 raise
-            self._start_as(part(self._folder, self._data, self._token, self.name, self._serial))
+            shared = None if self._term.number else self._at_start  # one that never had the name started as a copy
+            self._start_as(part(self._folder, self._data, self._token, self.name, self._serial, shared))
             return self._take_part(sources, after, measures, is_a_list)
         except TryAgain as error:
             raise _Setback(f"The model's download failed ({error}): it will be tried again.") from None
@@ -286,6 +287,7 @@ class Trainer:
 
     def _start_as(self, credentials: Credentials) -> None:
         self._credentials = credentials
+        self._at_start = shared_now(self._folder, self._data) if self._serial else None
         self._term = Term(self._folder, self.name, keyed_serial(credentials.bookmark_key, self._serial))
 
     def _identify(self) -> Credentials:
