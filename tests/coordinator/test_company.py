@@ -50,7 +50,8 @@ class Night(Script):
     def call(self, *names: str) -> None:
         for name in names:
             total = self.state.devices[name].position + 100
-            self.write(r.BacklogReport(name, self.state.round.number, "scanner", total, "c1"), at=self.state.time)
+            report = r.BacklogReport(name, self.state.round.number, "scanner", total, "c1", measures=True)
+            self.write(report, at=self.state.time)
 
     def finish(self, *names: str) -> None:
         self.call(*names)
