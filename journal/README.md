@@ -47,6 +47,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [A night's last steps](a-nights-last-steps.md): why a version could lack a late lesson, or be spoilt by its last merge.
 - [What no server can tell](what-no-server-can-tell.md): why shifts, late thieves and many liars remain limits.
 - [Latecomers, and the roll call](latecomers.md): outweighing late thieves by rehearsal, an allowance from recorded facts, and a night's idle waits.
+- [Pacing by real passes](pacing-by-real-passes.md): weak and large devices finish, late ones that make a quorum train, and what slow ones teach.
 - [Versions without the optimizer](versions-without-the-optimizer.md): half of the bytes, and what a failover costs.
 - [One recipe](one-recipe.md): one replica's optimizer, a published mean, how hard a pass pulls, and what the devices' layers earn.
 - [A cluster trains as one](one-replica.md): the third design. Who holds the weights, a tree beside Gloo, lost passes, and one device's pull.

@@ -6,6 +6,10 @@
 
 **Cause.** Its passes are twelve times as large, so it had four steps where the others had thirty, and the last fifteen of those came after it had finished. Its steps also count for half, and have no momentum. Which of these matters most was not traced.
 
-**Open.** Passes of the usual size failed: 0 of 32 in one night, which took twice as long. Nothing else was tried.
+**Failed attempt.** Passes of the usual size, on the slow lane: 0 of 32 in one night, which took twice as long.
 
-**Test.** `test_a_slow_device_of_a_small_cluster_is_taught_its_own_labels`, expected to fail.
+**Fix.** Where fewer than eight devices have stepped in a replica, the usual turnaround is the slowest one's, up to 7 s. With the delays above, a prototype of that rule gave 32 of 32 on three seeds, and the night took 57 s where it had taken 23.
+
+**Cost.** One device that dawdles sets such a cluster's pace ([48](48-one-device-stalls-every-step.md)). Larger clusters keep their lanes, and [the same fault](2170-slow-devices-own-labels-are-learnt-poorly.md).
+
+**Test.** `test_a_slow_device_of_a_small_cluster_is_taught_its_own_labels`.

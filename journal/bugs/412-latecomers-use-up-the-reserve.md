@@ -12,4 +12,6 @@
 
 **Test.** `test_each_latecomer_in_a_row_finds_rehearsers_that_are_still_calling_and_none_can_use_up_all`.
 
+**Then: latecomers that make a quorum do without rehearsal**, once one has waited 30 s for it, and each that finishes rehearses for the rest. One or two still wait for a third, or for the next round. `test_latecomers_in_a_row_train_among_themselves_once_the_rehearsal_is_used_up`. [What that gives thieves](../pacing-by-real-passes.md#refusals-that-are-not-final).
+
 **Cost.** A voter calls every 10 s at the longest, where it was 20 s. A late thief has twice the rehearsal beside it.

@@ -61,3 +61,5 @@ It stays **open** where under eight share a lane: there a dawdler looks like an 
 
 **That was tried again with real servers, and failed.** Of four devices, three answered in 0.35 s, and an honest one with labels of its own in 0.85 s. Judging the last of four cut the others' night from 35 s to 22 s.
 But that device then got 0 of its 32 labels right, against 32, in three nights each. No server can tell it from a dawdler, so this waits for [bug 1304](1304-a-slow-devices-own-labels-are-not-learnt.md).
+
+**It is now a limit.** Bug 1304 was mended by having a cluster of under eight wait for its slowest device, so a dawdler sets that cluster's pace by design. `test_a_small_cluster_waits_for_a_device_that_dawdles_but_never_for_half_a_minute` holds the bound.

@@ -52,7 +52,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 45 | [A few devices close a split server, or keep their slots all night](45-a-few-devices-close-a-split-server.md) | mended; a limit for held-back gradients |
 | 46 | [A machine that is cut off from the other servers holds its devices](46-a-cut-off-machine-holds-its-devices.md) | mended |
 | 47 | [One hung compute thread gives its clusters a step every two minutes](47-one-hung-worker-stalls-the-cluster.md) | mended |
-| 48 | [One device stalls every step, and is never called slow](48-one-device-stalls-every-step.md) | open in part |
+| 48 | [One device stalls every step, and is never called slow](48-one-device-stalls-every-step.md) | a limit |
 | 49 | [A device that is alone for 15 s sets steps of minutes](49-a-device-alone-sets-an-endless-step.md) | mended |
 | 50 | [A lost key stayed valid](50-a-lost-key-stayed-valid.md) | mended |
 | 51 | [A slow lane's task dies in silence](51-a-slow-lane-dies-in-silence.md) | mended |
@@ -325,7 +325,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 405 | [A replay saved an untaught example](405-a-replay-saved-an-untaught-example.md) | mended |
 | 410 | [A late thief drew out the rehearsal until it overfitted](410-a-late-thief-drew-out-the-rehearsal.md) | mended |
 | 411 | [A night with an emulated thief failed its audit](411-a-thiefs-night-failed-its-audit.md) | mended |
-| 412 | [Latecomers use up the reserve, though other devices could rehearse](412-latecomers-use-up-the-reserve.md) | mended in part |
+| 412 | [Latecomers use up the reserve, though other devices could rehearse](412-latecomers-use-up-the-reserve.md) | mended, with a limit |
 | 420 | [A device's second labelling task trained in its first one's cluster](420-two-labelling-tasks-shared-a-cluster.md) | mended by default |
 | 421 | [Another task in the middle of a queue trained with its neighbours](421-a-task-in-mid-queue-was-missed.md) | mended |
 | 422 | [A task with dozens of labels joined one with short free answers](422-labels-joined-short-free-answers.md) | mended |
@@ -571,7 +571,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1120 | [A leg that was given up hid a device that waited in another cluster](1120-a-leg-given-up-hid-a-waiting-device.md) | mended |
 | 1121 | [Refusals that the round never heard of, and waits with no reason](1121-refusals-that-the-round-never-heard-of.md) | mended |
 | 1122 | [One upgraded device with nothing to train closed the round on the rest](1122-an-idle-upgraded-device-closed-the-round.md) | mended |
-| 1123 | [Under `privacy.epsilon` a cluster's last devices find no company](1123-the-last-devices-find-no-company-under-epsilon.md) | open |
+| 1123 | [Under `privacy.epsilon` a cluster's last devices find no company](1123-the-last-devices-find-no-company-under-epsilon.md) | mended, with a limit |
 | 1130 | [By default an adapter gave back phone numbers](1130-adapters-gave-back-phone-numbers.md) | mended |
 | 1131 | [Running coordinators kept their old privacy settings](1131-running-coordinators-kept-their-old-privacy.md) | mended |
 | 1132 | [Numbers across a slash or a line break were not replaced](1132-numbers-across-a-slash-or-a-line-break.md) | mended |
@@ -642,7 +642,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 1301 | [The last merge spoilt a version](1301-the-last-merge-spoilt-a-version.md) | mended |
 | 1302 | [A `restart` voided a young leg](1302-a-restart-voided-a-young-leg.md) | mended in part |
 | 1303 | [A huge backlog was refused as malformed](1303-a-huge-backlog-was-malformed.md) | mended |
-| 1304 | [A slow device's own labels are not learnt in a small cluster](1304-a-slow-devices-own-labels-are-not-learnt.md) | open |
+| 1304 | [A slow device's own labels are not learnt in a small cluster](1304-a-slow-devices-own-labels-are-not-learnt.md) | mended |
 | 1320 | [`archive` skipped records that a second restore brought back](1320-archive-skipped-a-newer-backups-records.md) | mended |
 | 1321 | [A restore ended a trial in silence](1321-a-restore-ended-a-trial.md) | mended |
 | 1322 | [A restore brought back a night that a release had passed over](1322-a-restore-brought-back-a-night-that-was-passed-over.md) | mended |
@@ -792,9 +792,14 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2006 | [Arrow's padding of nulls was trained as arguments](2006-arrows-nulls-were-trained-as-arguments.md) | mended |
 | 2007 | [One tool outside a list was lost](2007-one-tool-outside-a-list-was-lost.md) | mended |
 | 2008 | [An empty list of calls had every conversation skipped](2008-an-empty-list-of-calls-skipped-every-conversation.md) | mended |
+| 2012, 2013 | [Weak and large devices were refused as `too_late`](2012-weak-and-large-devices-were-refused-as-too-late.md) | mended |
 | 2014 | [Progress let an application delete examples that were not trained](2014-progress-let-untrained-examples-be-deleted.md) | mended |
 | 2015 | [A change of the cut alone deleted every adapter](2015-a-new-cut-deleted-every-adapter.md) | mended |
 | 2016 | [A sound night was withheld, by a message whose figures disagreed](2016-a-sound-night-was-withheld-by-figures-that-disagreed.md) | mended |
 | 2018 | [A large fleet's labelling tasks were mixed on its first night](2018-a-large-fleets-tasks-were-mixed.md) | mended in part |
+| 2019 | [Three late devices were each refused for want of the others](2019-a-refusal-for-want-of-company-was-final.md) | mended |
 | 2100 | [A wiped voter with nothing left to train never said that it had no vote](2100-a-wiped-voter-never-said-that-it-had-no-vote.md) | mended |
+| 2170 | [Slow devices' own labels are learnt poorly in a large cluster](2170-slow-devices-own-labels-are-learnt-poorly.md) | open |
+| 2171 | [One early caller fixed a first night's allowance](2171-one-early-caller-fixed-the-allowance.md) | mended, with a limit |
+| 2172 | [The emulator waited three minutes for slow devices' downloads](2172-the-emulator-waited-for-slow-downloads.md) | mended |
 | 2200 | [A parted clone trained again the lines that it shared with its original](2200-a-parted-clone-trained-shared-lines-again.md) | mended |
