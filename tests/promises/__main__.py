@@ -46,6 +46,7 @@ def main() -> None:
 @click.option("--computing", default=4, type=click.IntRange(1, 4), show_default=True, help="Machines that have any.")
 @click.option("--witness/--no-witness", default=True, help="Record each engine's sums and weights, for U22 and G1.")
 @click.option("--links/--no-links", "has_links", default=True, help="Delay devices' calls, and make 15% of them slow.")
+@click.option("--declare", "declares", is_flag=True, help="Declare the tasks, and leave discover_tasks unset.")
 @click.option("--judge/--no-judge", "is_judged", default=True)
 def run(folder, kinds, model, old_python, feeds, witness, is_judged, **others) -> None:
     """Take a real deployment through nights of seeded faults in a new FOLDER, and judge what its devices saw."""
@@ -54,6 +55,8 @@ def run(folder, kinds, model, old_python, feeds, witness, is_judged, **others) -
         raise click.BadParameter(f"there is no night {unknown.pop()!r}: see --help.")
     if bool(old_python) != ("upgrade" in kinds):
         raise click.BadParameter("--old-python and the night `upgrade` go together.")
+    if others["declares"] and "retire" in kinds:
+        raise click.BadParameter("the night `retire` needs tasks to be discovered: leave out --declare.")
     if folder.exists():
         raise click.BadParameter(f"{folder} exists: give a new folder.")
     options = Options(

@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 
 from tests.promises.rig import clocks, disks, stores
-from tests.promises.rig.data import CANARY, SECRET, Data, twin_of
+from tests.promises.rig.data import CANARY, POOL, SECRET, TASKS, Data, twin_of
 from tests.promises.rig.network import DEPOTS, FIRST_PORT, HOSTS, HUBS, Lan
 from tests.promises.rig.options import Options
 from tests.promises.rig.processes import Processes, beside, paused
@@ -79,6 +79,8 @@ class Fleet:
         for name in self.names:
             self.start_device(name)
         wait(lambda: sum(self.operator.status().get("stages", {}).values()) == len(self.names), 120, every_s=2)
+        for task in TASKS if self.options.declares else ():
+            self.operator.run("task", task, POOL / f"{task}.jsonl", tries=5)
         beside(self._watch)
 
     def switch_off(self) -> None:
@@ -242,7 +244,8 @@ class Fleet:
         return ["unshare", "--mount", "sh", "-c", " && ".join([*mounts, 'exec "$@"']), "sh"]
 
     def _init(self) -> None:
-        settings = ("coordinator.discover_tasks=true", *self.store.settings, *self.options.settings)
+        discovery = () if self.options.declares else ("coordinator.discover_tasks=true",)
+        settings = (*discovery, *self.store.settings, *self.options.settings)
         words = [*(f"--host={host}" for host in HOSTS), *(f"--set={each}" for each in settings)]
         words += [f"--model={self.options.model}"] if self.options.model else []
         assert self.operator.run("init", *words, "--port", FIRST_PORT, "--cores", self.options.cores), (

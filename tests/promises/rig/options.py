@@ -28,5 +28,7 @@ class Options:
     """How many of the four machines have split servers: the last ones."""
     has_a_witness: bool
     """Whether engines write down what they compute with."""
+    declares: bool
+    """Whether the operator declares the tasks, as a small fleet must by default. If not, they are discovered."""
     settings: tuple[str, ...]
     """For `fleettune init --set`."""
