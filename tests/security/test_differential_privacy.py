@@ -84,7 +84,7 @@ class Watched:
 
 @pytest.mark.parametrize(
     ("then", "trained", "parked"),
-    [("restarted", EXAMPLES, 0), ("wiped", 3, EXAMPLES), ("rewritten", EXAMPLES, 3), ("rolled back", EXAMPLES, 3)],
+    [("restarted", EXAMPLES, 0), ("wiped", EXAMPLES, 0), ("rewritten", EXAMPLES, 3), ("rolled back", EXAMPLES, 3)],
 )
 async def test_no_example_is_trained_twice_after_a_kill_in_mid_leg(tmp_path, then, trained, parked):
     """The device's layer is frozen, so an example's activations name it."""
@@ -108,7 +108,7 @@ async def test_no_example_is_trained_twice_after_a_kill_in_mid_leg(tmp_path, the
         assert history(servers, "a", "read")[-1]["unsure"] == parked
 
 
-async def test_a_wiped_device_parks_a_file_that_it_had_begun_and_could_not_read_at_first(tmp_path):
+async def test_a_wiped_device_parks_the_lines_that_it_had_begun_and_could_not_read_at_first(tmp_path):
     class Unmounted(list):
         def __iter__(self):
             raise OSError("not mounted")
@@ -126,7 +126,8 @@ async def test_a_wiped_device_parks_a_file_that_it_had_begun_and_could_not_read_
             await servers.ledger.propose(records.CloseRound(tonight, "it would wait for the first disk"))
             await servers.until(lambda: servers.ledger.state.reviewed)
             await servers.open_round(["a"])
-        assert (len(link.trained), history(servers, "a", "read")[-1]["unsure"]) == (3, EXAMPLES + 2)
+        assert Counter(Counter(link.trained.values()).values()) == {1: EXAMPLES + 2}
+        assert history(servers, "a", "read")[-1]["unsure"] == 3
 
 
 async def test_a_clone_that_is_behind_parks_the_examples_that_it_had_begun_on(tmp_path):
@@ -146,7 +147,8 @@ async def test_a_clone_that_is_behind_parks_the_examples_that_it_had_begun_on(tm
         shutil.rmtree(tmp_path / "a")
         (tmp_path / "first disk").rename(tmp_path / "a")
         await night(servers.device("a", sums(EXAMPLES), link))
-        assert (len(link.trained), history(servers, "a", "read")[-1]["unsure"]) == (3 + 4, EXAMPLES)
+        assert Counter(Counter(link.trained.values()).values()) == {1: EXAMPLES + 5}
+        assert history(servers, "a", "read")[-1]["unsure"] == 3
 
 
 def test_a_deployment_keeps_its_guarantee_through_the_operators_commands(tmp_path):
