@@ -157,6 +157,14 @@ def test_what_a_clone_had_when_it_was_parted_is_parked_if_the_other_has_not_read
     assert (saved_by(site, "wagon"), saved_by(site, "sledge")) == (6, 3)
 
 
+def test_what_a_fenced_folder_had_is_parked_if_its_former_key_no_longer_works(site, tmp_path):
+    folder = fence(site, "trolley", tmp_path)
+    Trainer(tmp_path / "wiped", site.run("enroll", "trolley")).close()
+    with Trainer(folder, site.run("enroll", "dolly")) as parted:
+        parted.train("none", [], measure=False)
+        assert parted.queue.counts()[""] == {"saved": 10, "parked": 7}
+
+
 def test_a_fenced_folder_keeps_its_examples_and_trains_only_the_unsaved_ones_under_its_own_name(site, tmp_path):
     folder = fence(site, "van", tmp_path)
     assert "which was refused: van." in site.run("status")

@@ -8,6 +8,7 @@ from pathlib import Path
 from fleettune.device.disk import Disk
 from fleettune.device.examples.line_list import LineList, Shared, list_key
 from fleettune.device.examples.sources import files_in, is_data_file
+from fleettune.device.examples.spent import park_through
 from fleettune.device.folder_term import TERM_FILE, Fenced, is_fenced
 from fleettune.device.former_name import note_name
 from fleettune.device.joining import join
@@ -18,7 +19,7 @@ from fleettune.wire.enrollment import depot_of
 from fleettune.wire.files import replace_file
 from fleettune.wire.identity import CERTIFICATE_FILE, Credentials
 from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import Refused
+from fleettune.wire.refusals import Reason, Refused
 
 log = logging.getLogger(__name__)
 
@@ -64,12 +65,18 @@ def inherit_list(folder: Path, own: Credentials, servers: Servers) -> None:
     """Learns what the clone that kept the former name has saved, or is about to. Call before training."""
     if not (keys := folder / FORMER_KEYS).exists():
         return
-    if (keys / CERTIFICATE_FILE).exists() and (former := Credentials.load(keys)).devices_ca_pem == own.devices_ca_pem:
-        link, shared = GrpcLink(former), Shared(*json.loads((keys / _SHARED).read_bytes()))
+    if (keys / CERTIFICATE_FILE).exists():
+        database, former = Disk(folder).database, Credentials.load(keys)
+        shared = Shared(*json.loads((keys / _SHARED).read_bytes()))
+        link = GrpcLink(former)
         try:
-            LineList(Disk(folder).database, list_key(former), servers.over(link)).inherit(shared)
+            if former.devices_ca_pem != own.devices_ca_pem:
+                raise Refused(Reason.NOT_ENROLLED, "the deployment has new keys")
+            LineList(database, list_key(former), servers.over(link)).inherit(shared)
         except Refused as refusal:
-            log.warning("What %s has saved since this folder was copied may be trained again: %s", former.name, refusal)
+            log.warning("What %s has saved is not known (%s), so what both may have is parked.", former.name, refusal)
+            with database.writing() as db:
+                park_through(db, shared.last_row, shared.has_files)
         finally:
             link.hang_up()
         (keys / CERTIFICATE_FILE).unlink()
