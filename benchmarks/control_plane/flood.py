@@ -28,7 +28,7 @@ BARGE_AFTER_S = 10
 async def run(count: int, deed: str, bargers: int = 0, **how: float) -> dict:
     with tempfile.TemporaryDirectory() as folder:
         async with (
-            running_rig(Path(folder)) as rig,
+            running_rig(Path(folder), coordinator={"discover_tasks": True}) as rig,
             crowd(rig, count, deed, within_s=1, **how) as go,
             crowd(rig, bargers, "barge", within_s=1) if bargers else nullcontext() as barge,
         ):
