@@ -136,7 +136,7 @@ OF_THE_RIG: Checks = {
     "R16": [releases.sound_nights_are_not_held],
     "R17": [commands.upgrades_keep_releases],
     "R18": [commands.old_devices_are_told],
-    "R19": [releases.devices_keep_the_better],
+    "R19": [releases.devices_keep_the_better, releases.links_move_only_to_confirmed_tasks],
     "R21": [releases.nothing_comes_unapproved],
     "R22": [adapters.match_their_evaluation],
     "R25": [releases.withdrawn_versions_leave_devices],

@@ -363,6 +363,13 @@ def a_trial_reaches_more_than_its_share(bed):
         lines += [hello, bed.offer]
 
 
+@breaks("R19")
+def a_link_moves_to_an_unconfirmed_cluster(bed):
+    for t, cluster in (2e9, "c98"), (2e9 + 1, "c99"):
+        adapters = {"planted": {cluster: {"version": 1, "sha": "", "in_use": True}}}
+        bed.events.append({"t": t, "night": 0, "morning": {}, "adapters": adapters})
+
+
 @breaks("R25")
 def a_device_keeps_a_withdrawn_version(bed):
     release = bed.line("released", lambda each: each["blob"])

@@ -65,6 +65,23 @@ def devices_keep_the_better(run: Run) -> Cases:
             yield unless(not (has_taken and _found_worse(each)), f"{call['device']} took a worse release: {each}")
 
 
+def links_move_only_to_confirmed_tasks(run: Run) -> Cases:
+    """R19. Since the last restore or upgrade, after which a link may be a first one. A failed command may count."""
+    words = (each for name in ("release", "evaluation-set", "retire") for each in run.commands[name])
+    confirmed = [(word, each["t0"]) for each in words for word in each["command"][1:]]
+    confirmed += [(line["cluster"], line["t"]) for line in run.whole_ledger if line["kind"] == "named"]
+    linked, breaks = {}, [run.old_until, *(t for _, t in run.gaps)]
+    for morning in run.noted("morning"):
+        if any(t > morning["t"] for t in breaks):
+            continue
+        for device, have in morning["adapters"].items():
+            for cluster in (name for name, each in have.items() if each.get("in_use") and each["version"]):
+                is_confirmed = any(name == cluster and t < morning["t"] for name, t in confirmed)
+                what = f"after night {morning['night']} {device} uses {cluster}, which nobody has confirmed"
+                yield unless(is_confirmed or linked.setdefault(device, cluster) == cluster, what)
+                linked[device] = cluster
+
+
 def nothing_comes_unapproved(run: Run) -> Cases:
     """R21, by the operator's own commands. One that failed may have taken effect.
 
