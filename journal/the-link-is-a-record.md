@@ -19,6 +19,7 @@ Only the disk knew of the loan. So a wiped device stayed on weights that had unl
 
 **Wrong guesses.**
 
+- That the source would be shorter. `adapter.py` went from 417 lines to 312 and `adapter_folder.py` from 476 to 369, but mostly into five new modules. With the record, its rule, the return of old loans and the rebase's check of memory, these files together grew by about 250 lines.
 - That a device could follow a retired cluster's heir as before. With first-night clusters unconfirmed, it stayed on the retired one for good. `retire --into` is the operator's word that the heir is a task, so it confirms it.
 - That the random histories would only need new expectations. One of 40 found an older fault: a device put off one cluster's release by the number in its hello, though its fetch of another cluster had just had that release renumbered. It now goes by the offer itself.
 
@@ -26,4 +27,6 @@ Only the disk knew of the loan. So a wiped device stayed on weights that had unl
 
 **The upgrade.** A device of 0.3.0 returns a lent link, and then reports its link once. One that has lost its disk by then gets the link of its last report, lent or not, since nothing else is known of it. A cluster that 0.3.0 had let links move to stays confirmed, unless it was a side cluster.
 
-**Tests.** `tests/gate/test_links.py`.
+**Tests.** `tests/gate/test_links.py`, and a check of the rig's mornings under R19. The tests that a clone's move leaves the original's link alone went with the guess that they tested: a clone is now fenced, and takes a name of its own.
+
+The scripts of bugs 750 to 763 and 784 all hold. Five needed changes that nobody else has checked. Those of 750, 761 and 784 count what a small fleet now holds back, 784's give `--from-round 1`, 761's declares `--files append` since one of its new lines equals a saved one, and 757's damages each node's copy of the blob.
