@@ -6,7 +6,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from fleettune.coordinator.clusters import checking
+from fleettune.coordinator.clusters import checking, founding
 from fleettune.coordinator.clusters.clustering import FEWEST_TO_DISCOVER, centres_message
 from fleettune.coordinator.clusters.fingerprints import Report, Sighting, Witness
 from fleettune.coordinator.clusters.regrouping import Regrouper, awaits_callers
@@ -107,6 +107,20 @@ def test_a_group_whose_devices_have_all_gone_or_talk_nonsense_is_no_task():
     witnesses = {"a": witness(6, -3, -3), "b": witness(6)}
     assert [task.devices for task in checking.tasks_of([["a"], ["b"], ["gone"]], witnesses)] == [["a"]]
     assert not checking.tasks_of([["gone"]], {})
+
+
+def test_depots_whose_favourite_answers_pair_in_opposite_ways_are_no_twins():
+    dice, fleet, witnesses = np.random.default_rng(0), Fleet(), {}
+    task_D, pairing_P = SKETCHER.mean(tokens(labelled("bank", 400, Random(7)))), dice.normal(0, 0.005, 120)
+    for depot in range(16):
+        depot_D = task_D.copy()
+        depot_D[wire.ANSWERS] += dice.normal(0, 0.03, 40)
+        depot_D[wire.PAIRING] = pairing_P if depot % 2 else -pairing_P
+        for row in range(8):
+            sent = wire.encode(dice.normal(400 * depot_D, wire.noise(400)), 400)
+            witnesses[f"{depot}.{row}"] = witness(6)._replace(fingerprint=sent)
+    fleet.state.is_checking = True
+    assert len(founding.judge(fleet.state, witnesses, [], 2, [list(witnesses)]).record.founded) == 1
 
 
 class Calling:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fleettune.coordinator.clusters import checking
-from fleettune.coordinator.clusters.bisection import mean_of, twins
+from fleettune.coordinator.clusters.bisection import divide, mean_of, twins
 from fleettune.coordinator.clusters.clustering import is_checking
 from fleettune.coordinator.clusters.fingerprints import Witness
 from fleettune.coordinator.clusters.proposing import MOST_CENTRES, centre_of, distinct, kinds_of
@@ -21,6 +21,8 @@ from fleettune.wire import fingerprint as wire
 
 ENOUGH_EXAMPLES = 100
 """The fewest with which a group founds a cluster. With fewer, an adapter of its own is worse than a shared one."""
+MOST_DEPOTS = 16
+"""Into which a task is divided by form, before twins are sought in the largest part."""
 UNHEARD = 0.5
 """A cluster with no witness is taken to say this share of what is said of it."""
 PLACEHOLDER = wire.encode_centre(np.zeros(wire.WIDTH), blur=1024)
@@ -178,7 +180,8 @@ def _twins_of(state: State, tasks: Sequence[_Task], fingerprints: Mapping[str, b
     for index, task in enumerate(tasks):
         commonest = np.argmax((1 + np.bincount(homes_N, minlength=len(centres))) * (tasks_C == index))
         members = [names[row] for row in np.flatnonzero(homes_N == commonest)]
-        sides = twins(distinct(fingerprints[name] for name in members))
+        depots = divide(distinct(fingerprints[name] for name in members), 1, MOST_DEPOTS) if members else []
+        sides = twins(max(depots, key=len)) if depots else []  # depots with other favourites also pair otherwise
         if len(sides) == 2 and min(map(len, sides)) >= quorum and state.retired_centres.isdisjoint(task.centres):
             old_P = wire.decode_centres(task.centres)[0, wire.PAIRING]
             other_P, own_P = sorted((mean_of(side, wire.PAIRING) for side in sides), key=lambda each: each @ old_P)
