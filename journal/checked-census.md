@@ -54,9 +54,9 @@ Three more rules came from made-up tasks that this broke:
 
 ## What lost
 
-- **Proposing only means of several devices** ([bug 803](bugs/803-a-census-keeps-single-fingerprints.md)), in the commit "Try checking a census with centres that are means of several devices". Filling groups up to three mixed tasks (97.9%, for 98.6). Dropping groups of under three lost a whole task in 10 fleets of 110.
+- **Proposing only means of several devices** ([bug 803](bugs/803-a-census-keeps-single-fingerprints.md)), in d3261dd1, "Try checking a census with centres that are means of several devices". Filling groups up to three mixed tasks (97.9%, for 98.6). Dropping groups of under three lost a whole task in 10 fleets of 110.
   Pairs did as well as single devices on real text, but lost ten labelling devices beside thirty of free text in 16 draws of 16. And one of a pair can work out the other's fingerprint.
-- **A trial adapter for each group.** It was not built.
+- **A trial adapter for each group** was neither built nor measured. It needs legs that are trained and thrown away, for 32 groups, and a prototype with PEFT had not finished one fleet after seven minutes of a core. It could see rare labels that a fingerprint cannot, so it is the next thing to try for Dirichlet(0.1).
 - **An exact sketch of each device's distinct answers** would part tasks by seven standard deviations, by calculation. It has no noise, so it was not tried.
 - **A wider hash** would about double the evidence, by calculation. It changes every stored centre and fingerprint.
 
@@ -78,14 +78,41 @@ The wait lasts until both clusters have releases, since losses then decide. A ta
 
 ## The result
 
-Not yet measured.
+By `benchmarks.clusters.discovery` with SmolLM2-135M's sketches, on four seeds that shaped nothing. The text is that of the tuning. Release 0.3.0 ran on two other seeds. All figures are % of examples.
+
+| Tasks | Skew | 0.3.0: right | Right | The worst fleet | Waiting | Mixed | Cut | Fleets at 98% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seven, five of them labelling | even | 87.9 | 99.9 | 99.9 | 0.00 | 0.06 | 0 | 4 |
+| | half local | 86.6 | 100.0 | 99.9 | 0.02 | 0.01 | 0 | 4 |
+| | depots | 90.8 | 99.6 | 99.2 | 0.35 | 0.07 | 0.01 | 4 |
+| | each its own | 88.4 | 99.9 | 99.7 | 0.08 | 0.04 | 0 | 4 |
+| | Dirichlet(0.1) | 93.7 | **92.5** | 88.5 | 2.10 | 0.34 | 5.01 | **0** |
+| Three labelling | even | 61.7 | 100.0 | 100.0 | 0.01 | 0.01 | 0 | 4 |
+| | half local | 99.9 | 100.0 | 100.0 | 0.00 | 0.01 | 0 | 4 |
+| | depots | 99.2 | 98.4 | 93.7 | 1.09 | 0.04 | 0.48 | 3 |
+| | each its own | 97.9 | 99.4 | 98.3 | 0.30 | 0.07 | 0.25 | 4 |
+| | Dirichlet(0.1) | 99.0 | **95.2** | 90.3 | 1.15 | 0.00 | 3.68 | **2** |
+| CLINC150 alone | all five | not run | 99.3 | 92.9 | 0.08 | | 0.60 | 18 of 20 |
+
+So 31 of 32 fleets meet the target, and **2 of 8 under Dirichlet(0.1), where this cuts more than 0.3.0 did**. It mixes less there, and a cut can be mended where a mix cannot.
+
+**When only half of the fleet is in the first census**, and the rest come in three waves, four fleets of eight reached 98% on the small model. Two joined two tasks (86 and 91%), with 53 and 74 devices heard for seven tasks.
+
+**On real processes**, 140 devices with the five labelling tasks founded five clusters on the small model, and the audit held. The two runs each found a fault or its cure:
+
+- In the first, 1.6% of examples were mixed. Later, unchecked censuses had given CLINC150's cluster the centres of HWU64's depots, and five devices went there in mid-night. The simulation's devices all train at once, and had hidden it. A checked cluster now gains no centres.
+- In the second, all 15,779 examples trained with their own task.
+
+**One task was cut in half as twins**, in one of the fleets of CLINC150 alone. Twins are sought around a cluster's commonest centre, which was now the whole task, and depots with other favourites also pair them otherwise. That showed in 3 of 340 tasks. The task is now divided by form first. The rows with several tasks, and CLINC150 with even labels, were measured before that.
 
 ## What is left
 
 - **Depots with hardly a label in common are cut apart.** Most of the fleets that miss 98% are CLINC150 dealt by Dirichlet(0.1). `status` asks about each cluster, and `retire --into` joins them.
 - **Devices with under 16 examples vote**, and cannot wait for being in doubt, since that would tell of their examples without noise. They hold about 0.1% of examples, and are most of what is still mixed in a fleet whose clusters are right.
+- **A task needs about ten devices in the first census.** With fewer, it may be joined to a like one.
 - **Only a first census is checked.** A labelling task that turns up later, or beside declared ones, is judged by the usual odds, and may join a like one.
-- **Two tasks of short free answers** (XQuAD and WebQuestions) share a cluster. They have no labels to test.
+- **Two tasks of short free answers** (XQuAD and WebQuestions) have no labels to test, and their odds take them for one.
+- **The source is about 200 lines longer**, though side clusters and sharpening went. The ordinary census stays for later tasks, and for small fleets that ask for it.
 
 ## Wrong guesses
 

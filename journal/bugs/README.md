@@ -799,6 +799,7 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2018 | [A large fleet's labelling tasks were mixed on its first night](2018-a-large-fleets-tasks-were-mixed.md) | mended in part |
 | 2019 | [Three late devices were each refused for want of the others](2019-a-refusal-for-want-of-company-was-final.md) | mended |
 | 2100 | [A wiped voter with nothing left to train never said that it had no vote](2100-a-wiped-voter-never-said-that-it-had-no-vote.md) | mended |
+| 2120 | [An undeclared labelling task passes for a declared one](2120-an-undeclared-labelling-task-passes-for-a-declared-one.md) | open |
 | 2170 | [Slow devices' own labels are learnt poorly in a large cluster](2170-slow-devices-own-labels-are-learnt-poorly.md) | open |
 | 2171 | [One early caller fixed a first night's allowance](2171-one-early-caller-fixed-the-allowance.md) | mended, with a limit |
 | 2172 | [The emulator waited three minutes for slow devices' downloads](2172-the-emulator-waited-for-slow-downloads.md) | mended |
