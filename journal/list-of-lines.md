@@ -30,6 +30,7 @@ Now a device stores every line's hash before it trains it, and one function, `ju
 - The first draft's `UPDATE … FROM` on a temporary table was quadratic, which only a profile showed.
 - Carrying a broken line's mend over without asking was dropped. It was the cause of 1029, since a new day's file can have the same bytes.
 - A row that a restore of another history had saved again left its heir reported as vanished. `test_histories.py` found that.
+- The first fix for that struck the heir and kept the link to it, so a further restore struck both rows, and the line was lost with no report. The saved row now becomes the heir of the struck one.
 
 ## Tests
 

@@ -32,6 +32,23 @@ def test_a_repeated_line_has_vanished_as_often_as_its_rewritten_file_lacks_it(tm
     assert (machine.night(), machine.counts["vanished"]) == ([2, 1, 3, 1, 1], 2)
 
 
+def test_a_vanished_line_is_reported_after_each_restore_that_undoes_its_training(tmp_path):
+    (machine := Machine(tmp_path)).write("day.jsonl", [0])
+    machine.night()
+    untrained = machine.ledger.backup()
+    machine.append("day.jsonl", [1])
+    machine.night()
+    trained = machine.ledger.backup()
+    machine.ledger.restore(untrained)
+    machine.write("day.jsonl", [2, 1])
+    machine.night(most_legs=0)
+    machine.write("day.jsonl", [2])
+    for backup, vanished in (untrained, 1), (trained, 0), (untrained, 1), (trained, 0):
+        machine.ledger.restore(backup)
+        machine.night(most_legs=0)
+        assert machine.counts["vanished"] == vanished
+
+
 def with_dropped_lines(folder, lines=range(80)) -> Machine:
     (machine := Machine(folder)).write("day.jsonl", lines)
     machine.night(most_legs=1)

@@ -21,10 +21,8 @@ def find_heirs(db: sqlite3.Connection, files: Files | None) -> None:
     strike = f"UPDATE rows SET state = {Row.TWIN}, position = NULL WHERE state = {Row.AWAY}"
     db.execute(f"{strike} AND heir")  # a restore has undone it, and its heir too
     has_any = one(db, f"SELECT 1 FROM rows WHERE state = {Row.AWAY}")
-    if has_any:  # a restore of another history has saved the row whose place it took
-        first = f"SELECT heir FROM rows WHERE state > {Row.PARKED} AND heir"
-        heirs = f"WITH heirs (id) AS ({first} UNION SELECT heir FROM rows JOIN heirs USING (id)) SELECT id FROM heirs"
-        db.execute(f"{strike} AND id IN ({heirs})")
+    if has_any:
+        _give_places_back(db)
     if has_any and files == "unique":
         away = f"SELECT digest FROM rows WHERE state = {Row.AWAY}"
         others = f"SELECT digest FROM rows WHERE {OF_FILES} AND +state NOT IN ({Row.AWAY}, {Row.TWIN})"
@@ -39,6 +37,22 @@ def find_heirs(db: sqlite3.Connection, files: Files | None) -> None:
         db.execute(f"UPDATE rows SET state = {Row.TWIN}, position = NULL, heir = later FROM moves WHERE id = former")
         if count:
             log.info("%d lines have left their files untrained, and as many equal lines are taken for them.", count)
+
+
+def _give_places_back(db: sqlite3.Connection) -> None:
+    """A restore of another history has saved the row whose place a vanished one took. That becomes its heir in turn.
+
+    So one of the two is reported if a later restore undoes the saved one again.
+    """
+    pairs = db.execute(
+        f"""WITH heirs (saved, id) AS (
+            SELECT id, heir FROM rows WHERE state > {Row.PARKED} AND heir
+            UNION SELECT saved, heir FROM heirs JOIN rows USING (id) WHERE state <= {Row.PARKED}
+        ) SELECT saved, id FROM heirs JOIN rows USING (id) WHERE state = {Row.AWAY}"""
+    ).fetchall()
+    for saved, away in pairs:
+        db.execute(f"UPDATE rows SET state = {Row.TWIN}, position = NULL, heir = ? WHERE id = ?", [saved, away])
+        db.execute("UPDATE rows SET heir = NULL WHERE id = ?", [saved])
 
 
 def move_unfinished_legs(db: sqlite3.Connection) -> None:
