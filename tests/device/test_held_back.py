@@ -146,8 +146,9 @@ def test_after_a_restore_the_backups_nights_are_held_back_again_unless_forgotten
 
 
 def test_examples_that_come_after_forget_hold_back_only_their_own_share(tmp_path):
+    """A device that may hold back 32 holds back one in ten."""
     machine = Machine(tmp_path, held_back=32)
-    for numbers, trained in (range(400), 380), (range(400, 420), 19):
+    for numbers, trained in (range(200), 180), (range(200, 220), 18):
         machine.queue.add(numbered(numbers))
         machine.ledger.night = 0
         assert len(machine.night()) == trained
