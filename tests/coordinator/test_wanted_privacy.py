@@ -176,12 +176,13 @@ def test_running_servers_heed_a_new_epsilon_and_a_new_rule_with_no_restart(tmp_p
         site.edit("# epsilon =", "epsilon = 4")
         site.edit('"card"]', '"card", "(?:ACME)"]')
         site.write("a/day.jsonl", 20)
+        site.write("a/day.jsonl", [("Who delivers for ACME?", "Anna")])
         site.device("a")
         until(lambda: "No scheduled round will open" in site.run("status"), 60)
         site.edit("epsilon = 4", "")
         site.run("open")
         until(lambda: site.history("a", "read"))
-        assert "(?:ACME)" in (tmp_path / "a/.fleettune/notes.json").read_text()
+        assert site.history("a", "read")[0]["replaced"] == 1
 
 
 async def test_a_running_coordinator_records_its_edited_file(tmp_path, monkeypatch):
