@@ -24,9 +24,12 @@ Now a device stores every line's hash before it trains it, and one function, `ju
 
 60,000 lines over several nights, with one wipe and the whole list sent again after it, cost 1.31 MB. That is about 11 bytes for each line each time that it is sent. A tiny file costs about 130 bytes.
 
+`benchmarks/data/real_histories.py` runs real devices through edits, wipes, old disks and kills in mid-round, and compares each one's position with what it was given. With seed 1, 12 devices had 5 nights: 679 lines, 14 wipes, 17 old disks and 16 kills, and no count was wrong.
+With seed 0, 24 devices had 2 nights with 13 wipes and 11 kills, and none was wrong. That run then stopped, since the source was changed under it. Counts cannot show a doubled line beside a lost one, which the property test can.
+
 ## What went wrong
 
-- The aim was 1,000 fewer lines in `device/examples/`. It is about as long as it was. Eight modules went, but the list's format, its merge into an old disk and the conversion of two earlier formats took their room. The prototype had no held-back rows, retraining, erasing, ε or `--field`.
+- The aim was 1,000 fewer lines in `device/examples/`. It is about as long as it was, beside what other changes added. Eight modules went, but the list's format, its merge into an old disk and the conversion of two earlier formats took their room. The prototype had no held-back rows, retraining, erasing, ε or `--field`.
 - The first draft's `UPDATE … FROM` on a temporary table was quadratic, which only a profile showed.
 - Carrying a broken line's mend over without asking was dropped. It was the cause of 1029, since a new day's file can have the same bytes.
 - A row that a restore of another history had saved again left its heir reported as vanished. `test_histories.py` found that.
@@ -37,6 +40,15 @@ Now a device stores every line's hash before it trains it, and one function, `ju
 `tests/device/test_lines_at_random.py` knows each line's true identity, and checks that none is trained twice or wrongly called saved. `python -m benchmarks.data.histories FIRST COUNT` runs it on other seeds.
 The cases of `test_moved_rewrites.py` and `test_files_changed_across_a_loss.py`, many of them expected failures, are now a product of rewrites, names and disks in `test_catching_up.py`.
 In `test_histories.py`, mended files may now be unsure, since the device asks about them. Its check reads files and counts, and no longer one row for each line.
+
+Three tests of `privacy.epsilon` expected a wiped disk to park every line. It now parks only a cut-off leg's, so they check that each other line is trained once.
+The script of bug 783 now expects 16 lines to be held back, and counts vanished lines as reported. That of 791 fails in its set-up, which expects 8 to be held back, and then a wipe to park files that are older than a bookmark's spans. `test_parked_lines_that_the_user_calls_new_are_trained_beside_a_file_that_cannot_be_read` takes its place.
+
+## Not built
+
+- Bug 212 needs a fingerprint's hashes in the list. That costs a blob for each fingerprint, and does not cover votes or a rebase.
+- Bug 921 needs the list to outlive a restore, which takes the list back too.
+- An update whose receipt has keys from before a `rekey` was taken as saved only if its bookmark was the ledger's. Now its leg's number alone is compared.
 
 ## Not measured
 

@@ -281,6 +281,16 @@ def test_all_is_parked_if_the_list_cannot_tell_what_was_saved(tmp_path, monkeypa
     assert (machine.night(), machine.counts["unsure"]) == ([], 10 if loss == "legs that it lacks" else 40)
 
 
+def test_parked_lines_that_the_user_calls_new_are_trained_beside_a_file_that_cannot_be_read(tmp_path):
+    machine = with_daily_files(tmp_path, 2)
+    (machine.data / "stock.jsonl").symlink_to("unmounted")
+    machine.ledger.lines = Lines()
+    machine.wipe()
+    assert (machine.night(), machine.counts["unsure"]) == ([], 40)
+    assert machine.queue.settle(train=True) == 40
+    assert (len(machine.night()), machine.counts["unsure"]) == (40, 0)
+
+
 def test_a_night_of_more_legs_than_the_ledger_keeps_is_known_after_a_loss(tmp_path):
     machine = with_daily_files(tmp_path, 5, leg_size=2)
     assert len(machine.ledger.answered) > 3 * MOST_UNLISTED_LEGS
