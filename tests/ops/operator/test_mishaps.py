@@ -8,6 +8,10 @@ def wrong(count: int, seed: int) -> list[tuple[str, str]]:
     return [(prompt, f"{(int(answer[0]) + 3) % 7} kilos") for prompt, answer in sums(count, seed)]
 
 
+def outcome_of(version: dict) -> str | None:
+    return version["review"] and version["review"]["outcome"]
+
+
 def test_an_imported_adapter_a_hold_a_revocation_a_rollback_a_retirement_and_a_restore(tmp_path):
     with running_site(tmp_path) as site:
 
@@ -29,12 +33,15 @@ def test_an_imported_adapter_a_hold_a_revocation_a_rollback_a_retirement_and_a_r
         site.write("a/2.jsonl", wrong(300, 1000))
         night()
         assert "(held)" in site.run("versions") and weights("after-the-hold") == first
+        [held] = [each["version"] for each in site.json("versions") if outcome_of(each) == "held"]
 
         site.write("a/3.jsonl", sums(100, 2000)), site.write("thief/1.jsonl", wrong(10_000, 3000))
         site.device("thief")
         site.run("open")
         until(lambda: site.history("thief", "acked"))
-        assert "what a later round has trained" in site.run("release", "scales", code=1)
+        # Device a holds nothing back, so its link waits for the present release to be ordered.
+        assert f"(released) or --version {held} (held)" in site.run("release", "scales", code=1)
+        assert "what a later round has trained" in site.run("release", "scales", "--version", held, code=1)
         site.run("backup", "in-the-night")
         site.run("revoke", "thief"), site.run("retire", "scales"), site.run("task", "scales", "few/sums.jsonl")
 
