@@ -18,6 +18,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [The log in segments of our own](log-segments.md): why NATS only orders it, and what that made of the gate.
 - [A model of the store's recovery](recovery-model.md): a seeded search of crashes and bad disks, and the lineage that it led to.
 - [Blobs as files](blobs-as-files.md): a folder, three copies with no consensus, or a bucket; and slow links between servers.
+- [Outside services](outside-services.md): a silent Hub, and buckets that list slowly or cannot delete.
 - [Versions by a budget](versions-by-a-budget.md): bytes against the time that devices wait for receipts.
 - [A light owner](a-light-owner.md): holders encode versions; the start and end of a night; a pilot's memory.
 - [The store's client](store-client.md): reading by number, and when to send again.
@@ -53,7 +54,7 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 - [A cluster trains as one](one-replica.md): the third design. Who holds the weights, a tree beside Gloo, lost passes, and one device's pull.
 - [Feeding the engines](feeding-the-engines.md): CPU time for each token at 1B sizes, trays, and a night of replaying devices.
 - [One worker for each machine](one-worker.md): the fourth design. Its options, first runs and gaps.
-- [Where a night's time goes](a-nights-time.md): why the engines were half idle, and what each change gained.
+- [A night with one worker](a-nights-time.md): why the engines were half idle, and what each change gained.
 - [The full night](full-night.md): steps that ran too hot, why more servers learn less, and 1,000 machines.
 - [Devices share the server half](shared-server-half.md): why a wide fleet learnt so little, the second design, and its recipe.
 - [A light plan](light-plan.md): four bits and few backward passes for weak devices, and how that nearly ruined a real model.
@@ -73,6 +74,8 @@ Entries keep the names and paths of their time: commits `a71294b` and `884da76` 
 
 ## Speed and scale
 
+- [Where a night's time goes](where-the-time-goes.md): 40,000 devices, and SmolLM2 on one machine, by phase and against their limits.
+- [One trip or two](one-trip-or-two.md): why the loss stays on the device, and how the waits are to go.
 - [An engine with few rows a step](small-passes.md): weights prepared once, and no gradient formed apart.
 - [One engine against its roofline](engine-roofline.md): AVX2 in chains of 16 bits, an even optimizer, and what is left.
 - [Admission](admission.md): servers say how much they want, and nothing is forecast.

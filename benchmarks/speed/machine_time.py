@@ -18,7 +18,7 @@ import psutil
 from benchmarks.speed.timeline import JOBS
 
 TICKS_A_SECOND = 100
-COUNTERS = "user", "system", "softirq", "iowait", "steal", "idle", "sent_bytes", "written_bytes"
+COUNTERS = "user", "nice", "system", "softirq", "iowait", "steal", "idle", "sent_bytes", "written_bytes"
 
 
 def watch(command: tuple[str, ...], folder: Path) -> int:

@@ -792,6 +792,9 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2006 | [Arrow's padding of nulls was trained as arguments](2006-arrows-nulls-were-trained-as-arguments.md) | mended |
 | 2007 | [One tool outside a list was lost](2007-one-tool-outside-a-list-was-lost.md) | mended |
 | 2008 | [An empty list of calls had every conversation skipped](2008-an-empty-list-of-calls-skipped-every-conversation.md) | mended |
+| 2009 | [A silent Hub hung a command, though the model was cached](2009-a-silent-hub-hung-a-command.md) | mended |
+| 2010 | [A bucket without bulk deletion was never swept, and nothing said so](2010-a-bucket-without-bulk-deletion-was-never-swept.md) | mended |
+| 2011 | [A long listing of a bucket made every store node look unwell](2011-a-long-listing-made-every-store-node-unwell.md) | mended |
 | 2012, 2013 | [Weak and large devices were refused as `too_late`](2012-weak-and-large-devices-were-refused-as-too-late.md) | mended |
 | 2014 | [Progress let an application delete examples that were not trained](2014-progress-let-untrained-examples-be-deleted.md) | mended |
 | 2015 | [A change of the cut alone deleted every adapter](2015-a-new-cut-deleted-every-adapter.md) | mended |
@@ -799,7 +802,10 @@ The rest below 700 were found while those were mended, or were known limits. Tho
 | 2018 | [A large fleet's labelling tasks were mixed on its first night](2018-a-large-fleets-tasks-were-mixed.md) | mended in part |
 | 2019 | [Three late devices were each refused for want of the others](2019-a-refusal-for-want-of-company-was-final.md) | mended |
 | 2100 | [A wiped voter with nothing left to train never said that it had no vote](2100-a-wiped-voter-never-said-that-it-had-no-vote.md) | mended |
+| 2101 | [Wrong labels on a task that was hardly learnt were released](2101-wrong-labels-on-a-hardly-learnt-task-were-released.md) | open |
 | 2120 | [An undeclared labelling task passes for a declared one](2120-an-undeclared-labelling-task-passes-for-a-declared-one.md) | open |
+| 2140 | [A depot's device with no name of its own trains its files again](2140-a-depots-device-with-no-name-trains-its-files-again.md) | open |
+| 2150 | [Lines that differ only in their feedback are taken for equal](2150-lines-that-differ-only-in-feedback-are-equal.md) | open |
 | 2170 | [Slow devices' own labels are learnt poorly in a large cluster](2170-slow-devices-own-labels-are-learnt-poorly.md) | open |
 | 2171 | [One early caller fixed a first night's allowance](2171-one-early-caller-fixed-the-allowance.md) | mended, with a limit |
 | 2172 | [The emulator waited three minutes for slow devices' downloads](2172-the-emulator-waited-for-slow-downloads.md) | mended |

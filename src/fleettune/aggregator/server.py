@@ -147,8 +147,10 @@ async def _keep_sweeping(context: Context, ledger: Ledger, peers: Roster) -> NoR
     pins = await Pins.on(context.store.bus)
     while True:
         await _wait_for_turn(context, peers)
-        with suppress(StoreUnavailable):
+        try:
             await sweep(context.store, ledger.latest, pins)
+        except StoreUnavailable as error:
+            log.warning("Blobs that are no longer needed were not deleted. %s", error)
 
 
 async def _keep_compacting(context: Context, ledger: Ledger, peers: Roster, settings: Settings) -> NoReturn:

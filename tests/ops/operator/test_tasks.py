@@ -87,7 +87,7 @@ def test_a_workload_declares_tasks_and_its_devices_have_two_files(tmp_path, monk
     (route,) = {each["cluster"] for each in devices}
     for each in devices:
         assert len(each["examples_by_cluster"]) == 2
-        assert each["examples_by_cluster"][route] == 95  # five are held back
+        assert each["examples_by_cluster"][route] == 90  # ten are held back
     assert sum("c1" in each["examples_by_cluster"] for each in devices) == (workload / "truth.csv").read_text().count(
         "chat,"
     )
