@@ -45,6 +45,18 @@ TABLES = (
 )
 HAS_A_COPY = f"EXISTS (SELECT 1 FROM rows AS its WHERE its.id = rows.heir AND its.state = {Row.COPY})"
 """Whether a row is known by other fields now, so that its own digest no longer counts."""
+_DIFFERS_FROM_A_COPY = f"""EXISTS (
+    WITH RECURSIVE copies AS (
+        SELECT heir, queue, seq, digest FROM rows AS its WHERE its.id = rows.heir AND its.state = {Row.COPY}
+        UNION SELECT its.heir, its.queue, its.seq, its.digest
+        FROM copies CROSS JOIN rows AS its ON its.id = copies.heir AND its.state = {Row.COPY}
+    )
+    SELECT 1 FROM copies CROSS JOIN queues ON queues.id = copies.queue CROSS JOIN views ON views.fields IS queues.fields
+    WHERE NOT EXISTS (
+        SELECT 1 FROM scan AS seen WHERE (seen.view, seen.seq, seen.digest) = (views.id, copies.seq, copies.digest)
+    )
+)"""
+"""Whether later fields tell a row from the scanned line. If not, the row is that line in each file that has it."""
 _HOME = "(SELECT queue FROM own WHERE file = :file AND view = :view AND length > scan.seq ORDER BY length LIMIT 1)"
 """A line's row is in the first reading that had it, so it is the same row in each copy of its file."""
 _OWN_ROWS = """own CROSS JOIN rows ON rows.queue = own.queue
@@ -59,7 +71,8 @@ _FILL_IN_HASHES = (
 """A list may leave out those of old rows."""
 _FIND_SETTLED_LINES = (
     "DELETE FROM settled",
-    f"""INSERT INTO settled SELECT number, rows.id FROM {_OWN_ROWS} AND +state > {Row.SKIPPED} AND NOT {HAS_A_COPY}
+    f"""INSERT INTO settled SELECT number, rows.id FROM {_OWN_ROWS} AND +state > {Row.SKIPPED}
+    AND NOT ({HAS_A_COPY} AND {_DIFFERS_FROM_A_COPY})
     ON CONFLICT (number) DO UPDATE SET row = excluded.row
     WHERE (SELECT state FROM rows WHERE id = excluded.row) > (SELECT state FROM rows WHERE id = settled.row)""",
 )
@@ -77,6 +90,8 @@ _COPY_LINES_READ_OTHERWISE = (
     f"""UPDATE rows SET heir = (
         SELECT its.id FROM changes CROSS JOIN rows AS its USING (queue, seq) WHERE row = rows.id
     ) {_CHANGED}""",
+    # Fields that come back make their rows count again.
+    f"UPDATE rows SET heir = NULL WHERE (queue, seq) IN (SELECT queue, seq FROM changes) AND {HAS_A_COPY}",
 )
 """A saved line whose digest the present fields change gets a second row, by which its equals are found. So does one
 that release 0.1.0 read, since only this disk can read the file as that did."""
