@@ -34,6 +34,10 @@ With seed 0, 24 devices had 2 nights with 13 wipes and 11 kills, and none was wr
 - Carrying a broken line's mend over without asking was dropped. It was the cause of 1029, since a new day's file can have the same bytes.
 - A row that a restore of another history had saved again left its heir reported as vanished. `test_histories.py` found that.
 - The first fix for that struck the heir and kept the link to it, so a further restore struck both rows, and the line was lost with no report. The saved row now becomes the heir of the struck one.
+- Four of the property test's 48 seeds failed on the commit that brought it, all after a change of `--field`. Files that begin alike share rows. Once one had given a row its copy under the new fields, the others found that row disowned, and trained it again.
+  Fields that came back left a ring of copies, none of which counted. A row is now its line wherever its copies agree with the file.
+- 480 further histories then found two more, both under `append`. In one, copies grew apart as the fields changed, and each got its own rows for their untrained beginning. That is mended.
+  In the other (seed 177), a copy had grown before anything was read, so no record tells its beginning from repeats. That is listed as a limit.
 
 ## Tests
 

@@ -102,3 +102,7 @@ class History:
 @pytest.mark.parametrize("scenario", SCENARIOS)
 def test_no_line_is_trained_twice_or_called_saved_or_left_out_with_no_word(tmp_path, scenario, seed):
     assert History(tmp_path, seed, scenario).run()["trained"]
+
+
+def test_copies_that_grow_apart_as_the_fields_change_train_their_untrained_beginning_once(tmp_path):
+    assert History(tmp_path, 106, "append").run()["trained"]

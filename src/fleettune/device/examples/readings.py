@@ -163,7 +163,8 @@ class Scan:
             matches = self._of_the_unchanged_file(matches)
         whole = next((each for each in matches if (each.view, each.length) == (self.view, self.length)), None)
         if whole is None:
-            whole = self._new_reading(max(matches, key=lambda each: each.last, default=None))
+            matches += self._untrained_readings_by_these_fields(matches)
+            whole = self._new_reading(self.length, max(matches, key=lambda each: each.last, default=None))
             matches.append(whole)
         self._db.executemany(f"INSERT INTO own VALUES ({file}, ?, ?, ?, ?)", (each[:4] for each in matches))
         for statement in (*_FILL_IN_HASHES, *_FIND_SETTLED_LINES, *_COPY_LINES_READ_OTHERWISE, *_LIST_OPEN_LINES):
@@ -195,21 +196,37 @@ class Scan:
         latest = max(whole, key=lambda each: (each.name == self._path, each.queue), default=None)
         return [each for each in matches if latest and each.family == latest.family]
 
-    def _new_reading(self, continued: _Match | None) -> _Match:
+    def _untrained_readings_by_these_fields(self, matches: list[_Match]) -> list[_Match]:
+        """Repeats each shorter reading by other fields that has untrained lines, so copies share their new rows."""
+        repeated = list[_Match]()
+        longest = max((each.length for each in matches if each.view == self.view), default=0)
+        has_untrained = f"SELECT 1 FROM rows WHERE queue = ? AND state <= {Row.SKIPPED}"
+        sound_lines = "SELECT count(*) FROM scan WHERE view = ? AND number <= ?"
+        for match in sorted(matches, key=lambda each: each.last):
+            if match.view != self.view and one(self._db, has_untrained, match.queue):
+                length = one(self._db, sound_lines, self.view, match.last)
+                if longest < length < self.length:
+                    repeated.append(self._new_reading(length, match))
+                    longest = length
+        return repeated
+
+    def _new_reading(self, length: int, continued: _Match | None) -> _Match:
+        """Notes the file's first sound lines as a reading."""
         db, fields = self._db, self._source.fields.as_json
-        key = new_key(db, fields, self.chain)
+        its_end = "SELECT number, chain FROM scan WHERE view = ? AND seq = ?"
+        last, chain = db.execute(its_end, [self.view, length - 1]).fetchone()
+        key = new_key(db, fields, chain)
         family = continued.family if continued else key
         queue = inserted(
             db,
             f"""INSERT INTO queues (kind, key, name, fields, length, chain, family, is_fresh)
             VALUES ({Kind.FILE}, ?, ?, ?, ?, ?, ?, ?)""",
-            *(key, self._path, fields, self.length, self.chain, family, continued is None),
+            *(key, self._path, fields, length, chain, family, continued is None),
         )
         if continued:
             told = "SELECT reported, broken_marks FROM queues WHERE id = ?"
             db.execute(f"UPDATE queues SET (reported, broken_marks) = ({told}) WHERE id = ?", [continued.queue, queue])
-        last = one(db, "SELECT number FROM scan WHERE view = ? AND seq = ?", self.view, self.length - 1)
-        return _Match(queue=queue, view=self.view, length=self.length, last=last, family=family, name=self._path)
+        return _Match(queue=queue, view=self.view, length=length, last=last, family=family, name=self._path)
 
 
 def view_of(db: sqlite3.Connection, fields: Fields) -> int:
