@@ -9,7 +9,7 @@ Now a device stores every line's hash before it trains it, and one function, `ju
 | --- | --- | --- |
 | A larger bookmark | No new call | It goes with every update and into every snapshot: 52 MB at 40,000 devices already |
 | Equal lines are always one example | No question | A scanner's honest repeats are most of its lines |
-| Equal lines under a new path are always new, as before | No question | In the research's 100 histories for each habit, 41 and 63 trained a line twice, in silence |
+| Equal lines under a new path are always new, as before | No question | In a prototype's 100 histories for each habit, 41 and 63 trained a line twice, in silence |
 | **A list in the store, and one question** | A wiped disk knows what the old one knew | Blobs for each device, and a default that waits |
 
 ## What was built
