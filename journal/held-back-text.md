@@ -18,3 +18,6 @@ What the rules find in replaced text is made up. If they find nothing else at a 
 A process that lacks the device's functions, or whose function raises on all of them, may recall losses that it has measured, and sends nothing. Hiding the examples from it would have let a release in unmeasured ([1358](bugs/1358-a-new-rule-let-in-an-unmeasured-release.md)).
 
 **Cost.** The rules run over a few dozen examples at each use. Choosing what to hold back reads those lines once more. `fetch` needs the device's `--finder`.
+
+A new rule used to erase held-back examples as the device started. They now stay on its disk as they are until their next use, and `forget` erases them at once.
+The test of that erasing became one that a night under the new rule leaves none of its secrets in them.

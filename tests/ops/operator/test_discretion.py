@@ -98,9 +98,12 @@ def test_a_device_that_is_waiting_stops_from_another_thread_and_on_sigterm(site)
     assert site.stop("service") == 0 and "Stopped" in site.log("service")
 
 
-def test_a_trainer_with_a_new_rule_erases_what_was_held_back_before_it_trains(site):
+def test_a_trainer_with_a_new_rule_replaces_its_secrets_in_what_was_held_back_before(site):
     with Trainer(folder := site.folder / "desk", site.run("enroll", "desk")) as trainer:
         night(site, trainer, calls(80))
-    for rules in ["phone"], ["(?:Okafor)"]:
-        with Trainer(folder, replace=rules):
-            assert bool(held_back(folder)) == (rules == ["phone"])
+    before = held_back(folder)
+    assert before and all("Okafor" in each for each in before)
+    with Trainer(folder, replace=["(?:Okafor)"]) as trainer:
+        night(site, trainer, calls(80, first=80))
+    after = held_back(folder)
+    assert len(after) > len(before) and not any("Okafor" in each for each in after)
