@@ -5,7 +5,7 @@ from collections import namedtuple
 
 import pytest
 
-from fleettune.device.examples.digest import WITHOUT_SYSTEM, digest_of
+from fleettune.device.examples.digest import digest_of
 from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.fields import Fields
@@ -17,6 +17,8 @@ CALLS = (
     "{% for m in messages %}[{{ m.role }}]{{ m.content }}{% for c in m.tool_calls or [] %}"
     "{{ c.function.name }}({{ ARGUMENTS }}){% endfor %};{% endfor %}{{ '[assistant]' if add_generation_prompt }}"
 )
+WITHOUT_SYSTEM = 2**40 - 1
+"""The bits of a digest that a line's `system` leaves alone. Release 0.1.0 did not read that field."""
 PAIR = {"prompt": "Wet?", "completion": "No"}
 CHAT = {"messages": say("Wet?", "No")}
 ALPACA = {"instruction": "Judge it.", "input": "Wet?", "output": "No"}
