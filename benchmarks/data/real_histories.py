@@ -52,13 +52,20 @@ class History:
             self._site.stop(self.name)
             shutil.rmtree(self._state)
         if disk == "put_back":
-            shutil.copytree(self._image, self._state)
+            shutil.copytree(self._image, self._state, symlinks=True)
         if disk != "keep":
             self.start(joins=disk == "wipe")
             self._site.wait_for(self.name, "Waiting for a round")
         if disk == "wipe":
-            shutil.rmtree(self._image, ignore_errors=True)
-            shutil.copytree(self._state, self._image)
+            self._take_image()
+
+    def _take_image(self) -> None:
+        """The device is stopped meanwhile, since it may be fetching its adapter."""
+        self._site.stop(self.name)
+        shutil.rmtree(self._image, ignore_errors=True)
+        shutil.copytree(self._state, self._image, symlinks=True)
+        self.start(joins=False)
+        self._site.wait_for(self.name, "Waiting for a round")
 
     def maybe_kill(self) -> None:
         if self._dice.random() < 0.25:
