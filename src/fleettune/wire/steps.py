@@ -7,6 +7,8 @@ Any order may be lost, or come twice, late, or to the successor of the worker th
 travels with the passes that are in it, and a holder steps on it only if those are the ones that `Apply` names.
 """
 
+import math
+import sys
 import zlib
 from typing import NamedTuple
 
@@ -20,9 +22,12 @@ LONGEST_UNSTORED_S = 40.0
 LAST_LANE = 3
 FEW_ONE_IN = 8
 """Up to this share of a step's devices are too few to be waited for long."""
+SLACK = 1.4
+"""A gradient is waited for so many times as long as it is expected to take."""
+MOST_PATIENCE_S = 600.0
 
 PassKey = tuple[int, int]
-"""A leg, and the number of the `Step` that took its pass."""
+"""A leg, and the turn in which its pass was taken: the number of the `Step`, plus the leg's earlier passes in it."""
 WEIGHT_UNITS = 10**6
 
 
@@ -63,6 +68,8 @@ class Callee(Struct, array_like=True):
     """Of a `Collect`: the passes on its worker that the owner has heard of."""
     worker: int = 0
     """The boot of the worker that the order is meant for. Any other refuses it. 0 means whichever is there."""
+    quota: int = sys.maxsize
+    """Of a `Step`: it takes passes while it has taken fewer examples than this."""
 
 
 class Order(Struct, tag=True, kw_only=True):
@@ -128,18 +135,33 @@ class Read(Order, kw_only=True):
 
 
 class Step(Order, kw_only=True):
-    """Has split servers take one pass of each of their legs."""
+    """Has split servers take passes of their legs: slow ones first, and quick ones until the step is full."""
 
     sum: int = 0
     """Names the sum that the passes join. One with a higher number begins from nothing."""
     window_s: float = 0.0
     """How long a split server takes forward passes."""
     patience_s: float = 0.0
-    """How long it waits for each one's gradient."""
+    """The longest that it waits for any gradient."""
+    quick_s: float = math.inf
+    """A leg with a longer turnaround is slow."""
+    turns: int = 1
+    """The most passes of one leg. The order has so many numbers, from its own on."""
     is_roll_call: bool = False
     """It asks for no work. It only says that these legs go on, while a step is long in ending here or elsewhere."""
     is_last: bool = False
     """Of a roll call: the round has closed or their step found no quorum, so no more passes will be stored."""
+
+    def is_slow(self, turnaround_s: float) -> bool:
+        return turnaround_s > self.quick_s
+
+    def admits(self, turnaround_s: float) -> bool:
+        """Whether it can wait long enough for a leg with that turnaround."""
+        return not self.is_slow(turnaround_s) or min(SLACK * turnaround_s, MOST_PATIENCE_S) <= self.patience_s
+
+    def patience_for(self, turnaround_s: float) -> float:
+        """How long it waits for the gradient of a leg with that turnaround."""
+        return min(SLACK * max(turnaround_s, self.quick_s), self.patience_s)
 
 
 AnyOrder = Step | Found | Fork | Drop | Share | Collect | Apply | Read
@@ -154,6 +176,9 @@ class CountedPass(Struct, array_like=True, gc=False):
     """The examples of a pass of a later epoch, whose other counts are zero."""
     worker: int = 0
     """The boot of the worker whose sum it has joined."""
+    turn: int = 0
+    """How many passes of its leg the `Step` had taken before it."""
+    is_slow: bool = False
 
 
 class Outcome(Struct, omit_defaults=True):
@@ -172,6 +197,8 @@ class Outcome(Struct, omit_defaults=True):
     """Each leg's recent time from a prediction to its gradient."""
     seconds: float = 0.0
     """The longest that one of them took over its own part of a step."""
+    waited_s: float = 0.0
+    """The longest that one of them waited for a gradient."""
     summed: list[PassKey] = []
     """Of a `Collect`: each pass that is in the sum, as often as it is."""
     has_gradient: bool = False
@@ -197,4 +224,5 @@ def combined(outcomes: list[Outcome]) -> Outcome:
         total.absent += each.absent
         total.turnarounds_s |= each.turnarounds_s
         total.seconds = max(total.seconds, each.seconds)
+        total.waited_s = max(total.waited_s, each.waited_s)
     return total
