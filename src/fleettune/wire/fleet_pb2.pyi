@@ -1499,6 +1499,7 @@ class CheckInRequest(_message.Message):
     MEMORY_BYTES_FIELD_NUMBER: _builtins.int
     HIGHEST_VERSION_FIELD_NUMBER: _builtins.int
     AVOID_FIELD_NUMBER: _builtins.int
+    FITTING_ANSWERS_FIELD_NUMBER: _builtins.int
     ERA_FIELD_NUMBER: _builtins.int
     FOLDER_TERM_FIELD_NUMBER: _builtins.int
     RULE_COUNTS_FIELD_NUMBER: _builtins.int
@@ -1537,6 +1538,8 @@ class CheckInRequest(_message.Message):
     highest_version: _builtins.int
     avoid: _builtins.str
     """the split server that failed its last leg"""
+    fitting_answers: _builtins.float
+    """how many answer positions it can turn around by its deadline; 0 until it knows"""
     era: _builtins.int
     """the one in which its night began"""
     folder_term: _builtins.int
@@ -1622,6 +1625,7 @@ class CheckInRequest(_message.Message):
         memory_bytes: _builtins.int = ...,
         highest_version: _builtins.int = ...,
         avoid: _builtins.str = ...,
+        fitting_answers: _builtins.float = ...,
         era: _builtins.int | None = ...,
         folder_term: _builtins.int = ...,
         rule_counts: Global___RuleCounts | None = ...,
@@ -1653,7 +1657,7 @@ class CheckInRequest(_message.Message):
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "backlog", b"backlog", "era", b"era", "grouping", b"grouping", "lines", b"lines", "rule_counts", b"rule_counts", "sighting", b"sighting", "taught", b"taught"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "feedback", b"feedback", "fingerprint", b"fingerprint", "folder_term", b"folder_term", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "rule_counts", b"rule_counts", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_fields", b"unknown_fields", "unknown_tasks", b"unknown_tasks"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["_era", b"_era", "_grouping", b"_grouping", "at_byte_cap", b"at_byte_cap", "avoid", b"avoid", "backlog", b"backlog", "can_put_off", b"can_put_off", "cluster", b"cluster", "era", b"era", "feedback", b"feedback", "fingerprint", b"fingerprint", "fitting_answers", b"fitting_answers", "folder_term", b"folder_term", "for_other_clusters", b"for_other_clusters", "grouping", b"grouping", "has_no_votes", b"has_no_votes", "has_waited", b"has_waited", "highest_version", b"highest_version", "home", b"home", "is_stray", b"is_stray", "is_surely_stray", b"is_surely_stray", "kind", b"kind", "layers", b"layers", "lines", b"lines", "mark", b"mark", "measures", b"measures", "memory_bytes", b"memory_bytes", "pause", b"pause", "rehearses", b"rehearses", "replays", b"replays", "round", b"round", "rows", b"rows", "rule_counts", b"rule_counts", "set_aside_legs", b"set_aside_legs", "sighting", b"sighting", "stays", b"stays", "taught", b"taught", "unknown_fields", b"unknown_fields", "unknown_tasks", b"unknown_tasks"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     _WhichOneofReturnType__era: _TypeAlias = _typing.Literal["era"]  # noqa: Y015
     _WhichOneofArgType__era: _TypeAlias = _typing.Literal["_era", b"_era"]  # noqa: Y015
@@ -2482,8 +2486,14 @@ class BackwardReply(_message.Message):
     STAMP_FIELD_NUMBER: _builtins.int
     GRADIENT_FIELD_NUMBER: _builtins.int
     RECEIPT_FIELD_NUMBER: _builtins.int
+    TURNAROUND_S_FIELD_NUMBER: _builtins.int
+    DEADLINE_S_FIELD_NUMBER: _builtins.int
     gradient: _builtins.bytes
     """left out of a step that the device's own layers skip"""
+    turnaround_s: _builtins.float
+    """from this pass's prediction to its gradient, as the server timed it"""
+    deadline_s: _builtins.float
+    """the turnaround to which a quick device is to fit its passes"""
     @_builtins.property
     def stamp(self) -> Global___Stamp: ...
     @_builtins.property
@@ -2496,10 +2506,12 @@ class BackwardReply(_message.Message):
         stamp: Global___Stamp | None = ...,
         gradient: _builtins.bytes = ...,
         receipt: Global___Sealed | None = ...,
+        turnaround_s: _builtins.float = ...,
+        deadline_s: _builtins.float = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _typing.Literal["receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["gradient", b"gradient", "receipt", b"receipt", "stamp", b"stamp"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["deadline_s", b"deadline_s", "gradient", b"gradient", "receipt", b"receipt", "stamp", b"stamp", "turnaround_s", b"turnaround_s"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
