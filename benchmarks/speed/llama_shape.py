@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 from tokenizers import Tokenizer, models, pre_tokenizers
 
-from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
+from fleettune.model.config import PROJECTIONS, ModelConfig
 
 CONFIG = {
     "model_type": "llama",
@@ -46,7 +46,7 @@ def write_weights(folder: Path, settings: dict, one_layer: bool = False) -> Path
     config, path = ModelConfig.load(folder), folder / "model.safetensors"
     shapes = {"model.embed_tokens.weight": (config.vocab, config.width), "model.norm.weight": (config.width,)}
     for layer in range(1 if one_layer else config.layers):
-        shapes |= {f"{module_name(layer, name)}.weight": config.shape(name) for name in PROJECTIONS}
+        shapes |= {f"{config.place(layer, name)[0]}.weight": config.shape(name) for name in PROJECTIONS}
         shapes |= {f"model.layers.{layer}.{at}_layernorm.weight": (config.width,) for at in ("input", "post_attention")}
     index, filled = {}, 0
     for name, shape in shapes.items():

@@ -8,11 +8,10 @@ import pytest
 import torch
 from safetensors.torch import load_file, save_file
 from tokenizers import AddedToken, Tokenizer, models, normalizers, processors
-from transformers import AutoModelForCausalLM, AutoTokenizer
+from transformers import AutoTokenizer
 
 from fleettune.errors import UserError
 from fleettune.model.adapter import initial_adapter
-from fleettune.model.architectures import ARCHITECTURES
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.config import ModelConfig
 from fleettune.model.inference import Inference
@@ -20,7 +19,9 @@ from fleettune.model.shapes import parse_example
 from fleettune.model.tokenizer_settings import SETTINGS_FILE, open_tokenizer
 from fleettune.model.tokens import Encoder, Unusable
 from tests.support.chats import TOOLS, say
-from tests.support.models import WHOLE_BLOCKS, random_model
+from tests.support.families import FAMILIES
+from tests.support.models import WHOLE_BLOCKS, random_config, random_model
+from tests.support.reference import loaded
 
 TEMPLATE = "{{ bos_token }}{% for turn in messages %}{{ turn.content + '\n' }}{{ eos_token }}{% endfor %}"
 MESSAGES = say("where  1851 HE'S <unk>(the\n\n", "<think> he\u0301re the")
@@ -33,7 +34,7 @@ def edit(path, **changes):
 
 def assert_same_loss(folder):
     ids, base = np.random.default_rng(0).integers(1, 200, 40), BaseModel(folder)
-    theirs = AutoModelForCausalLM.from_pretrained(folder)(torch.tensor(ids)[None], labels=torch.tensor(ids)[None])
+    theirs = loaded(folder)(torch.tensor(ids)[None], labels=torch.tensor(ids)[None])
     ours = Inference(base, initial_adapter(base.config, 4)).loss([(ids, 39)])
     assert ours == pytest.approx(theirs.loss.item(), abs=1e-4)
 
@@ -98,9 +99,8 @@ def test_a_head_that_is_said_to_be_tied_must_be_the_embedding(tmp_path):
 
 def with_tokenizer(folder, settings, family="llama", has_pieces=False):
     """Either the small model's, or one that is laid out as Llama 2's."""
-    for name in "config.json", "tokenizer.json":
-        shutil.copy(SMALL_MODEL / name, folder)
-    edit(folder / "config.json", model_type=family, vocab_size=5000, rope_parameters=None)
+    shutil.copy(SMALL_MODEL / "tokenizer.json", folder)
+    random_config(**FAMILIES[family], vocab_size=5000).save_pretrained(folder)
     (folder / SETTINGS_FILE).write_text(json.dumps({"chat_template": TEMPLATE} | settings))
     if has_pieces:
         pieces = ["<unk>", "<s>", "</s>", "▁", *(f"<0x{byte:02X}>" for byte in range(256)), *"whert", "▁w", "he"]
@@ -126,7 +126,7 @@ def assert_same_tokens(folder, tools=None):
         assert encoder.encode_or_explain({"text": "where"}).ids == theirs("where" + theirs.eos_token).input_ids
 
 
-@pytest.mark.parametrize("family", ARCHITECTURES)
+@pytest.mark.parametrize("family", FAMILIES)
 @pytest.mark.parametrize("has_pieces", [False, True])
 @pytest.mark.parametrize(
     "kind", [None, "PreTrainedTokenizerFast", "LlamaTokenizerFast", "GPT2Tokenizer", "Qwen2Tokenizer", "GemmaTokenizer"]

@@ -32,7 +32,7 @@ def first_activations(folder, cut):
         ({"model_type": "gpt2"}, "gpt2"),
         ({"model_type": "qwen3"}, "q_norm"),
         ({"hidden_act": "gelu"}, "gelu"),
-        ({"rope_scaling": {"type": "yarn"}}, "yarn"),
+        ({"rope_scaling": {"type": "dynamic"}}, "dynamic"),
         ({"model_type": "gemma3_text", "final_logit_softcapping": 30.0}, "softcapping"),
         ({"quantization_config": {"bits": 4}}, "quantized"),
         ({"eos_token_id": None}, "eos_token_id"),

@@ -10,27 +10,33 @@ import torch
 from gguf import GGUFReader
 from peft import PeftModel
 from tokenizers import AddedToken, Tokenizer, models, pre_tokenizers, processors, trainers
-from transformers import AutoModelForCausalLM, AutoTokenizer
+from transformers import AutoTokenizer
 
 from fleettune.errors import UserError
-from fleettune.model import architectures
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.export import export_peft
 from fleettune.model.gguf_export import export_base, export_gguf
 from fleettune.model.tokenizer_settings import words_pattern
 from fleettune.model.tokens import Encoder
 from tests.support import llama_cpp
-from tests.support.models import GEMMA_2, LLAMA_3_ROPE, PHI_3_5, model_with_a_tokenizer, random_adapter
+from tests.support.families import FAMILIES
+from tests.support.models import LLAMA_3_ROPE, PHI_3_5, WHOLE_BLOCKS, model_with_a_tokenizer, random_adapter
+from tests.support.reference import loaded
 
 PROMPT = "The big red crate arrived soaked at the northern depot, and nobody there knew where it should be sent next."
-GEMMA = {"head_dim": 32, "query_pre_attn_scalar": 32, "sliding_window": 7}
-MODELS = {family: {"model_type": family} for family in architectures.ARCHITECTURES}
-MODELS["llama 3"] = {"rope_parameters": LLAMA_3_ROPE | {"rope_theta": 500.0}, "tie_word_embeddings": False}
-MODELS |= {"gemma2": GEMMA_2, "phi 3.5": PHI_3_5}
-MODELS["mistral"] |= {"dtype": "bfloat16"}
-MODELS["qwen3"] |= {"head_dim": 32}
-MODELS["smollm3"] |= {"num_hidden_layers": 4}
-MODELS["gemma3_text"] |= GEMMA | {"num_hidden_layers": 6, "rope_scaling": {"rope_type": "linear", "factor": 8.0}}
+_AS_LLAMA_CPP_HAS_THEM = {
+    "mistral": {"sliding_window": None, "dtype": "bfloat16"},
+    "qwen 2": {"use_sliding_window": False, "head_dim": 16},
+    "qwen 3": {"use_sliding_window": False},
+    "smollm 3": {"use_sliding_window": False, "num_hidden_layers": 4, "no_rope_layer_interval": 4},
+    "phi 3": {"sliding_window": None, "head_dim": 16},
+    "gemma 2": {"query_pre_attn_scalar": 32},
+    "gemma 3": {"query_pre_attn_scalar": 32, "num_hidden_layers": 6, "layer_types": None},
+    "gemma 3 with vision": {"query_pre_attn_scalar": 32, "num_hidden_layers": 6, "layer_types": None},
+}
+"""llama.cpp takes these from a family's published models, and not from the file."""
+MODELS = {name: WHOLE_BLOCKS | settings | _AS_LLAMA_CPP_HAS_THEM.get(name, {}) for name, settings in FAMILIES.items()}
+MODELS["llama 3"] = {"rope_parameters": LLAMA_3_ROPE | {"rope_theta": 500.0}}
 
 
 @pytest.mark.parametrize("name", MODELS)
@@ -47,13 +53,8 @@ def test_llama_cpp_agrees_with_peft(tmp_path, name):
 
     ids = torch.tensor([AutoTokenizer.from_pretrained(base.folder).encode(PROMPT)])
     with torch.no_grad():
-        plain = (
-            (model := AutoModelForCausalLM.from_pretrained(base.folder, dtype="float32", attn_implementation="eager"))(
-                ids
-            )
-            .logits[0, -1]
-            .numpy()
-        )
+        model = loaded(base.folder)
+        plain = model(ids).logits[0, -1].numpy()
         tuned = PeftModel.from_pretrained(model, tmp_path / "peft")(ids).logits[0, -1].numpy()
     change = np.linalg.norm(tuned - plain)
     assert np.linalg.norm(last_logits() - plain) < 0.02 * change

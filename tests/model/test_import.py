@@ -10,7 +10,6 @@ from transformers import AutoModelForCausalLM
 from fleettune.errors import UserError
 from fleettune.model.adapter import ROW_NORM, at_rank
 from fleettune.model.base import SMALL_MODEL, BaseModel
-from fleettune.model.config import module_name
 from fleettune.model.export import import_peft
 
 CONFIG = BaseModel(SMALL_MODEL).config
@@ -37,7 +36,7 @@ def test_an_adapter_that_peft_saved_becomes_a_version_with_the_same_effect(tmp_p
     version, dropped = at_rank(import_peft(tmp_path, CONFIG), CONFIG, 32)
     assert dropped == 0
     for key, (a_RI, b_RO) in version.items():
-        module = model.get_submodule(module_name(*key))
+        module = model.get_submodule(CONFIG.place(*key)[0])
         change_OI = module.get_delta_weight("default").detach().numpy() if key[1] in ("q", "down") else 0
         assert np.allclose(b_RO.T @ a_RI, change_OI, atol=1e-4)
         assert np.allclose(a_RI @ a_RI.T, ROW_NORM**2 * np.eye(32), atol=1e-4)
@@ -66,7 +65,7 @@ def test_an_adapter_that_lacks_weights_which_its_settings_name_is_refused(tmp_pa
 def test_an_adapter_whose_settings_leave_modules_out_is_imported(tmp_path, settings):
     model = saved(tmp_path, **settings)
     for key, (_, b_RO) in import_peft(tmp_path, CONFIG).items():
-        assert b_RO.any() == hasattr(model.get_submodule(module_name(*key)), "lora_A")
+        assert b_RO.any() == hasattr(model.get_submodule(CONFIG.place(*key)[0]), "lora_A")
 
 
 def test_an_adapter_of_a_higher_rank_loses_what_it_is_said_to(tmp_path):

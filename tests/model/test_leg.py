@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 import torch
 from peft import PeftModel
-from transformers import AutoModelForCausalLM
 
 from fleettune.model import weights
 from fleettune.model.adapter import initial_adapter, of_layers
@@ -23,7 +22,7 @@ from tests.support import models
 from tests.support.families import FAMILIES, VARIANTS, random_model
 from tests.support.models import LLAMA_3_ROPE, random_adapter, random_examples
 from tests.support.passes import error
-from tests.support.reference import Reference, distance, padded, products
+from tests.support.reference import Reference, distance, loaded, padded, products
 from tests.support.replica import Replica
 
 EXACT, BOUND = Codec.EXACT, 2e-4
@@ -129,7 +128,7 @@ def test_legs_with_different_seeds_train_different_directions_of_the_same_model(
     assert is_trained.any(axis=0).all()
 
 
-@pytest.mark.parametrize("family", ["untied head", *FAMILIES])
+@pytest.mark.parametrize("family", FAMILIES)
 def test_an_exported_adapter_gives_peft_the_same_logits(family, tmp_path):
     folder = random_model(tmp_path / "base", **VARIANTS[family])
     base = BaseModel(folder)
@@ -139,9 +138,7 @@ def test_an_exported_adapter_gives_peft_the_same_logits(family, tmp_path):
     batch = Batch.of([(ids, len(ids) - 1)])
     hidden_TD = DeviceHalf(base, version, 2, 4).forward(batch)
     prediction = ServerHalf(base, version, 2).predict(hidden_TD, batch.layout)
-    model = PeftModel.from_pretrained(
-        AutoModelForCausalLM.from_pretrained(folder, attn_implementation="eager"), tmp_path
-    )
+    model = PeftModel.from_pretrained(loaded(folder), tmp_path)
     with torch.no_grad():
         logits = model(**padded([(ids, 1)])).logits[0, :-1].numpy()
     ours = soft_cap(prediction.hidden_AD @ base.head.values.T, base.config.logit_cap)

@@ -4,26 +4,22 @@ import numpy as np
 import pytest
 import torch
 from peft import PeftModel
-from transformers import AutoModelForCausalLM
 
 from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.export import export_peft
 from fleettune.model.marking import GROUP_EXAMPLES, GROUP_TOKENS, Marker, Question, finished, grouped
 from fleettune.model.tokens import Encoder
-from tests.support.families import VARIANTS, random_model
+from tests.support.families import FAMILIES, VARIANTS, random_model
 from tests.support.models import random_adapter
+from tests.support.reference import loaded
 
 
-@pytest.mark.parametrize(
-    "variant",
-    ["mistral", "qwen 3", "smollm 3", "phi 3.5", "gemma 2", "gemma 3", "all biases", "odd sizes", "llama 3 rope"],
-)
+@pytest.mark.parametrize("variant", [*FAMILIES, "all biases", "odd sizes", "llama 3 rope"])
 def test_losses_and_written_answers_are_pefts(tmp_path, variant):
     base = BaseModel(folder := random_model(tmp_path / "model", **VARIANTS[variant]))
     export_peft(adapter := random_adapter(base.config, 4), base.config, tmp_path / "adapter")
-    theirs = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32, attn_implementation="eager")
-    theirs = PeftModel.from_pretrained(theirs, tmp_path / "adapter")
+    theirs = PeftModel.from_pretrained(loaded(folder), tmp_path / "adapter")
 
     def greedy(ids: list[int], count: int) -> list[int]:
         for _ in range(count):

@@ -58,7 +58,7 @@ def test_pefts_own_adapter_of_fused_matrices_is_imported_with_each_ones_alpha(tm
 def test_the_audit_and_the_scorer_read_an_export_of_fused_matrices(tmp_path):
     config = (base := BaseModel(random_model(tmp_path / "base", "phi3"))).config
     export_peft(adapter := random_adapter(config, 4), config, tmp_path)
-    np.testing.assert_allclose(_probe_of_export(tmp_path / "adapter_model.safetensors"), probe(adapter))
+    np.testing.assert_allclose(_probe_of_export(tmp_path, config), probe(adapter))
     batch, models = (
         Batch.of([(np.arange(9), 3)]),
         (WholeModel(base, x) for x in (adapter, import_peft(tmp_path, config))),

@@ -9,7 +9,6 @@ from transformers import AutoModelForCausalLM
 from fleettune.model import kernels
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
-from fleettune.model.config import module_name
 from fleettune.model.export import export_peft
 from fleettune.model.kernels.portable import Norm
 from fleettune.model.projection import Start
@@ -51,7 +50,7 @@ def test_a_tree_changes_nothing(tmp_path, build, family, exact, bound):
     export_peft(version, base.config, tmp_path)
     model = PeftModel.from_pretrained(AutoModelForCausalLM.from_pretrained(base.folder), tmp_path, is_trainable=True)
     (their_loss := model(**padded(examples)).loss).backward()
-    modules = [model.base_model.model.get_submodule(module_name(*key)) for key in version]
+    modules = [model.base_model.model.get_submodule(base.config.place(*key)[0]) for key in version]
     pairs = [(each.lora_A["default"].weight.grad, each.lora_B["default"].weight.grad.T) for each in modules]
     theirs = torch.cat([x.flatten() for pair in pairs for x in pair]).numpy()
     assert loss == pytest.approx(their_loss.item(), rel=bound / 10)

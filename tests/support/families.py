@@ -1,31 +1,54 @@
-"""A small random model of each architecture."""
+"""A small random model of each family. A row of FAMILIES puts it through every test that a family must pass."""
 
 from tests.support import models
 from tests.support.models import GEMMA_2, LLAMA_3_ROPE, PHI_3_5, WHOLE_BLOCKS
 
 WINDOW = {"use_sliding_window": True, "sliding_window": 7}  # far shorter than the examples
+YARN = {"rope_type": "yarn", "rope_theta": 100.0, "factor": 8.0, "original_max_position_embeddings": 256}
+GEMMA_3 = {
+    "model_type": "gemma3_text",
+    "head_dim": 32,
+    "query_pre_attn_scalar": 24,
+    "sliding_window": 7,
+    "layer_types": ["sliding_attention", "full_attention", "sliding_attention"],
+    "rope_scaling": {"rope_type": "linear", "factor": 8.0},
+}
+MINISTRAL_3 = {
+    "model_type": "ministral3",
+    "max_position_embeddings": 2048,
+    "rope_parameters": YARN | {"mscale": 1.0, "mscale_all_dim": 1.0, "llama_4_scaling_beta": 0.1},
+}
 FAMILIES = {
+    "llama": {"attention_bias": True, "tie_word_embeddings": False},
     "mistral": {"model_type": "mistral", "sliding_window": 7},
+    "ministral 3": MINISTRAL_3,
+    "ministral 3 with vision": MINISTRAL_3 | {"inside": "mistral3", "tie_word_embeddings": False},
     "qwen 2": {"model_type": "qwen2", "max_window_layers": 2} | WINDOW,
     "qwen 3": {"model_type": "qwen3", "head_dim": 32, "max_window_layers": 1} | WINDOW,
     "smollm 3": {"model_type": "smollm3", "no_rope_layer_interval": 2} | WINDOW,
     "phi 3": {"model_type": "phi3", "sliding_window": 7, "head_dim": 96, "tie_word_embeddings": False},
     "phi 3.5": PHI_3_5,
-    "gemma 2": GEMMA_2 | {"query_pre_attn_scalar": 24},
-    "gemma 3": {
-        "model_type": "gemma3_text",
-        "head_dim": 32,
-        "query_pre_attn_scalar": 24,
-        "sliding_window": 7,
-        "layer_types": ["sliding_attention", "full_attention", "sliding_attention"],
-        "rope_scaling": {"rope_type": "linear", "factor": 8.0},
+    "granite 4": {
+        "model_type": "granitemoehybrid",
+        "layer_types": ["attention"] * 3,
+        "num_local_experts": 0,
+        "shared_intermediate_size": 192,
+        "position_embedding_type": "rope",
+        "attention_multiplier": 0.1,
+        "embedding_multiplier": 3.0,
+        "residual_multiplier": 0.3,
+        "logits_scaling": 2.0,
+        "rms_norm_eps": 0.02,  # so high that a wrong scale of it shows
     },
+    "gemma 2": GEMMA_2 | {"query_pre_attn_scalar": 24},
+    "gemma 3": GEMMA_3,
+    "gemma 3 with vision": GEMMA_3 | {"inside": "gemma3"},
 }
 VARIANTS = FAMILIES | {
     "a key head for each query head": {"num_key_value_heads": 4},
     "one key head": {"num_key_value_heads": 1},
-    "untied head": {"tie_word_embeddings": False},
     "llama 3 rope": {"rope_parameters": LLAMA_3_ROPE | {"rope_theta": 500.0}},
+    "yarn": {"max_position_embeddings": 2048, "rope_parameters": YARN | {"beta_fast": 8, "beta_slow": 2}},
     "all biases": {"attention_bias": True, "mlp_bias": True},
     "wide heads": {"head_dim": 64},
     "odd sizes": {

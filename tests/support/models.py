@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import torch
-from transformers import AutoConfig, AutoModelForCausalLM
+from transformers import AutoConfig, AutoModelForCausalLM, AutoModelForImageTextToText, PreTrainedConfig
 
 from fleettune.model.adapter import Adapter, Factors, initial_adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
@@ -52,6 +52,16 @@ GEMMA_2 = {
 }
 WHOLE_BLOCKS = {"head_dim": 32, "intermediate_size": 128}
 """With these, its sizes suit the native kernels."""
+_VISION = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2, "head_dim": 8}
+
+
+def random_config(model_type: str = "llama", inside: str | None = None, **settings) -> PreTrainedConfig:
+    """`inside` names a kind of multimodal checkpoint, whose text model it then is."""
+    config = AutoConfig.for_model(model_type, **deepcopy(TINY | settings))
+    if not inside:
+        return config
+    parts = {"text_config": config, "vision_config": dict(_VISION)}
+    return AutoConfig.for_model(inside, **parts, tie_word_embeddings=config.tie_word_embeddings)
 
 
 def random_model(
@@ -59,7 +69,8 @@ def random_model(
 ) -> Path:
     """Saves a model as transformers would. Gains and biases are random too, so that ignoring one shows."""
     torch.manual_seed(0)
-    model = AutoModelForCausalLM.from_config(AutoConfig.for_model(model_type, **deepcopy(TINY | settings)))
+    auto_class = AutoModelForImageTextToText if settings.get("inside") else AutoModelForCausalLM
+    model = auto_class.from_config(random_config(model_type, **settings))
     with torch.no_grad():
         for name, parameter in model.named_parameters():
             spread = 0.2 if parameter.ndim == 1 else parameter.shape[1] ** -0.5

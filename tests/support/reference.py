@@ -1,16 +1,15 @@
 """The same training on one machine, by transformers and PEFT: what split legs must equal."""
 
-import re
 from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 import torch
+import transformers
 from peft import LoraConfig, get_peft_model
-from transformers import AutoModelForCausalLM
 
 from fleettune.model.adapter import Adapter
-from fleettune.model.config import module_name
+from fleettune.model.config import ModelConfig
 
 Examples = Sequence[tuple[np.ndarray, int]]
 Products = dict[tuple[int, str], np.ndarray]
@@ -38,10 +37,16 @@ def padded(examples: Examples) -> dict[str, torch.Tensor]:
     return {"input_ids": ids, "attention_mask": mask, "labels": labels}
 
 
-class _Unfused(torch.nn.Module):
-    """One of Phi-3's fused matrices as its projections apart, so that PEFT gives each its own factors."""
+def loaded(folder: Path) -> torch.nn.Module:
+    """The model as transformers computes it."""
+    auto_class = getattr(transformers, ModelConfig.load(folder).auto_class)
+    return auto_class.from_pretrained(folder, dtype=torch.float32, attn_implementation="eager")
 
-    def __init__(self, fused: torch.nn.Linear, **heights: int) -> None:
+
+class _Unfused(torch.nn.Module):
+    """A fused matrix as its projections apart, so that PEFT gives each its own factors."""
+
+    def __init__(self, fused: torch.nn.Linear, heights: dict[str, int]) -> None:
         super().__init__()
         for name, weight in zip(heights, fused.weight.data.split(list(heights.values())), strict=True):
             self.add_module(name, linear := torch.nn.Linear(*weight.shape[::-1], bias=False))
@@ -51,23 +56,28 @@ class _Unfused(torch.nn.Module):
         return torch.cat([part(x) for part in self.children()], -1)
 
 
-def _unfuse(attention, mlp) -> None:
-    queries, wide = attention.o_proj.in_features, mlp.down_proj.in_features
-    keys = attention.num_key_value_heads * attention.head_dim
-    attention.qkv_proj = _Unfused(attention.qkv_proj, q_proj=queries, k_proj=keys, v_proj=keys)
-    mlp.gate_up_proj = _Unfused(mlp.gate_up_proj, gate_proj=wide, up_proj=wide)
+def _unfuse(model: torch.nn.Module, config: ModelConfig, version: Adapter) -> list[str]:
+    """Gives each of the version's projections a module of its own, and returns their names."""
+    heights, names = dict[str, dict[str, int]](), []
+    for layer, projection in version:
+        name, rows, height = config.place(layer, projection)
+        if rows != slice(0, height):
+            heights.setdefault(name, {})[projection] = rows.stop - rows.start
+            name = f"{name}.{projection}"
+        names.append(name)
+    for name, its_heights in heights.items():
+        model.set_submodule(name, _Unfused(model.get_submodule(name), its_heights))
+    return names
 
 
 class Reference:
     """A PEFT model with a version's factors, and the gradients that split passes must add up to."""
 
     def __init__(self, folder: Path, version: Adapter, cut: int) -> None:
-        model = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32, attn_implementation="eager")
-        for layer in model.model.layers if model.config.model_type == "phi3" else ():
-            _unfuse(layer.self_attn, layer.mlp)
+        model, config = loaded(folder), ModelConfig.load(folder)
         model.lm_head.register_forward_hook(lambda _, __, logits: setattr(self, "_uncapped", logits))
-        found = {re.sub(r"(qkv|gate_up)_proj\.", "", name): name for name, _ in model.named_modules()}
-        names, rank = [found[module_name(*key)] for key in version], len(version[0, "q"].a_RI)
+        names, rank = _unfuse(model, config, version), len(next(iter(version.values())).a_RI)
+        self._logit_scale = config.logit_scale
         self.model = get_peft_model(model, LoraConfig(target_modules=names, r=rank, lora_alpha=rank))
         self._modules = dict(zip(version, map(model.get_submodule, names), strict=True))
         self._lower = {key: factors for key, factors in version.items() if key[0] < cut}
@@ -87,9 +97,18 @@ class Reference:
         *parts, at_logits = torch.autograd.grad(answers * output.loss, [*frozen, *factors, self._uncapped])
         upper = torch.cat([(x.T if index % 2 else x).flatten() for index, x in enumerate(parts[len(frozen) :])])
         head = self.model.get_output_embeddings().weight.detach()
-        length = min(len(examples) ** 0.5, float((at_logits @ head).norm() / head.norm(dim=1).max()))
+        length = min(
+            len(examples) ** 0.5, float((at_logits @ head).norm() / head.norm(dim=1).max()) / self._logit_scale
+        )
         lower = {key: part.double().numpy() for key, part in zip(self._lower, parts, strict=False)}
         return output.loss.item(), (upper * length / upper.norm()).numpy(), lower
+
+    def gradient(self, examples: Examples) -> tuple[float, np.ndarray]:
+        """The mean loss, and the gradient of all factors, flat."""
+        loss = self.model(**padded(examples)).loss
+        factors = [side["default"].weight for each in self._modules.values() for side in (each.lora_A, each.lora_B)]
+        parts = [x.T if index % 2 else x for index, x in enumerate(torch.autograd.grad(loss, factors))]
+        return loss.item(), torch.cat([x.flatten() for x in parts]).numpy()
 
     def change(self, gradients: Sequence[Products], directions: Sequence[int]) -> Products:
         """A leg's update: minus its passes' summed gradient, less what these directions cannot reach."""

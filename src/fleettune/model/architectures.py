@@ -4,13 +4,31 @@ A function takes the settings of a config.json, and returns the fields of `Model
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from typing import Any, NamedTuple
 
-from fleettune.model.known_settings import LONG_ROPE, ROPE, Unsupported, check_known
-from fleettune.model.rope import Llama3Scaling, Rope
+from fleettune.model.known_settings import LONG_ROPE, QUERY_GROWTH, ROPE, YARN, Unsupported, check_known
+from fleettune.model.rope import Llama3Scaling, Rope, YarnScaling
 
 Settings = dict[str, Any]
+
+ATTENTION_MATRICES: dict[str, tuple[str, ...]] = {f"self_attn.{name}_proj": (name,) for name in "qkvo"}
+MLP_MATRICES: dict[str, tuple[str, ...]] = {f"mlp.{name}_proj": (name,) for name in ("gate", "up", "down")}
+INPUT_NORMS = {"attention_input": "input_layernorm", "mlp_input": "post_attention_layernorm"}
+OUTPUT_NORMS = {"attention_output": "post_attention_layernorm", "mlp_output": "post_feedforward_layernorm"}
+HEAD_NORMS = {"query": "self_attn.q_norm", "key": "self_attn.k_norm"}
+_GEMMA_NORMS = INPUT_NORMS | OUTPUT_NORMS | {"mlp_input": "pre_feedforward_layernorm"}
+
+USUAL_SETTINGS: dict[str, Settings] = {
+    "gemma3_text": {
+        "num_attention_heads": 8, "num_key_value_heads": 4, "head_dim": 256, "vocab_size": 262_208, "eos_token_id": 1,
+        "max_position_embeddings": 131_072,
+    },
+    "ministral3": {"num_key_value_heads": 8, "head_dim": 128, "rms_norm_eps": 1e-5, "eos_token_id": 2},
+    "olmo3": {"rms_norm_eps": 1e-5},
+    "phi3": {"rms_norm_eps": 1e-5, "original_max_position_embeddings": 4096, "max_position_embeddings": 4096},
+}  # fmt: skip
+"""What transformers assumes in a family where a config.json is silent."""
 
 
 class Attention(NamedTuple):
@@ -21,11 +39,10 @@ class Attention(NamedTuple):
 
 
 def llama(settings: Settings) -> Settings:
-    attention = ("q", "k", "v", "o") if settings.get("attention_bias") else ()
     return {
         "attention": (Attention(_rope(settings)),),
         "activation": _activation(settings.get("hidden_act", "silu")),
-        "biased": attention + (("gate", "up", "down") if settings.get("mlp_bias") else ()),
+        "biased": _attention_biases(settings) + (("gate", "up", "down") if settings.get("mlp_bias") else ()),
     }
 
 
@@ -43,7 +60,7 @@ def qwen2(settings: Settings) -> Settings:
 
 
 def qwen3(settings: Settings) -> Settings:
-    return qwen2(settings) | {"biased": llama(settings | {"mlp_bias": False})["biased"], "head_norms": True}
+    return qwen2(settings) | {"biased": _attention_biases(settings), "norms": INPUT_NORMS | HEAD_NORMS}
 
 
 def smollm3(settings: Settings) -> Settings:
@@ -59,15 +76,56 @@ def smollm3(settings: Settings) -> Settings:
 
 def phi3(settings: Settings) -> Settings:
     """LongRoPE is computed as it is within the original context, to which examples are then limited."""
-    given = settings.get("rope_scaling") or settings.get("rope_parameters") or {}
-    rope, own = _rope(settings, has_long_rope=True), {"norm_epsilon": float(settings.get("rms_norm_eps", 1e-5))}
-    if rope.divisors:
-        original = settings.get("original_max_position_embeddings", 4096)
-        stretch = max(1, given.get("factor") or settings.get("max_position_embeddings", 4096) / original)
-        gain = given.get("attention_factor") or math.sqrt(1 + math.log(stretch, original))
-        own |= {"query_scale": gain**2 / math.sqrt(2 * len(rope.divisors)), "most_tokens": original}
-    attention = (Attention(rope, settings.get("sliding_window")),)
-    return own | {"attention": attention, "activation": _activation(settings.get("hidden_act", "silu")), "fused": True}
+    rope = _rope(settings, also=LONG_ROPE)
+    return {
+        "attention": (Attention(rope, settings.get("sliding_window")),),
+        "activation": _activation(settings.get("hidden_act", "silu")),
+        "matrices": {
+            "self_attn.qkv_proj": ("q", "k", "v"),
+            "self_attn.o_proj": ("o",),
+            "mlp.gate_up_proj": ("gate", "up"),
+            "mlp.down_proj": ("down",),
+        },
+        "most_tokens": settings["original_max_position_embeddings"] if rope.divisors else None,
+    }
+
+
+def granitemoehybrid(settings: Settings) -> Settings:
+    """Granite 4, in the sizes that have attention in every layer, and no experts.
+
+    Each block's output is multiplied by a constant before it joins the stream. We hold the stream divided by that
+    instead. Only norms read the stream, and with their epsilon scaled alike they give the same values.
+    """
+    if set(settings.get("layer_types") or ["mamba"]) - {"attention", "full_attention"}:
+        raise Unsupported("Mamba layers, as in the Granite 4 models with an H in their names")
+    if settings.get("num_local_experts", 8):
+        raise Unsupported("a mixture of experts")
+    stream_scale = 1 / settings.get("residual_multiplier", 1)
+    mlp = {"shared_mlp.input_linear": ("gate", "up"), "shared_mlp.output_linear": ("down",)}
+    return {
+        "attention": (Attention(_rope(settings) if settings.get("position_embedding_type") == "rope" else None),),
+        "activation": _activation(settings.get("hidden_act", "silu")),
+        "biased": _attention_biases(settings),
+        "matrices": ATTENTION_MATRICES | mlp,
+        "mlp_width": int(settings.get("shared_intermediate_size", 1024)),
+        "stream_scale": stream_scale,
+        "embedding_scale": settings.get("embedding_multiplier", 1) * stream_scale,
+        "norm_epsilon": settings.get("rms_norm_eps", 1e-6) * stream_scale**2,
+        "query_scale": float(settings.get("attention_multiplier", 1)),
+        "logit_scale": 1 / settings.get("logits_scaling", 1),
+    }
+
+
+def ministral3(settings: Settings) -> Settings:
+    """Its queries grow with their place only beyond the original context, to which examples are then limited."""
+    given = settings.get("rope_scaling") or settings.get("rope_parameters")
+    if not given:
+        raise KeyError("rope_parameters")
+    return {
+        "attention": (Attention(_rope(settings, also=QUERY_GROWTH), settings.get("sliding_window")),),
+        "activation": _activation(settings.get("hidden_act", "silu")),
+        "most_tokens": given["original_max_position_embeddings"] if given["llama_4_scaling_beta"] else None,
+    }
 
 
 def gemma2(settings: Settings) -> Settings:
@@ -81,25 +139,36 @@ def gemma2(settings: Settings) -> Settings:
 
 
 def gemma3_text(settings: Settings) -> Settings:
-    ropes = settings.get("rope_parameters") or {}
-    near_rope = _rope({"rope_parameters": ropes.get("sliding_attention")}, settings.get("rope_local_base_freq", 10_000))
-    near = Attention(near_rope, settings.get("sliding_window", 4096))
-    far_rope = (ropes.get("full_attention") or {}) | (settings.get("rope_scaling") or {})
-    far = Attention(_rope({"rope_parameters": far_rope}, settings.get("rope_theta", 1_000_000)))
-    sliding = _sliding(settings, lambda layer: (layer + 1) % settings.get("sliding_window_pattern", 6) > 0)
-    return _gemma(settings) | {"attention": tuple(near if slides else far for slides in sliding), "head_norms": True}
+    near_theta, period = settings.get("rope_local_base_freq", 10_000), settings.get("sliding_window_pattern", 6)
+    attention = _near_and_far(settings, near_theta, far_theta=1_000_000, period=period)
+    return _gemma(settings) | {"attention": attention, "norms": _GEMMA_NORMS | HEAD_NORMS}
 
 
 def _gemma(settings: Settings) -> Settings:
     return {
-        "biased": ("q", "k", "v", "o") if settings.get("attention_bias") else (),
+        "biased": _attention_biases(settings),
         "activation": _activation(settings.get("hidden_activation", "gelu_pytorch_tanh")),
         "tied_head": settings.get("tie_word_embeddings", True),
-        "output_norms": True,
+        "norms": _GEMMA_NORMS,
         "gain_offset": 1.0,
         "embedding_scale": settings["hidden_size"] ** 0.5,
         "query_scale": settings.get("query_pre_attn_scalar", 256) ** -0.5,
     }
+
+
+def _attention_biases(settings: Settings) -> tuple[str, ...]:
+    return ("q", "k", "v", "o") if settings.get("attention_bias") else ()
+
+
+def _near_and_far(settings: Settings, near_theta: float, far_theta: float, period: int) -> tuple[Attention, ...]:
+    """Sliding and full layers, each kind with a RoPE of its own. By default the last layer of each period is full."""
+    ropes = settings.get("rope_parameters") or {}
+    check_known(ropes, {"sliding_attention", "full_attention"})
+    near_rope = _rope({"rope_parameters": ropes.get("sliding_attention")}, near_theta)
+    near = Attention(near_rope, settings.get("sliding_window", 4096))
+    far_rope = (ropes.get("full_attention") or {}) | (settings.get("rope_scaling") or {})
+    far = Attention(_rope(settings | {"rope_scaling": None, "rope_parameters": far_rope}, far_theta))
+    return tuple(near if slides else far for slides in _sliding(settings, lambda layer: (layer + 1) % period > 0))
 
 
 def _sliding(settings: Settings, by_default: Callable[[int], bool]) -> list[bool]:
@@ -115,25 +184,64 @@ def _activation(name: str) -> str:
     return name
 
 
-def _rope(settings: Settings, usual_theta: float = 10_000, has_long_rope: bool = False) -> Rope:
-    rope = settings.get("rope_scaling") or settings.get("rope_parameters") or {}
-    check_known(rope, ROPE | LONG_ROPE if has_long_rope else ROPE)
-    theta = float(rope.get("rope_theta") or settings.get("rope_theta") or usual_theta)
-    match rope.get("rope_type") or rope.get("type") or "default":
+def _rope(settings: Settings, usual_theta: float = 10_000, also: Set[str] = frozenset()) -> Rope:
+    """`also` has the settings of RoPE that transformers follows in this family, and not in all."""
+    given = settings.get("rope_scaling") or settings.get("rope_parameters") or {}
+    kind = given.get("rope_type") or given.get("type") or "default"
+    check_known(given, ROPE | also | (YARN if kind == "yarn" else set()))
+    plain = Rope(
+        theta=float(given.get("rope_theta") or settings.get("rope_theta") or usual_theta),
+        share=float(given.get("partial_rotary_factor") or settings.get("partial_rotary_factor") or 1),
+    )
+    match kind:
         case "default":
-            return Rope(theta)
+            return plain
         case "linear":
-            return Rope(theta, float(rope["factor"]))
+            return plain._replace(slowdown=float(given["factor"]))
         case "llama3":
-            band = (float(rope[f"{end}_freq_factor"]) for end in ("low", "high"))
-            scaling = Llama3Scaling(int(rope["original_max_position_embeddings"]), *band)
-            return Rope(theta, float(rope["factor"]), scaling)
-        case "longrope" | "su" if has_long_rope:
-            return Rope(theta, divisors=tuple(map(float, rope["short_factor"])))
-        case kind:
-            raise Unsupported(f"the RoPE scaling {kind!r}")
+            band = (float(given[f"{end}_freq_factor"]) for end in ("low", "high"))
+            scaling = Llama3Scaling(int(given["original_max_position_embeddings"]), *band)
+            return plain._replace(slowdown=float(given["factor"]), scaling=scaling)
+        case "longrope" | "su" | "yarn" if "short_factor" in also:  # Phi-3 has had all three names for it
+            return _with_long_rope(plain, given, settings)
+        case "yarn":
+            return _with_yarn(plain, given, settings)
+    raise Unsupported(f"the RoPE scaling {kind!r}")
 
 
-ARCHITECTURES = {
-    family.__name__: family for family in (llama, mistral, qwen2, qwen3, smollm3, phi3, gemma2, gemma3_text)
-}
+def _with_long_rope(plain: Rope, given: Settings, settings: Settings) -> Rope:
+    original = settings["original_max_position_embeddings"]
+    stretch = max(1, given.get("factor") or settings["max_position_embeddings"] / original)
+    gain = given.get("attention_factor") or math.sqrt(1 + math.log(stretch, original))
+    return plain._replace(divisors=tuple(map(float, given["short_factor"])), gain=float(gain))
+
+
+def _with_yarn(plain: Rope, given: Settings, settings: Settings) -> Rope:
+    original = int(given.get("original_max_position_embeddings") or settings["max_position_embeddings"])
+    slowdown = float(given["factor"] or settings["max_position_embeddings"] / original)
+    gain = yarn_gain(slowdown)
+    if given.get("mscale") and given.get("mscale_all_dim"):
+        gain = yarn_gain(slowdown, given["mscale"]) / yarn_gain(slowdown, given["mscale_all_dim"])
+    scaling = YarnScaling(original, float(given.get("beta_slow") or 1), float(given.get("beta_fast") or 32))
+    return plain._replace(slowdown=slowdown, scaling=scaling, gain=float(given.get("attention_factor") or gain))
+
+
+def yarn_gain(slowdown: float, strength: float = 1.0) -> float:
+    """What YaRN multiplies queries and keys by, unless a model says otherwise."""
+    return 1 + strength * math.log(max(1, slowdown)) / 10
+
+
+def refusal(settings: Settings) -> Unsupported:
+    """Says why a model of a family that is not listed here is refused."""
+    family, text = settings["model_type"], settings.get("text_config") or settings
+    has_tables_by_default = family in ("gemma4", "gemma4_text", "gemma3n", "gemma3n_text")
+    if text.get("hidden_size_per_layer_input", has_tables_by_default):
+        return Unsupported(
+            f"the architecture {family!r}, in which every layer looks up an embedding by each token's id. "
+            "A split server would need those ids, and they never leave a device"
+        )
+    return Unsupported(f"the architecture {family!r}")
+
+
+_FAMILIES = llama, mistral, ministral3, qwen2, qwen3, smollm3, phi3, granitemoehybrid, gemma2, gemma3_text
+ARCHITECTURES = {family.__name__: family for family in _FAMILIES}

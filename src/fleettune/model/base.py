@@ -2,7 +2,6 @@
 
 import filecmp
 import json
-from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
 
@@ -10,8 +9,9 @@ import numpy as np
 
 from fleettune.errors import UserError
 from fleettune.model.arrays import Floats, Indices
-from fleettune.model.config import PROJECTIONS, ModelConfig, module_name
+from fleettune.model.config import PROJECTIONS, ModelConfig
 from fleettune.model.kernels.portable import soft_cap, times_cap_slope
+from fleettune.model.multimodal import loaded_name
 from fleettune.model.tokens import DEFAULT_LIMIT, SMALL_MODEL_LIMIT, Encoder
 from fleettune.model.weights import Weight, read_index
 
@@ -33,20 +33,21 @@ class BaseModel:
 
     @cached_property
     def tensors(self) -> dict[str, Weight]:
-        """What transformers would load from the folder, by its Hugging Face name."""
+        """What transformers would load from the folder for the text model, by the names that it then gives them."""
         if (self.folder / "adapter_config.json").exists():
             raise UserError(f"{self.folder} has an adapter, which transformers would add: merge it, or move it away.")
         if not (paths := _weight_files(self.folder)):
             raise UserError(f"{self.folder} has no .safetensors file: download the model's weights in that format.")
         tensors = dict[str, Weight]()
-        for name, weight in (each for path in paths for each in read_index(path).items()):
-            if (first := tensors.setdefault(name, weight)) is not weight:
+        for stored, weight in (each for path in paths for each in read_index(path).items()):
+            name = loaded_name(stored, self.config.wrapper) if self.config.wrapper else stored
+            if name and (first := tensors.setdefault(name, weight)) is not weight:
                 raise UserError(f"{first.path} and {weight.path.name} both hold {name}: remove one.")
         return tensors
 
     @property
     def embedding(self) -> Weight:
-        return self._tensor("model.embed_tokens.weight", self.config.vocab, self.config.width)
+        return self._tensor(f"{self.config.trunk}.embed_tokens.weight", self.config.vocab, self.config.width)
 
     @cached_property
     def head(self) -> Weight:
@@ -62,7 +63,9 @@ class BaseModel:
 
     @property
     def final_norm(self) -> Floats:
-        return self._gain("model.norm.weight", self.config.width)
+        """The gain that gives the head's input, whose products with the head's rows are the logits."""
+        config = self.config
+        return self._gain(f"{config.trunk}.{config.final_norm_name}.weight", config.width) * config.logit_scale
 
     def embed(self, ids: Indices) -> Floats:
         """The first layer's input."""
@@ -79,25 +82,21 @@ class BaseModel:
         (name, rows, height), shape = self.config.place(layer, projection), self.config.shape(projection)
         if (whole := self._tensor(f"{name}.weight", height, shape[1])).shape == shape:
             return whole
-        offset, size = whole.offset + whole.size // height * rows.start, whole.size // height * shape[0]
-        return whole.derived.setdefault(projection, replace(whole, offset=offset, shape=shape, size=size, derived={}))
+        return whole.derived.setdefault(projection, whole.part(rows))
 
     def bias(self, layer: int, projection: str) -> Floats | None:
         if projection not in self.config.biased:
             return None
-        return self._tensor(f"{module_name(layer, projection)}.bias", self.config.shape(projection)[0]).values
+        name, rows, height = self.config.place(layer, projection)
+        return self._tensor(f"{name}.bias", height).values[rows]
 
     def gains(self, layer: int) -> dict[str, Floats]:
         """The gains of those norms that the layer has, by what they norm."""
         config = self.config
-        names = {"attention_input": "input_layernorm", "mlp_input": "post_attention_layernorm"}
-        if config.output_norms:
-            names["attention_output"] = "post_attention_layernorm"
-            names |= {"mlp_input": "pre_feedforward_layernorm", "mlp_output": "post_feedforward_layernorm"}
-        gains = {role: self._gain(f"model.layers.{layer}.{name}.weight", config.width) for role, name in names.items()}
-        for role in ("query", "key") if config.head_norms else ():
-            gains[role] = self._gain(f"model.layers.{layer}.self_attn.{role[0]}_norm.weight", config.head_dim)
-        return gains
+        return {
+            role: self._gain(config.in_layer(layer, f"{name}.weight"), config.norm_width(role))
+            for role, name in config.norms.items()
+        }
 
     def _gain(self, name: str, width: int) -> Floats:
         return self._tensor(name, width).values + self.config.gain_offset

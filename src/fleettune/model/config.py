@@ -2,23 +2,20 @@
 
 import json
 import math
-from dataclasses import dataclass, replace
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
 from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
 from fleettune.errors import UserError
-from fleettune.model.architectures import ARCHITECTURES, Attention
+from fleettune.model import architectures
+from fleettune.model.architectures import ARCHITECTURES, USUAL_SETTINGS, Attention
 from fleettune.model.known_settings import MODEL, OF_A_FAMILY, Unsupported, check_known
+from fleettune.model.multimodal import WRAPPERS, Wrapper, text_settings
 
 PROJECTIONS = ("q", "k", "v", "o", "gate", "up", "down")
-FUSED = {"qkv": ("q", "k", "v"), "o": ("o",), "gate_up": ("gate", "up"), "down": ("down",)}
-
-
-def module_name(layer: int, projection: str) -> str:
-    """Where transformers keeps this one of `ModelConfig.modules`."""
-    block = "mlp" if projection in ("gate", "up", "gate_up", "down") else "self_attn"
-    return f"model.layers.{layer}.{block}.{projection}_proj"
+LLAMA_MATRICES = architectures.ATTENTION_MATRICES | architectures.MLP_MATRICES
 
 
 @dataclass(frozen=True)
@@ -37,26 +34,56 @@ class ModelConfig:
     norm_epsilon: float = 1e-6
     attention: tuple[Attention, ...] = (Attention(),)  # by layer, and then over again
     activation: str = "silu"
-    head_norms: bool = False  # on each head's queries and keys
-    output_norms: bool = False  # on what attention and the MLP add to the residual stream
+    matrices: Mapping[str, tuple[str, ...]] = field(default_factory=LLAMA_MATRICES.copy, hash=False)
+    """The stored matrices by their names in a layer, each with the projections that it holds, one below another."""
+    norms: Mapping[str, str] = field(default_factory=architectures.INPUT_NORMS.copy, hash=False)
+    """The names in a layer of the norms that it has, by what they norm."""
+    norms_span_heads: bool = False  # whether those on queries and keys take all heads together, or each by itself
+    final_norm_name: str = "norm"
     gain_offset: float = 0.0  # added to every norm's stored weight
+    stream_scale: float = 1.0  # our residual stream over transformers'. `embedding_scale` and `norm_epsilon` have it
     embedding_scale: float = 1.0
     query_scale: float | None = None  # None for the usual one
+    logit_scale: float = 1.0  # applied as a part of the final norm's gain
     score_cap: float = 0.0  # the soft caps of attention's scores and of the logits; 0 for none
     logit_cap: float = 0.0
-    fused: bool = False  # whether its matrices are stored as in FUSED
     most_tokens: int | None = None  # beyond which it is not computed as transformers does
+    wrapper: Wrapper | None = None  # if it is the text model of a multimodal checkpoint
 
     @property
-    def modules(self) -> dict[str, tuple[str, ...]]:
-        """A layer's stored matrices, each with the projections that it holds, one below another."""
-        return FUSED if self.fused else {name: (name,) for name in PROJECTIONS}
+    def head_norms(self) -> bool:
+        """Whether queries and keys have norms."""
+        return "query" in self.norms
+
+    @property
+    def output_norms(self) -> bool:
+        """Whether what attention and the MLP add to the residual stream has norms."""
+        return "mlp_output" in self.norms
+
+    @property
+    def trunk(self) -> str:
+        """What transformers calls the module that has the embedding, the layers and the final norm."""
+        return self.wrapper.trunk if self.wrapper else "model"
+
+    @property
+    def auto_class(self) -> str:
+        """The class by which transformers loads it."""
+        return self.wrapper.auto_class if self.wrapper else "AutoModelForCausalLM"
+
+    def in_layer(self, layer: int, name: str) -> str:
+        """What transformers calls that part of the layer."""
+        return f"{self.trunk}.layers.{layer}.{name}"
 
     def place(self, layer: int, projection: str) -> tuple[str, slice, int]:
         """The name of the stored matrix that holds the projection, its rows there, and that matrix's height."""
-        module, held = next(each for each in self.modules.items() if projection in each[1])
+        name, held = next(each for each in self.matrices.items() if projection in each[1])
         ends, index = [0, *accumulate(self.shape(each)[0] for each in held)], held.index(projection)
-        return module_name(layer, module), slice(ends[index], ends[index + 1]), ends[-1]
+        return self.in_layer(layer, name), slice(ends[index], ends[index + 1]), ends[-1]
+
+    def norm_width(self, role: str) -> int:
+        if role not in ("query", "key"):
+            return self.width
+        return self.shape(role[0])[0] if self.norms_span_heads else self.head_dim
 
     def check_token_limit(self, limit: int) -> None:
         if (most := self.most_tokens) and limit > most:
@@ -105,11 +132,18 @@ class ModelConfig:
             raise UserError(f"{path} is not a valid model configuration ({error}): download it again.") from error
 
 
-def _parse(settings: dict[str, Any]) -> ModelConfig:
-    if settings["model_type"] not in ARCHITECTURES:
-        raise Unsupported(f"the architecture {settings['model_type']!r}")
-    if settings.get("quantization_config"):
+def model_settings(stored: dict[str, Any]) -> dict[str, Any]:
+    """The text model's settings, from those of a config.json, with what its family assumes."""
+    text = text_settings(stored)
+    return USUAL_SETTINGS.get(text["model_type"], {}) | text
+
+
+def _parse(stored: dict[str, Any]) -> ModelConfig:
+    if stored.get("quantization_config"):
         raise Unsupported("quantized weights")
+    settings = model_settings(stored)
+    if settings["model_type"] not in ARCHITECTURES:
+        raise architectures.refusal(settings)
     check_known(settings, MODEL | OF_A_FAMILY.get(settings["model_type"], set()))
     width, heads = int(settings["hidden_size"]), int(settings["num_attention_heads"])
     eos = settings["eos_token_id"]
@@ -127,12 +161,17 @@ def _parse(settings: dict[str, Any]) -> ModelConfig:
         family=settings["model_type"],
         tied_head=bool(settings.get("tie_word_embeddings", False)),
         norm_epsilon=float(settings.get("rms_norm_eps", 1e-6)),
+        wrapper=WRAPPERS.get(stored["model_type"]),
     )
     config = replace(config, **ARCHITECTURES[settings["model_type"]](settings))
     if config.layers < 2:
         raise Unsupported("fewer than two layers, which cannot be split")
     if config.heads % config.kv_heads or config.head_dim % 2 or not 0 <= config.eos_id < config.vocab:
         raise ValueError("its heads or its end token do not fit its sizes")
-    if (rope := config.attention[0].rope) and len(rope.divisors) not in (0, config.head_dim // 2):
-        raise ValueError("its short_factor does not fit its heads")
+    for rope in {each.rope for each in config.attention if each.rope}:
+        turned = rope.turned(config.head_dim)
+        if turned % 2 or not 0 < turned <= config.head_dim:
+            raise ValueError("its partial_rotary_factor does not fit its heads")
+        if len(rope.divisors) not in (0, turned // 2):
+            raise ValueError("its short_factor does not fit its heads")
     return config

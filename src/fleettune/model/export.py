@@ -39,7 +39,7 @@ def export_peft(
     It writes the same bytes as the safetensors library, but a module at a time, where that needs all in memory.
     """
     rank, value_bytes, shapes = len(adapter[0, "q"].a_RI), np.dtype(dtype).itemsize, {}
-    modules = list(product(range(config.layers), config.modules.values()))
+    modules = list(product(range(config.layers), config.matrices.values()))
     modules.sort(key=lambda each: config.place(each[0], each[1][0])[0])
     for layer, held in modules:
         name, _, height = config.place(layer, held[0])
@@ -65,6 +65,9 @@ def settings_for(folder: Path, base: str | None = None) -> dict[str, Any]:
     ranks = {name.split(".")[-3]: each.shape[0] for name, each in tensors if name.endswith(".lora_A.weight")}
     rank = min(ranks.values())
     fused_ranks = {module: its_rank for module, its_rank in ranks.items() if its_rank != rank}
+    targets: list[str] | str = list(ranks)
+    if any(".language_model." in name for name, _ in tensors):  # the model for images has modules of the same names
+        targets = rf".*\.language_model\..*\.({'|'.join(ranks)})"
     return {
         "peft_type": "LORA",
         **base_settings(base),
@@ -75,7 +78,7 @@ def settings_for(folder: Path, base: str | None = None) -> dict[str, Any]:
         "alpha_pattern": fused_ranks,
         "lora_dropout": 0.0,
         "bias": "none",
-        "target_modules": list(ranks),
+        "target_modules": targets,
     }
 
 

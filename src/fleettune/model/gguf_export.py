@@ -7,16 +7,19 @@ import os
 import re
 from collections.abc import Mapping
 from contextlib import closing
-from itertools import chain
+from itertools import chain, product
 from pathlib import Path
+from typing import Any
 
 import gguf
 import numpy as np
 
+from fleettune.errors import UserError
+from fleettune.model.architectures import yarn_gain
 from fleettune.model.base import BaseModel
-from fleettune.model.config import ModelConfig
+from fleettune.model.config import LLAMA_MATRICES, ModelConfig, model_settings
 from fleettune.model.gguf_tokenizer import add_tokenizer
-from fleettune.model.rope import Rope
+from fleettune.model.rope import Llama3Scaling, Rope, YarnScaling
 from fleettune.model.weights import Weight, read_index, widen
 
 logging.getLogger("gguf").setLevel(logging.WARNING)  # or it tells a device's log of each draft
@@ -24,6 +27,8 @@ logging.getLogger("gguf").setLevel(logging.WARNING)  # or it tells a device's lo
 ARCHITECTURES = {
     "llama": gguf.MODEL_ARCH.LLAMA,
     "mistral": gguf.MODEL_ARCH.LLAMA,
+    "ministral3": gguf.MODEL_ARCH.MISTRAL3,
+    "granitemoehybrid": gguf.MODEL_ARCH.GRANITE,
     "smollm3": gguf.MODEL_ARCH.SMOLLM3,
     "qwen2": gguf.MODEL_ARCH.QWEN2,
     "qwen3": gguf.MODEL_ARCH.QWEN3,
@@ -32,7 +37,7 @@ ARCHITECTURES = {
     "gemma3_text": gguf.MODEL_ARCH.GEMMA3,
 }
 """The names that llama.cpp gives to the families."""
-_ROTATING_NEIGHBOURS = gguf.MODEL_ARCH.LLAMA, gguf.MODEL_ARCH.SMOLLM3
+_ROTATING_NEIGHBOURS = gguf.MODEL_ARCH.LLAMA, gguf.MODEL_ARCH.SMOLLM3, gguf.MODEL_ARCH.MISTRAL3, gguf.MODEL_ARCH.GRANITE
 """Families in which llama.cpp rotates neighbouring rows of a head together, and transformers its two halves."""
 
 
@@ -50,7 +55,7 @@ def export_gguf(folder: Path, config: ModelConfig, path: Path) -> None:
 def export_base(base: BaseModel, path: Path, bare_pairs: bool = False) -> str:
     """The whole model, with its tokenizer and its chat template. Returns what a plain prompt needs before it."""
     config, writer = base.config, _writer(base.config)
-    settings = json.loads((base.folder / "config.json").read_bytes())
+    settings = model_settings(json.loads((base.folder / "config.json").read_bytes()))
     opening = add_tokenizer(writer, base.folder, config, bare_pairs)
     writer.add_file_type(gguf.LlamaFileType.MOSTLY_F16)
     writer.add_block_count(config.layers)
@@ -61,30 +66,53 @@ def export_base(base: BaseModel, path: Path, bare_pairs: bool = False) -> str:
     writer.add_head_count_kv(config.kv_heads)
     writer.add_key_length(config.head_dim)
     writer.add_value_length(config.head_dim)
-    writer.add_layer_norm_rms_eps(config.norm_epsilon)
+    writer.add_layer_norm_rms_eps(config.norm_epsilon / config.stream_scale**2)
     if config.score_cap or config.logit_cap:
         writer.add_attn_logit_softcapping(config.score_cap)
         writer.add_final_logit_softcapping(config.logit_cap)
-    near, *_, far = sorted((each for each in 2 * config.attention if each.rope), key=lambda each: not each.window)
-    rope, made = far.rope or Rope(), {}
-    writer.add_rope_freq_base(rope.theta)
-    if near.window and near.rope:
-        writer.add_sliding_window(near.window)
-        writer.add_rope_freq_base_swa(near.rope.theta)
-    if rope.scaling:
-        made["rope_freqs.weight"] = Rope(rope.theta).frequencies(config.head_dim) / rope.frequencies(config.head_dim)
-    elif rope.divisors and config.most_tokens:
-        given = settings.get("rope_scaling") or settings["rope_parameters"]
-        made = {f"rope_factors_{x}.weight": np.array(given[f"{x}_factor"], np.float32) for x in ("short", "long")}
-        writer.add_rope_scaling_orig_ctx_len(config.most_tokens)
-        writer.add_rope_scaling_attn_factors(math.sqrt(config.score_scale * math.sqrt(config.head_dim)))
-    elif rope.slowdown != 1:
-        writer.add_rope_scaling_type(gguf.RopeScalingType.LINEAR)
-        writer.add_rope_scaling_factor(rope.slowdown)
+    if ARCHITECTURES[config.family] == gguf.MODEL_ARCH.GRANITE:
+        writer.add_embedding_scale(config.embedding_scale / config.stream_scale)
+        writer.add_residual_scale(1 / config.stream_scale)
+        writer.add_attention_scale(config.score_scale)
+        writer.add_logit_scale(1 / config.logit_scale)
+        writer.add_rope_scaling_finetuned(config.attention[0].rope is not None)  # its switch for RoPE in this family
+    made = _add_rope(writer, config, settings.get("rope_scaling") or settings.get("rope_parameters") or {})
     unused = ("inv_freq", "lm_head.weight") if config.tied_head else ("inv_freq",)
     tensors = {name: each for name, each in base.tensors.items() if not name.endswith(unused)}
     _write(writer, config, tensors, made=made, path=path)
     return opening
+
+
+def _add_rope(writer: gguf.GGUFWriter, config: ModelConfig, given: Mapping[str, Any]) -> dict[str, np.ndarray]:
+    """Writes the settings of RoPE and of the window, and returns the tensors that llama.cpp needs for them."""
+    kinds = sorted((each for each in config.attention if each.rope), key=lambda each: not each.window)
+    if not kinds:
+        return {}
+    near, rope = kinds[0], kinds[-1].rope or Rope()
+    writer.add_rope_freq_base(rope.theta)
+    writer.add_rope_dimension_count(rope.turned(config.head_dim))
+    if near.window and near.rope:
+        writer.add_sliding_window(near.window)
+        writer.add_rope_freq_base_swa(near.rope.theta)
+    if "llama_4_scaling_beta" in given:
+        writer.add_attn_temperature_scale(given["llama_4_scaling_beta"])
+    if isinstance(rope.scaling, Llama3Scaling):
+        return {"rope_freqs.weight": Rope(rope.theta).frequencies(config.head_dim) / rope.frequencies(config.head_dim)}
+    if rope.divisors and config.most_tokens:
+        writer.add_rope_scaling_orig_ctx_len(config.most_tokens)
+        writer.add_rope_scaling_attn_factors(rope.gain)
+        return {f"rope_factors_{x}.weight": np.array(given[f"{x}_factor"], np.float32) for x in ("short", "long")}
+    if isinstance(rope.scaling, YarnScaling):
+        if rope.scaling != YarnScaling(rope.scaling.original_context):
+            raise UserError("The model's YaRN has an unusual beta_fast or beta_slow: use PEFT for it.")
+        writer.add_rope_scaling_type(gguf.RopeScalingType.YARN)
+        writer.add_rope_scaling_factor(rope.slowdown)
+        writer.add_rope_scaling_orig_ctx_len(rope.scaling.original_context)
+        writer.add_rope_scaling_attn_factors(rope.gain / yarn_gain(rope.slowdown))  # llama.cpp applies the usual one
+    elif rope.slowdown != 1:
+        writer.add_rope_scaling_type(gguf.RopeScalingType.LINEAR)
+        writer.add_rope_scaling_factor(rope.slowdown)
+    return {}
 
 
 def _writer(config: ModelConfig) -> gguf.GGUFWriter:
@@ -100,6 +128,9 @@ def _write(
 ) -> None:
     """The file appears whole. `stored` has transformers' names, and is read a tensor at a time. `made` has GGUF's."""
     names = gguf.get_tensor_name_map(ARCHITECTURES[config.family], config.layers)
+    if ARCHITECTURES[config.family] == gguf.MODEL_ARCH.GRANITE:
+        stored = _with_llamas_matrices(stored, config)
+    stored = {name.replace(config.trunk, "model", 1): weight for name, weight in stored.items()}
     for name, values in made.items():
         writer.add_tensor_info(name, values.shape, values.dtype, values.nbytes)
     for name, weight in stored.items():
@@ -119,6 +150,18 @@ def _write(
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)
+
+
+def _with_llamas_matrices(stored: Mapping[str, Weight], config: ModelConfig) -> dict[str, Weight]:
+    """Gives each projection a matrix of its own, by Llama's name. Parts of one matrix all get its first factor."""
+    moved, gone = dict[str, Weight](), set[str]()
+    for layer, (llamas, (projection,)) in product(range(config.layers), LLAMA_MATRICES.items()):
+        own, rows, _ = config.place(layer, projection)
+        for suffix in ".weight", ".bias", ".weight.lora_a", ".weight.lora_b":
+            if weight := stored.get(own + suffix):
+                moved[config.in_layer(layer, llamas) + suffix] = weight if "lora_a" in suffix else weight.part(rows)
+                gone.add(own + suffix)
+    return {name: weight for name, weight in stored.items() if name not in gone} | moved
 
 
 def _values(name: str, weight: Weight, config: ModelConfig) -> np.ndarray:

@@ -27,9 +27,19 @@ MODEL = {
 }  # fmt: skip
 OF_A_FAMILY = {
     "phi3": {"original_max_position_embeddings", "resid_pdrop", "embd_pdrop", "auto_map"},
+    "granitemoehybrid": {
+        "embedding_multiplier", "residual_multiplier", "attention_multiplier", "logits_scaling", "init_method",
+        "shared_intermediate_size", "position_embedding_type", "num_local_experts",
+        # Of experts and Mamba layers, which a model that is not refused has none of.
+        "num_experts_per_tok", "output_router_logits", "router_aux_loss_coef", "mamba_chunk_size", "mamba_conv_bias",
+        "mamba_d_conv", "mamba_d_head", "mamba_d_state", "mamba_expand", "mamba_n_groups", "mamba_n_heads",
+        "mamba_proj_bias", "time_step_limit", "time_step_min", "time_step_max",
+    },
     "gemma2": {"attn_logit_softcapping", "final_logit_softcapping", "sliding_window_size"},
-}
+}  # fmt: skip
 LONG_ROPE = {"short_factor", "long_factor", "attention_factor"}
+YARN = {"beta_fast", "beta_slow", "mscale", "mscale_all_dim", "attention_factor"}
+QUERY_GROWTH = {"llama_4_scaling_beta", "max_position_embeddings"}
 ROPE = {"rope_type", "type", "rope_theta", "factor", "low_freq_factor", "high_freq_factor"}
 ROPE |= {"original_max_position_embeddings"}
 TOKENIZER = {
@@ -48,7 +58,8 @@ TOKENIZER = {
 _USUAL_VALUES = {
     "is_causal": True, "partial_rotary_factor": 1, "use_bidirectional_attention": False, "rope_interleaved": False,
     "use_mrope": False, "is_encoder_decoder": False, "add_cross_attention": False, "pruned_heads": {}, "bias": False,
-    "split_special_tokens": False, "fix_mistral_regex": False, "do_lower_case": False,
+    "split_special_tokens": False, "fix_mistral_regex": False, "do_lower_case": False, "truncate": True,
+    "normalization_function": "rmsnorm", "lm_head_bias": False, "full_attn_mod": 1, "interpolate_factor": 1,
 }  # fmt: skip
 
 

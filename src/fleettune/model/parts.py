@@ -17,7 +17,6 @@ from fleettune.model.weights import Weight, header_of
 COMMON_PARTS = ("config.json", "tokenizer.json", "ends.safetensors")
 """The parts come in this order, and then the layers' from the first up."""
 
-_ENDS = ("model.embed_tokens.weight", "model.norm.weight", "lm_head.weight")
 _BLOCK_BYTES = 1 << 20
 
 
@@ -58,13 +57,15 @@ def part_name(index: int) -> str:
 @cache
 def parts_of(folder: Path) -> list[Part]:
     base = BaseModel(folder)
+    config = base.config
     layers = [
-        {name: weight for name, weight in base.tensors.items() if name.startswith(f"model.layers.{layer}.")}
-        for layer in range(base.config.layers)
+        {name: weight for name, weight in base.tensors.items() if name.startswith(config.in_layer(layer, ""))}
+        for layer in range(config.layers)
     ]
-    ends = {name: weight for name, weight in base.tensors.items() if name in _ENDS}
-    if base.config.tied_head:
-        ends.pop("lm_head.weight", None)
+    end_names = {f"{config.trunk}.{name}.weight" for name in ("embed_tokens", config.final_norm_name)}
+    if not config.tied_head:
+        end_names.add("lm_head.weight")
+    ends = {name: weight for name, weight in base.tensors.items() if name in end_names}
     parts = [_copied(folder / name) for name in COMMON_PARTS[:2]]
     return parts + [_gathered(part_name(index), tensors) for index, tensors in enumerate([ends, *layers], len(parts))]
 

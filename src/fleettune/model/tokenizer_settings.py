@@ -37,7 +37,9 @@ _USUAL_TOKENS: dict[str, dict[str, str]] = {
 }
 """The classes that are known, each with the special tokens that it assumes."""
 _FAMILY_CLASS = {"qwen2": "Qwen2Tokenizer", "qwen3": "Qwen2Tokenizer"}
-_FAMILY_CLASS |= {"gemma2": "GemmaTokenizer", "gemma3_text": "GemmaTokenizer"}
+_FAMILY_CLASS |= dict.fromkeys(("gemma2", "gemma3", "gemma3_text"), "GemmaTokenizer")
+_FORCED_CLASS = {"qwen2": "Qwen2Tokenizer"}
+_FORCED_CLASS |= dict.fromkeys(("mistral", "mistral3", "ministral3", "phi3", "granitemoehybrid", "olmo3"), _AS_STORED)
 _FLAGS = ("content", "single_word", "lstrip", "rstrip", "normalized", "special")
 
 
@@ -126,8 +128,7 @@ def _class_of(config: Mapping[str, Any], stored: Mapping[str, Any], tokenizer: T
     """For some families transformers does not believe the class that the files name."""
     family = config["model_type"]
     declared = stored.get("tokenizer_class") or config.get("tokenizer_class") or _FAMILY_CLASS.get(family, _AS_STORED)
-    kind = {"qwen2": "Qwen2Tokenizer", "mistral": _AS_STORED, "phi3": _AS_STORED}.get(family, declared)
-    kind = kind.removesuffix("Fast")
+    kind = _FORCED_CLASS.get(family, declared).removesuffix("Fast")
     is_byte_level = "ByteLevel" in f"{tokenizer.pre_tokenizer} {tokenizer.decoder}"
     if kind == "PreTrainedTokenizer" or (kind == "LlamaTokenizer" and is_byte_level):
         return _AS_STORED

@@ -8,7 +8,7 @@ import json
 import math
 import mmap
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -53,6 +53,12 @@ class Weight:
         return np.frombuffer(pages, self.stored_as, math.prod(self.shape), self.offset).reshape(self.shape)
 
     mapped = cached_property(map)
+
+    def part(self, rows: slice) -> "Weight":
+        """A run of its rows, as a tensor of their own."""
+        row_bytes, height = self.size // self.shape[0], rows.stop - rows.start
+        offset, shape = self.offset + rows.start * row_bytes, (height, *self.shape[1:])
+        return replace(self, offset=offset, shape=shape, size=height * row_bytes, derived={})
 
     def tiles(self) -> Iterator[tuple[slice, Floats]]:
         """Runs of rows that together cover the tensor."""

@@ -38,6 +38,7 @@ class Eavesdropper:
         label_rows_AD = torch.from_numpy(mean_row_AD - len(gradient_AD) * gradient_AD)
         completions = torch.cdist(label_rows_AD, self._head_VD).argmin(dim=1).split(layout.answers)
         examples = []
+        hidden_TD = hidden_TD / self._base.config.stream_scale
         for own_TD, completion in zip(torch.tensor(hidden_TD).split(layout.lengths), completions, strict=True):
             prompt: list[int] = []
             for seen_D in own_TD[: len(own_TD) - len(completion) + 1]:

@@ -22,8 +22,11 @@ class Quality(NamedTuple):
 
 def load_model(base: Path, adapter: Path | None = None) -> torch.nn.Module:
     transformers.logging.disable_progress_bar()
-    attention = "eager" if ModelConfig.load(base).score_cap else None  # the default leaves the cap out
-    model = transformers.AutoModelForCausalLM.from_pretrained(base, dtype=torch.float32, attn_implementation=attention)
+    config = ModelConfig.load(base)
+    attention = "eager" if config.score_cap else None  # the default leaves the cap out
+    model = getattr(transformers, config.auto_class).from_pretrained(
+        base, dtype=torch.float32, attn_implementation=attention
+    )
     return model if adapter is None else PeftModel.from_pretrained(model, adapter)
 
 
@@ -56,4 +59,8 @@ def answer_logits(model: torch.nn.Module, group: Sequence[Encoded]) -> tuple[Ten
         row[len(example.ids) - example.answer : len(example.ids)] = True
         row[[len(example.ids) - example.answer + place for place in example.ignored]] = False
     hidden_BTD = model.get_decoder()(input_ids=ids_BT[:, :-1], use_cache=False).last_hidden_state
-    return model.get_output_embeddings()(hidden_BTD[answers_BT[:, 1:]]), ids_BT[answers_BT]
+    logits_AV, settings = model.get_output_embeddings()(hidden_BTD[answers_BT[:, 1:]]), model.config
+    logits_AV = logits_AV / getattr(settings, "logits_scaling", 1)
+    if cap := getattr(settings, "final_logit_softcapping", None):
+        logits_AV = cap * torch.tanh(logits_AV / cap)
+    return logits_AV, ids_BT[answers_BT]

@@ -4,17 +4,16 @@ An update's probe is taken as it arrives, a version's from the matrices that wer
 adapter's here from its file. So the chain runs from each acknowledgement to the files that the user takes away.
 """
 
-import re
 from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
 from numpy.linalg import norm
-from safetensors.numpy import load_file
 
+from fleettune.errors import UserError
 from fleettune.lab.audit.evidence import Breach, Checked, Evidence, Findings, Unchecked
-from fleettune.model.adapter import Factors
-from fleettune.model.config import FUSED, PROJECTIONS
+from fleettune.model.config import ModelConfig
+from fleettune.model.export import import_peft
 from fleettune.model.probe import SIZE, probe
 from fleettune.ops.transcript import lines
 
@@ -128,29 +127,27 @@ def _check_exports(evidence: Evidence, probes: dict[tuple[str, int] | None, np.n
     if not exports:
         yield Unchecked("the exported adapters: the run has none")
         return
+    if not (evidence.run / "base/config.json").is_file():
+        yield Unchecked("the exported adapters: the run's base model is gone")
+        return
+    config = ModelConfig.load(evidence.run / "base")
     by_blob = {line.blob: probes[key] for key, line in evidence.versions.items()}
     releases = evidence.ledger.of(lines.Released)
     for path in exports:
         night = int(path.parents[1].name.removeprefix("night-"))
         latest = [line for line in releases if line.cluster == path.parent.name and line.night <= night][-1:]
         released = by_blob.get(latest[0].blob) if latest else None
-        if released is None or not norm(_probe_of_export(path) - released) <= 1e-4 * norm(released):
+        if released is None or not norm(_probe_of_export(path.parent, config) - released) <= 1e-4 * norm(released):
             yield Breach(f"{path.parent.relative_to(evidence.run)} is not the version released that night", [*latest])
     yield Checked("exported adapters", len(exports))
 
 
-def _probe_of_export(path: Path) -> np.ndarray:
-    tensors = load_file(path)
-    adapter = {
-        (int(match[1]), match[2]): Factors(a_RI, tensors[name.replace("lora_A", "lora_B")].T)
-        for name, a_RI in tensors.items()
-        if (match := re.search(r"layers\.(\d+)\.\w+\.(\w+)_proj\.lora_A", name))
-    }
-    for layer, module in [key for key in adapter if key[1] not in PROJECTIONS]:
-        (a_RI, b_RO), held, queries = adapter.pop((layer, module)), FUSED[module], adapter[layer, "o"].a_RI.shape[1]
-        outputs = np.hsplit(b_RO, [queries, (queries + b_RO.shape[1]) // 2] if module == "qkv" else 2)
-        adapter |= {(layer, name): Factors(a_RI, own_RO) for name, own_RO in zip(held, outputs, strict=True)}
-    return probe(adapter)
+def _probe_of_export(folder: Path, config: ModelConfig) -> np.ndarray:
+    """Not a number, for a folder that is no sound adapter of this model."""
+    try:
+        return probe(import_peft(folder, config))
+    except UserError:
+        return np.full(SIZE, np.nan)
 
 
 def _name(line: lines.Version) -> str:
