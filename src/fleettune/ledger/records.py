@@ -271,6 +271,15 @@ class Start(msgspec.Struct, frozen=True, array_like=True):
     probe: list[float]
 
 
+class AnswerSet(msgspec.Struct, frozen=True, array_like=True):
+    """The answers in the file from which a labelling task was declared: see `device/training/answer_sets.py`."""
+
+    hashes: bytes
+    """Four bytes for each different answer."""
+    coverage: float
+    """The share of the task's examples that are likely to give one of them."""
+
+
 class Declare(Record, frozen=True):
     """The operator's word that a task has this name, and that its examples have this centre."""
 
@@ -284,6 +293,8 @@ class Declare(Record, frozen=True):
     """The cluster from whose weights a new one begins, if it has no `start`."""
     like: list[str] = []
     """The retired clusters that did such work."""
+    answer_set: AnswerSet | None = None
+    """None for a task of free text."""
 
 
 class Retire(Record, frozen=True):

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from fleettune.ledger.answers import Answers
 from fleettune.ledger.records import (
+    AnswerSet,
     Assignment,
     BacklogReport,
     CensusCheck,
@@ -155,6 +156,8 @@ class Cluster(Versions):
     rule_questions: dict[str, RuleTally] = {}
     """Those of earlier rounds that still wait for the operator."""
     kept_rules: tuple[str, ...] = ()
+    answer_set: AnswerSet | None = None
+    """If it was declared as a labelling task."""
 
 
 class Taught(Struct, frozen=True, array_like=True, gc=False):

@@ -2106,6 +2106,7 @@ class Centres(_message.Message):
     FOUNDED_AT_FIELD_NUMBER: _builtins.int
     IS_CHECK_FIELD_NUMBER: _builtins.int
     CHECKED_FIELD_NUMBER: _builtins.int
+    ANSWER_SETS_FIELD_NUMBER: _builtins.int
     grouping: _builtins.int
     is_check: _builtins.bool
     """a sighting's evidence is to count the answers that the device shares with each centre"""
@@ -2135,6 +2136,10 @@ class Centres(_message.Message):
     def checked(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """the clusters that a census has found to be different tasks, by such evidence"""
 
+    @_builtins.property
+    def answer_sets(self) -> _containers.RepeatedCompositeFieldContainer[Global___AnswerSet]:
+        """of each cluster that trains only declared labelling tasks"""
+
     def __init__(
         self,
         *,
@@ -2147,14 +2152,44 @@ class Centres(_message.Message):
         founded_at: _abc.Mapping[_builtins.str, _builtins.float] | None = ...,
         is_check: _builtins.bool = ...,
         checked: _abc.Iterable[_builtins.str] | None = ...,
+        answer_sets: _abc.Iterable[Global___AnswerSet] | None = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["centres", b"centres", "checked", b"checked", "clusters", b"clusters", "founded_at", b"founded_at", "grouping", b"grouping", "heirs", b"heirs", "is_check", b"is_check", "labels", b"labels", "released", b"released"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["answer_sets", b"answer_sets", "centres", b"centres", "checked", b"checked", "clusters", b"clusters", "founded_at", b"founded_at", "grouping", b"grouping", "heirs", b"heirs", "is_check", b"is_check", "labels", b"labels", "released", b"released"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
 Global___Centres: _TypeAlias = Centres  # noqa: Y015
+
+@_typing.final
+class AnswerSet(_message.Message):
+    """The answers in the file from which the operator declared a labelling task."""
+
+    DESCRIPTOR: _descriptor.Descriptor
+
+    CLUSTER_FIELD_NUMBER: _builtins.int
+    HASHES_FIELD_NUMBER: _builtins.int
+    COVERAGE_FIELD_NUMBER: _builtins.int
+    cluster: _builtins.str
+    hashes: _builtins.bytes
+    """four bytes for each different answer"""
+    coverage: _builtins.float
+    """the share of the task's examples that are likely to give one of them"""
+    def __init__(
+        self,
+        *,
+        cluster: _builtins.str = ...,
+        hashes: _builtins.bytes = ...,
+        coverage: _builtins.float = ...,
+    ) -> None: ...
+    _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
+    def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["cluster", b"cluster", "coverage", b"coverage", "hashes", b"hashes"]  # noqa: Y015
+    def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
+    def WhichOneof(self, oneof_group: _Never) -> None: ...
+
+Global___AnswerSet: _TypeAlias = AnswerSet  # noqa: Y015
 
 @_typing.final
 class Sealed(_message.Message):
