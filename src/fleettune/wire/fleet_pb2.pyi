@@ -34,6 +34,7 @@ class Token(_message.Message):
     SERVERS_CA_FIELD_NUMBER: _builtins.int
     BOOKMARK_KEY_FIELD_NUMBER: _builtins.int
     NAME_FIELD_NUMBER: _builtins.int
+    IS_DEPOT_FIELD_NUMBER: _builtins.int
     secret: _builtins.bytes
     servers_ca: _builtins.bytes
     """DER"""
@@ -41,6 +42,7 @@ class Token(_message.Message):
     """never shown to a server"""
     name: _builtins.str
     """the device's or the depot's"""
+    is_depot: _builtins.bool
     @_builtins.property
     def join_addresses(self) -> _containers.RepeatedScalarFieldContainer[_builtins.str]:
         """where the coordinators answer Join"""
@@ -56,10 +58,11 @@ class Token(_message.Message):
         servers_ca: _builtins.bytes = ...,
         bookmark_key: _builtins.bytes = ...,
         name: _builtins.str = ...,
+        is_depot: _builtins.bool = ...,
     ) -> None: ...
     _HasFieldArgType: _TypeAlias = _Never  # noqa: Y015
     def HasField(self, field_name: _HasFieldArgType) -> _builtins.bool: ...
-    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark_key", b"bookmark_key", "coordinators", b"coordinators", "join_addresses", b"join_addresses", "name", b"name", "secret", b"secret", "servers_ca", b"servers_ca"]  # noqa: Y015
+    _ClearFieldArgType: _TypeAlias = _typing.Literal["bookmark_key", b"bookmark_key", "coordinators", b"coordinators", "is_depot", b"is_depot", "join_addresses", b"join_addresses", "name", b"name", "secret", b"secret", "servers_ca", b"servers_ca"]  # noqa: Y015
     def ClearField(self, field_name: _ClearFieldArgType) -> None: ...
     def WhichOneof(self, oneof_group: _Never) -> None: ...
 
