@@ -115,7 +115,7 @@ async def test_a_leg_that_its_server_cuts_short_hands_in_the_steps_that_it_took(
     check_forward = Slot.check_forward
 
     def slow_after_two_steps(slot, *arguments):
-        slot._is_slow = slot.steps >= 2
+        slot._has_proved_slow = slot.steps >= 2
         return check_forward(slot, *arguments)
 
     monkeypatch.setattr(Slot, "check_forward", slow_after_two_steps)

@@ -1,6 +1,5 @@
 """One device does not set the pace of its cluster's quick lane."""
 
-import asyncio
 import random
 import time
 from unittest.mock import Mock
@@ -9,11 +8,12 @@ import pytest
 
 from fleettune.aggregator import lanes
 from fleettune.model.recipe import Recipe
+from fleettune.split.intake import Intake
 from fleettune.split.pool import SlotPool
 from fleettune.split.settings import Settings
 from fleettune.split.slot import Exchange, Slot
-from fleettune.split.step import ServerStep
 from fleettune.wire import fleet_pb2 as pb
+from fleettune.wire.steps import Callee
 from tests.support.light import CONFIG
 from tests.support.orders import a_step
 
@@ -54,6 +54,8 @@ def test_devices_whose_speeds_merely_differ_stay_in_the_quick_lane():
 
 
 async def test_a_window_is_not_held_open_for_one_device_that_keeps_its_pass_back():
-    step = ServerStep(Mock(), Mock(), Mock(), a_step(window_s=32, patience_s=80))
-    step._taken, step._unserved = {Mock(): Mock() for _ in range(7)}, [Slot(pb.Ticket(leg=1))]
-    assert not await asyncio.wait_for(step._wait_for_passes(), 24)
+    intake = Intake(a_step(window_s=32, patience_s=80, callees=[Callee("", "", [])]), [Slot(pb.Ticket(leg=1))])
+    now = time.monotonic()
+    assert intake.first_passes_until(now) > now + 24
+    intake.turns.update(Mock() for _ in range(7))
+    assert intake.first_passes_until(now) == now + 2

@@ -14,7 +14,7 @@ class Bench:
 
     def __init__(self) -> None:
         self.first, self.second, places = Process(1, Mock()), Process(2, Mock()), count(1)
-        self._engines = Mock(ready=[self.first], group_positions=1, on_gpus=False, submit=self._submit)
+        self._engines = Mock(ready=[self.first], group_positions=1, forward_s=0, on_gpus=False, submit=self._submit)
         self._engines.memory.new = lambda *_: next(places)
         self._blocks, self._jobs = SumBlocks(self._engines, 1, 1), asyncio.Queue()
 
@@ -22,8 +22,8 @@ class Bench:
         """Returns a new sum, the block that its one backward job was given, and a way to finish that job."""
         self._engines.ready = [engine]
         shared = {"engines": self._engines, "blocks": self._blocks, "tasks": asyncio, "all_positions": int}
-        own = OpenSum(id=1, weights=Mock(), lane=0, pace=Pace(), **shared)
-        await own.forward(Trip((1, 1), b"a pass", 1), 1, 60)
+        own = OpenSum(id=1, weights=Mock(), pace=Pace(), **shared)
+        await own.forward(Trip((1, 1), b"a pass", 1, 60), 1)
         result = own.backward((1, 1), b"a gradient", 1.0)
         block, job = await self._jobs.get()
 

@@ -64,14 +64,22 @@ class ScriptedOwner:
         return combined(await self.tree.gather(order, callees))
 
     async def step(
-        self, legs: Sequence[Leg], patience_s: float = 120, window_s: float = 120, lose: bool = False, lane: int = 0
+        self,
+        legs: Sequence[Leg],
+        patience_s: float = 120,
+        window_s: float = 120,
+        lose: bool = False,
+        lane: int = 0,
+        **terms,
     ) -> Outcome:
         """Adds the step's sum to `gradient`, unless it is to `lose` that."""
         await self.supply(lane)
-        step = Step(**self.heading(lane), sum=next(_numbers), window_s=window_s, patience_s=patience_s)
+        step = Step(**self.heading(lane), sum=next(_numbers), window_s=window_s, patience_s=patience_s, **terms)
+        for _ in range(step.turns):
+            next(_numbers)
         total = await self.order(step, self.servers, legs)
         if not lose:
-            await self._collect(step, [(each.leg, step.number) for each in total.passes])
+            await self._collect(step, [(each.leg, step.number + each.turn) for each in total.passes])
         return total
 
     @asynccontextmanager
@@ -94,9 +102,9 @@ class ScriptedOwner:
         for outcome in await self.tree.gather(collect, callees):
             if outcome.layers:
                 self.gradient += np.concatenate([decode_flat(parted(layer)[1], True) for layer in outcome.layers])
-            for leg, _ in outcome.summed:
+            for leg, turn in outcome.summed:
                 self.counted[leg] += 1
-                self.steps_of.setdefault(leg, []).append(step.number)
+                self.steps_of.setdefault(leg, []).append(turn)
 
     def _one_for_each_worker(self) -> list[Context]:
         return [*{worker_of(each) or -place: each for place, each in enumerate(self.servers)}.values()]

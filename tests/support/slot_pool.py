@@ -1,7 +1,5 @@
 """A split server's pool of slots."""
 
-import asyncio
-
 from fleettune.model.codec import Codec
 from fleettune.model.recipe import Recipe
 from fleettune.split.pool import SlotPool
@@ -19,5 +17,5 @@ def pool_of(count: int, patience_s: float, lane: int = 0) -> tuple[SlotPool, lis
     terms = {"batch": 8, "max_examples": 80, "max_positions": 768, "codec": Codec.INT8}
     slots = [pool.admit(pb.Ticket(device=f"d{number}", leg=1 + number, **terms)) for number in range(count)]
     for slot in slots:
-        slot.hear(step, LegProgress(slot.ticket.leg, 0, 0), asyncio.Event())
+        slot.hear(step, LegProgress(slot.ticket.leg, 0, 0), lambda _: None)
     return pool, slots

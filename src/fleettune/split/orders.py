@@ -79,11 +79,14 @@ class Orders:
             return outcome
         await (own := ServerStep(self._context, self._worker, self._pool, step)).run()
         passes = [replace(each, worker=outcome.done[0]) for each in own.passes]
-        slots = filter(None, (self._pool.by_leg.get(each.leg) for each in step.callees[0].legs))
-        turnarounds_s = {slot.ticket.leg: slot.turnaround_s for slot in slots if slot.turnaround_s}
         absent = [each.leg for each in step.callees[0].legs if each.leg not in self._pool.by_leg]
         return replace(
-            outcome, passes=passes, absent=absent, turnarounds_s=turnarounds_s, seconds=time.monotonic() - started
+            outcome,
+            passes=passes,
+            absent=absent,
+            turnarounds_s=own.turnarounds_s,
+            seconds=time.monotonic() - started,
+            waited_s=own.waited_s,
         )
 
 

@@ -40,7 +40,7 @@ from fleettune.store.presence import BEAT_S, LOST_AFTER_S, Member, Roster, beat
 from fleettune.store.reach import StoreReach
 from fleettune.store.receipts import ask_for_version
 from fleettune.store.succession import mark_start
-from fleettune.wire import calls
+from fleettune.wire import calls, deadlines
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.caller import refuse_replaced
 from fleettune.wire.refusals import Reason, Refused, TryAgain
@@ -300,7 +300,13 @@ class SplitServer:
         if isinstance(result := await exchange.result, Refused):
             raise Refused(result.reason, result.why)
         receipt = self._context.seal.sign(slot.receipt) if slot.receipt.steps else None
-        return pb.BackwardReply(stamp=request.stamp, gradient=result, receipt=receipt)
+        return pb.BackwardReply(
+            stamp=request.stamp,
+            gradient=result,
+            receipt=receipt,
+            turnaround_s=exchange.turnaround_s,
+            deadline_s=deadlines.deadline_s(self.worker.status.forward_s),
+        )
 
     async def _close(self, slot: Slot) -> pb.CloseReply:
         if slot.receipt.steps < slot.steps:

@@ -48,8 +48,13 @@ class Exchange:
     arrived_at: float = field(default_factory=time.monotonic)
     predicted_at: float | None = None
     """Set while its gradient has yet to come."""
+    turnaround_s: float = 0.0
+    """How long that took."""
     was_left_behind: bool = False
-    """Whether it waited through a whole window that had no room for it."""
+    """Whether it waited through a whole step that had no room for it."""
+    is_slow: bool = False
+    patience_s: float = 0.0
+    """How long the step that has taken it waits for its gradient."""
 
 
 class Slot:
@@ -60,8 +65,8 @@ class Slot:
         self.begun = self.is_closing = False
         self.waiting: Exchange | None = None
         """A batch that no step has taken yet."""
-        self.stirred = asyncio.Event()
-        """The event of the latest step to name this leg. It is set when the step has something new to look at."""
+        self._tell_step: Callable[[Slot], None] | None = None
+        """Tells the step that is open that this leg has sent a pass, or has begun to close."""
         self.opened_at = self.moved_at = time.monotonic()
         """When the leg last moved on. A repeat, or a request that is refused at once, is no movement."""
         self.looks_unlisted = 0
@@ -74,7 +79,8 @@ class Slot:
         """A receipt for each number of steps so far."""
         self.turnarounds_s = deque(turnarounds_s, maxlen=8)
         self._in_flight: Exchange | None = None
-        self._was_late = self._is_slow = self._is_over = False
+        self._quick_s = math.inf
+        self._was_late = self._has_proved_slow = self._is_over = False
         self._request: Message | None = None
         self._reply: asyncio.Task[Any] | None = None
 
@@ -98,6 +104,11 @@ class Slot:
             recent.append(time.monotonic() - exchange.predicted_at)
         counted = sorted(recent)[:-1]
         return max(median_low(recent[-3:] or [0.0]), fmean(counted, counted) if any(counted) else 0.0)
+
+    @property
+    def is_slow(self) -> bool:
+        """By the measure of the latest step to name it."""
+        return self.turnaround_s > self._quick_s
 
     @property
     def receipt(self) -> pb.Receipt:
@@ -132,7 +143,7 @@ class Slot:
             raise Refused(Reason.OVER_TICKET, _IS_OVER)
         if self._in_flight and not self._was_late:
             raise Refused(Reason.STALE_STAMP, f"step {self.steps} has gone forward with other activations")
-        if self.steps and self._is_slow and ticket.codec == Codec.INT8:
+        if self.steps and self._has_proved_slow and ticket.codec == Codec.INT8:
             raise Refused(Reason.OVER_TICKET, "this device has proved slow: it may close, and ask for the light plan")
         if self._tries >= MOST_TRIES:
             raise Refused(Reason.OVER_TICKET, "too many steps have had no gradient from this leg: it may only close")
@@ -163,19 +174,20 @@ class Slot:
     def note_gradient(self, exchange: Exchange) -> None:
         """A sound one has come, in time or not."""
         if exchange.predicted_at:
-            self.turnarounds_s.append(time.monotonic() - exchange.predicted_at)
+            exchange.turnaround_s = time.monotonic() - exchange.predicted_at
+            self.turnarounds_s.append(exchange.turnaround_s)
             exchange.predicted_at = None
 
     async def predict(self, work: Pass, is_repeat: bool = False) -> pb.ForwardReply:
         self.waiting = Exchange(work, is_repeat)  # not a local, which a refusal's traceback would keep in a cycle
         self._in_flight, self._was_late = None, False
-        self.stirred.set()
+        self._stir()
         return await self.waiting.prediction
 
     async def all_stored(self) -> pb.Receipt:
         """Waits until every step that the replica took in is stored, or until no more word of the leg will come."""
         self.is_closing = True
-        self.stirred.set()
+        self._stir()
         while not (self._is_over or self.is_unlisted(time.monotonic())):
             self._listed.clear()
             await self._listed.wait()
@@ -183,12 +195,12 @@ class Slot:
                 break
         return self.receipt
 
-    def hear(self, step: Step, progress: LegProgress, stirred: asyncio.Event) -> bool:
+    def hear(self, step: Step, progress: LegProgress, tell_step: Callable[["Slot"], None]) -> bool:
         """A step has named this leg. False if it or a later one has already: an order can come twice, or late."""
         if self._is_over or (step.replica, step.number) <= self._latest_step:
             return False
         self._latest_step = step.replica, step.number
-        self._progress, self.stirred, self._is_slow = progress, stirred, step.lane > 0
+        self._progress, self._tell_step, self._quick_s = progress, tell_step, -1.0 if step.lane else step.quick_s
         self._listed_until, self.looks_unlisted = time.monotonic() + UNLISTED_S, 0
         self._listed.set()
         return True
@@ -196,6 +208,11 @@ class Slot:
     def is_in(self, step: Step) -> bool:
         """Whether that is still the latest step to have named this leg. No other knows which of its passes is due."""
         return self._latest_step == (step.replica, step.number)
+
+    def leave(self, step: Step) -> None:
+        """That step has ended."""
+        if self.is_in(step):
+            self._tell_step = None
 
     def hear_roll_call(self, stored: int, is_last: bool = False) -> None:
         self._listed_until, self.looks_unlisted = time.monotonic() + UNLISTED_S, 0
@@ -206,16 +223,22 @@ class Slot:
             self._is_over = True
             self._refuse_waiting(Reason.OVER_TICKET, _IS_OVER)
 
-    def take_waiting(self) -> Exchange | None:
-        """Takes the pass that waits. If the replica lacks earlier ones, sends the device back to the first instead."""
+    def take_waiting(self, turn: int = 0) -> Exchange | None:
+        """Takes the pass that waits. If the replica lacks earlier ones, sends the device back to the first instead.
+
+        `turn` is how many of its passes the step has counted since it named the leg.
+        """
         exchange, self.waiting = self.waiting, None
-        if exchange is None or self._progress.counted == self.steps:
-            self._tries += exchange is not None
+        if exchange is None:
+            return None
+        counted = self._progress.counted + turn
+        if counted == self.steps:
+            self._tries += 1
             return exchange
-        if self._progress.counted > self.steps:
+        if counted > self.steps:
             exchange.prediction.set_exception(Refused(Reason.LEG_VOID, "the replica has steps that this leg gave up"))
         else:
-            del self._receipts[self._progress.counted + 1 :]
+            del self._receipts[counted + 1 :]
             exchange.prediction.set_result(pb.ForwardReply(stamp=self.stamp))
         return None
 
@@ -229,13 +252,15 @@ class Slot:
         self._in_flight, exchange.predicted_at = exchange, time.monotonic()
         exchange.prediction.set_result(reply)
 
-    def count_step(self, exchange: Exchange) -> CountedPass:
+    def count_step(self, exchange: Exchange, turn: int = 0) -> CountedPass:
         """A later epoch's pass is a step, and adds no examples or tokens."""
         layout, leg = exchange.work.layout, self.ticket.leg
         if exchange.is_repeat:
             counted = CountedPass(leg, 0, repeats=layout.examples)
         else:
             counted = CountedPass(leg, layout.examples, layout.tokens, layout.answer_positions)
+        counted.turn = turn
+        self._has_proved_slow = self.is_slow
         receipt = pb.Receipt()
         receipt.CopyFrom(self._receipts[-1])
         receipt.steps += 1
@@ -251,15 +276,15 @@ class Slot:
     def is_queued(self, now: float) -> bool:
         """Its first pass is waiting or may soon come, or a later one has found no room in a step.
 
-        A slow lane's passes wait long for their steps however idle the server is, so they do not count. Nor does a
+        A slow leg's passes wait for their steps however idle the server is, so they do not count. Nor does a
         rehearsal's, which waits for the very legs that it would keep out.
         """
         if self.ticket.is_rehearsal:
             return False
         is_first = not (self.steps or self._tries)
         if self.waiting:
-            return not self._is_slow and (is_first or self.waiting.was_left_behind)
-        return is_first and not (self._is_slow or self.has_idled) and now < self.opened_at + FIRST_PASS_S
+            return (is_first or self.waiting.was_left_behind) and not self.is_slow
+        return is_first and now < self.opened_at + FIRST_PASS_S and not (self.has_idled or self.is_slow)
 
     def is_idle(self, now: float) -> bool:
         """It has sent no pass and is not waited for, so it says nothing of how many legs the server can use."""
@@ -281,6 +306,10 @@ class Slot:
         self._refuse_waiting(Reason.NO_SLOT, "this leg has ended")
         self._listed_until = 0.0
         self._listed.set()
+
+    def _stir(self) -> None:
+        if self._tell_step:
+            self._tell_step(self)
 
     def _refuse_waiting(self, reason: Reason, why: str) -> None:
         if exchange := self.waiting:

@@ -1,4 +1,4 @@
-"""A split server's part in one step: forward passes while a window is open, then their gradients, at fixed weights.
+"""A split server's part in one step: takes passes forward, and then their gradients backward, at fixed weights.
 
 Promise 3 is kept here: a gradient that comes after its step has stopped waiting is refused, and is in no sum.
 """
@@ -10,47 +10,59 @@ from contextlib import suppress
 
 from fleettune.model import footprint
 from fleettune.model.codec import BadTensor
+from fleettune.split.intake import Intake
 from fleettune.split.pool import SlotPool
 from fleettune.split.slot import Exchange, Slot
 from fleettune.split.worker.engines import EngineLost
 from fleettune.split.worker.head import Head, SumKey
 from fleettune.split.worker.link import WorkerLink
+from fleettune.split.worker.sums import Terms
 from fleettune.split.worker.trays import Lease, pack, unpack
 from fleettune.store.context import Context
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.refusals import Reason, Refused
-from fleettune.wire.steps import FEW_ONE_IN, LAST_LANE, CountedPass, Step
+from fleettune.wire.steps import CountedPass, PassKey, Step
 from fleettune.wire.tensors import refusal_of
 
-LAST_CALL_SHARE = 1 / 16
-"""How much of a window is left for its last few passes. Any that miss it are first in the next."""
+ASK_EVERY_S = 0.1
+"""How often a step that is open only for slow passes asks the worker whether they are still out."""
 
 
 class ServerStep:
     def __init__(self, context: Context, worker: WorkerLink, pool: SlotPool, step: Step) -> None:
         self._context, self._worker, self._pool, self._step = context, worker, pool, step
         self._sum = SumKey(cluster=step.cluster, replica=step.replica, lane=step.lane, sum=step.sum)
-        self._opened_at = time.monotonic()
-        self._closes_at = self._opened_at + step.window_s
         self._stirred = asyncio.Event()
-        self._unserved: list[Slot] = []
+        self._slots = self._name_legs()
+        self._intake = Intake(step, self._slots)
         self._taken: dict[Slot, Exchange] = {}
+        """Each leg's latest pass."""
         self._held_bytes = self._positions_going_forward = 0
+        self._slowest_s = 0.0
+        """The longest turnaround among the slow passes that it has taken."""
         self.passes: list[CountedPass] = []
         """Those whose gradients the worker has summed."""
+        self.waited_s = 0.0
+        """The longest that it has waited for a gradient."""
+
+    @property
+    def turnarounds_s(self) -> dict[int, float]:
+        """Of the legs that have had a pass in this step, or were too slow for it."""
+        slots = self._taken.keys() | self._intake.kept_out
+        return {slot.ticket.leg: seconds for slot in slots if (seconds := slot.turnaround_s)}
 
     async def run(self) -> None:
         try:
             async with asyncio.TaskGroup() as trips:
-                self._unserved = self._name_legs()
-                while await self._wait_for_passes():
-                    self._take_passes(trips)
-                for slot in filter(self._is_ready, self._unserved):
-                    if slot.waiting and slot.waiting.arrived_at < self._opened_at:
-                        slot.waiting.was_left_behind = True
-                await self._excuse_the_rest()
+                await self._take_first_passes(trips)
+                with suppress(EngineLost):
+                    await self._excuse_the_rest()
+                    await self._take_further_passes(trips)
+                self._intake.close()
         finally:
             self._hold(-self._held_bytes)
+            for slot in self._slots:
+                slot.leave(self._step)
             late = Refused(Reason.LATE_GRADIENT, f"step {self._step.number} has closed: send the activations again")
             for slot, exchange in self._taken.items():
                 if not exchange.prediction.done():
@@ -61,93 +73,117 @@ class ServerStep:
     def _name_legs(self) -> list[Slot]:
         step, slots = self._step, []
         for progress in step.callees[0].legs:
-            if (slot := self._pool.by_leg.get(progress.leg)) and slot.hear(step, progress, self._stirred):
+            if (slot := self._pool.by_leg.get(progress.leg)) and slot.hear(step, progress, self._notice):
                 slots.append(slot)
         return slots
+
+    def _notice(self, slot: Slot) -> None:
+        self._intake.notice(slot)
+        self._stirred.set()
+
+    async def _take_first_passes(self, trips: asyncio.TaskGroup) -> None:
+        """Returns once the step is full, or none is waiting and none is about to come."""
+        while True:
+            self._take_passes(trips)
+            if self._intake.has_passes:
+                await self._wait_until(math.inf)
+            elif (now := time.monotonic()) < (until := self._intake.first_passes_until(now)):
+                await self._wait_until(until)
+            else:
+                return
 
     async def _excuse_the_rest(self) -> None:
         own = self._step.callees[0]
         if absent := len(own.legs) - len(self._taken):
-            with suppress(EngineLost):
-                await self._worker.call(Head.excuse, self._sum, self._step.number, absent, own.expected)
+            await self._worker.call(Head.excuse, self._sum, self._step.number, absent, own.expected)
 
-    def _is_ready(self, slot: Slot) -> bool:
-        """A leg that has proved too slow for this lane waits to be named by a slower one."""
-        if slot.waiting is None or not slot.is_in(self._step):
-            return False
-        return self._step.lane == LAST_LANE or slot.turnaround_s <= self._step.patience_s
+    async def _take_further_passes(self, trips: asyncio.TaskGroup) -> None:
+        """Keeps quick legs at work for as long as the step has to wait for slow ones."""
+        intake = self._intake
+        while intake.wants_further_passes:
+            intake.slow_due_at = await self._worker.call(Head.slow_due_at, self._sum)
+            if intake.slow_due_at <= time.monotonic():
+                return
+            until = min(intake.slow_due_at, time.monotonic() + ASK_EVERY_S)
+            while time.monotonic() < until:
+                self._take_passes(trips)
+                await self._wait_until(until)
 
-    def _is_expected(self, slot: Slot, now: float) -> bool:
-        return not (slot.waiting or slot.is_closing) and now < slot.moved_at + self._step.patience_s
-
-    async def _wait_for_passes(self) -> bool:
-        """False once the window has closed, which is early if few others or none are about to come."""
-        while (now := time.monotonic()) < self._closes_at:
-            if any(map(self._is_ready, self._unserved)):
-                if self._has_room:
-                    return True
-            elif not (expected := sum(self._is_expected(slot, now) for slot in self._unserved)):
-                break
-            elif expected * FEW_ONE_IN <= expected + len(self._taken):
-                self._closes_at = min(self._closes_at, now + LAST_CALL_SHARE * self._step.window_s)
-            self._stirred.clear()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(self._closes_at - now):
-                    await self._stirred.wait()
-        return False
+    async def _wait_until(self, until: float) -> None:
+        """Returns sooner if a leg stirs, or a pass moves on."""
+        self._stirred.clear()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(until - time.monotonic() if until < math.inf else None):
+                await self._stirred.wait()
 
     @property
     def _has_room(self) -> bool:
-        """It gives the worker a product's worth for each of its cores at a time, so that a window bounds a step."""
+        """It gives the worker a product's worth for each of its cores at a time, while their inputs fit its memory."""
         most_positions = (self._context.cores or 1) * self._worker.status.group_positions
-        return not self._taken or (self._positions_going_forward < most_positions and self._pool.has_room_for(0))
+        return not self._held_bytes or (self._positions_going_forward < most_positions and self._pool.has_room_for(0))
 
     def _take_passes(self, trips: asyncio.TaskGroup) -> None:
-        """Those that have waited longest first."""
-        for slot in sorted(filter(self._is_ready, self._unserved), key=lambda slot: slot.waiting_since):
-            if self._has_room and (exchange := slot.take_waiting()):
-                self._taken[slot], positions = exchange, exchange.work.layout.positions
-                self._unserved.remove(slot)
-                self._positions_going_forward += positions
-                self._hold(size := footprint.pass_bytes(self._context.base.config, positions))
-                trips.create_task(self._take_through(slot, exchange, size))
+        while self._has_room and (taken := self._intake.take()):
+            slot, exchange = taken
+            positions = exchange.work.layout.positions
+            self._taken[slot] = exchange
+            self._positions_going_forward += positions
+            if exchange.is_slow:
+                self._slowest_s = max(self._slowest_s, slot.turnaround_s)
+            self._hold(size := footprint.pass_bytes(self._context.base.config, positions))
+            key = slot.ticket.leg, self._step.number + self._intake.turns[slot] - 1
+            trips.create_task(self._take_through(slot, exchange, key, size))
 
-    async def _take_through(self, slot: Slot, exchange: Exchange, held_bytes: int) -> None:
+    async def _take_through(self, slot: Slot, exchange: Exchange, key: PassKey, held_bytes: int) -> None:
         """If the worker loses the pass, `run` puts it back or calls its gradient late."""
+        is_counted = False
         with suppress(EngineLost), self._worker.trays.lease(len(exchange.work.hidden)) as lease:
-            if await self._forward(slot, exchange, lease):
-                await self._backward(slot, exchange, lease)
+            if await self._forward(slot, exchange, key, lease):
+                is_counted = await self._backward(slot, exchange, key, lease)
+        self._intake.note_end(slot, is_counted)
         self._hold(-held_bytes)
         self._stirred.set()
 
-    async def _forward(self, slot: Slot, exchange: Exchange, lease: Lease) -> bool:
+    def _patience_s(self, exchange: Exchange) -> float:
+        """Slow passes share their products, so each is waited for as long as the slowest of them."""
+        return self._step.patience_for(self._slowest_s if exchange.is_slow else 0.0)
+
+    async def _forward(self, slot: Slot, exchange: Exchange, key: PassKey, lease: Lease) -> bool:
         step, work, positions = self._step, pack(exchange.work, lease.tray), exchange.work.layout.positions
-        key, expected = (slot.ticket.leg, step.number), step.callees[0].expected
-        prediction = await self._worker.call(Head.forward, self._sum, key, work, positions, expected, step.patience_s)
-        self._positions_going_forward -= positions
-        self._stirred.set()
+        exchange.patience_s = self._patience_s(exchange)
+        terms = Terms(positions, exchange.patience_s, slot.turnaround_s if exchange.is_slow else 0.0)
+        try:
+            prediction = await self._worker.call(Head.forward, self._sum, key, work, terms, step.callees[0].expected)
+        finally:
+            self._positions_going_forward -= positions
+            self._stirred.set()
         if isinstance(prediction, BadTensor):
             exchange.prediction.set_exception(refusal_of(prediction))
         elif prediction:
             stamp = slot.stamp
-            stamp.replica, stamp.replica_step = step.replica, step.number
+            stamp.replica, stamp.replica_step = step.replica, key[1]
             slot.await_gradient(exchange, pb.ForwardReply(stamp=stamp, **unpack(prediction)._asdict()))
             return True
         return False
 
-    async def _backward(self, slot: Slot, exchange: Exchange, lease: Lease) -> None:
-        await asyncio.wait([exchange.gradient], timeout=self._step.patience_s)
+    async def _backward(self, slot: Slot, exchange: Exchange, key: PassKey, lease: Lease) -> bool:
+        """Returns whether the pass has joined the sum."""
+        began = time.monotonic()
+        await asyncio.wait([exchange.gradient], timeout=exchange.patience_s)
+        self.waited_s = max(self.waited_s, time.monotonic() - began)
         if not exchange.gradient.done():
             exchange.gradient.set_result(None)
-        key, weight = (slot.ticket.leg, self._step.number), self._weight(slot, exchange)
         gradient = pack(given, lease.tray) if (given := exchange.gradient.result()) else None
-        result = await self._worker.call(Head.backward, self._sum, key, gradient, weight)
+        result = await self._worker.call(Head.backward, self._sum, key, gradient, self._weight(slot, exchange))
         lease.is_answered = result is not None
+        if result is None:
+            return False
         if isinstance(result, BadTensor):
             exchange.result.set_result(refusal_of(result))
-        elif result is not None:
-            self.passes.append(slot.count_step(exchange))
-            exchange.result.set_result(unpack(result))
+            return False
+        self.passes.append(slot.count_step(exchange, turn=key[1] - self._step.number))
+        exchange.result.set_result(unpack(result))
+        return True
 
     def _hold(self, size: int) -> None:
         self._held_bytes += size

@@ -75,6 +75,8 @@ class Engines:
         """Those that do every job but a pass or a prediction."""
         self.ready: list[Process] = []
         self.group_positions = 1
+        self.forward_s = 0.0
+        """How long a forward product has lately taken."""
         self.trouble: UserError | None = None
         """Why the last engine to try could not begin."""
         self._engine, self._tasks, self._depth = engine, tasks, GPU_DEPTH if on_gpus else 1
@@ -102,7 +104,7 @@ class Engines:
             self.cores.resize(CORES_A_GPU * count)
 
     def submit(
-        self, on: Process | None, rank: int, job: Callable[Concatenate[Engine, P], T], *given: P.args, **_: P.kwargs
+        self, on: Process | None, rank: float, job: Callable[Concatenate[Engine, P], T], *given: P.args, **_: P.kwargs
     ) -> asyncio.Future[tuple[Process, T]]:
         """Queues a job for that engine, or for any. The result names the one that did it, or is `EngineLost`."""
         queued = Job(time.monotonic() + rank * RANK_S, next(self._order), (job, given), asyncio.Future())

@@ -26,7 +26,7 @@ from fleettune.split.worker.engines import EngineLost, Engines, all_of
 from fleettune.split.worker.frames import BUFFER_BYTES, Outbox, peer_of, receive
 from fleettune.split.worker.memory import Block
 from fleettune.split.worker.replicas import Lacking, ReplicaHere
-from fleettune.split.worker.sums import OpenSum, Pace, Reply, SumBlocks, Trip, new_number, no_reply
+from fleettune.split.worker.sums import OpenSum, Pace, Reply, SumBlocks, Terms, Trip, new_number, no_reply
 from fleettune.split.worker.trays import Parcel
 from fleettune.store.presence import LATE_AFTER_S
 from fleettune.wire.steps import LONGEST_UNSTORED_S, Collect, Order, Outcome, PassKey, Step
@@ -47,6 +47,8 @@ class Status(NamedTuple):
     trouble: UserError | None = None
     busy_s: float = 0.0
     group_positions: int = 1
+    forward_s: float = 0.0
+    """How long a forward product has lately taken an engine."""
     longest_head_row: float = 0.0
     shared_bytes: int = 0
     """Each core's part of the weights, sums, shards and versions in shared memory."""
@@ -104,6 +106,7 @@ class Head:
             trouble=self._engines.trouble,
             busy_s=self._engines.busy_s,
             group_positions=self._engines.group_positions,
+            forward_s=self._engines.forward_s,
             longest_head_row=self._longest_head_row,
             shared_bytes=self._engines.shared_bytes,
             must_stay=is_unread and now > max(self._staying_until.values()),
@@ -121,10 +124,12 @@ class Head:
         except EngineLost:
             return Outcome()
 
-    def forward(
-        self, into: SumKey, key: PassKey, work: Parcel, positions: int, expected: int, patience_s: float
-    ) -> Reply:
-        return own.forward(Trip(key, work, positions), expected, patience_s) if (own := self._sum(into)) else no_reply()
+    def forward(self, into: SumKey, key: PassKey, work: Parcel, terms: Terms, expected: int) -> Reply:
+        return own.forward(Trip(key, work, *terms), expected) if (own := self._sum(into)) else no_reply()
+
+    async def slow_due_at(self, into: SumKey) -> float:
+        """Returns when that sum's slow passes should be back, by the machine's monotonic clock. 0 if none is out."""
+        return own.slow_due_at if (own := self._sum(into)) else 0.0
 
     async def excuse(self, into: SumKey, step: int, legs: int, expected: int) -> None:
         """So many of a step's legs will send no pass, so the others need not wait for them."""
@@ -200,14 +205,12 @@ class Head:
 
     def _new_sum(self, step: Step, weights: Weights, pace: Pace) -> OpenSum:
         def all_positions() -> int:
-            """A slow lane's step is spread over many of the usual lane's, so it takes nothing from their share."""
             sums = (lane.sum for each in self._replicas.values() for lane in each.lanes.values() if lane.sum)
-            return sum(each.positions for each in sums if each.lane <= step.lane)
+            return sum(each.positions for each in sums)
 
         return OpenSum(
             id=step.sum,
             weights=weights,
-            lane=step.lane,
             pace=pace,
             engines=self._engines,
             blocks=self._blocks,

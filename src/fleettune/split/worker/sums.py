@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 from fleettune.model.batch import Layout
 from fleettune.model.codec import BadTensor, Codec
@@ -28,6 +28,8 @@ read all the matrices again."""
 GPU_LINGER_S, GPU_LOOK_S = 0.25, 0.002
 SPARE_S = 1.0
 """A split server says when a gradient is late. The worker waits so much longer, in case that server has stopped."""
+BACKWARD_RANK, SLOW_RANK, QUICK_RANK = -0.5, -0.25, 0.0
+"""Backward jobs go first, since they free graphs and devices. Slow passes go next, since a step ends with them."""
 
 Reply = asyncio.Future[Parcel | BadTensor | None]
 _WITHDRAWN = Pass(Layout((1,), (1,)), b"", b"", Codec.EXACT, with_loss=False)
@@ -50,7 +52,15 @@ class Pace:
     """What a lane's last step was like."""
 
     positions: int = 0
-    forward_s: float = 0.0
+
+
+class Terms(NamedTuple):
+    """What a split server says of a pass, so that the head need not unpack it."""
+
+    positions: int
+    patience_s: float
+    slow_s: float
+    """A slow pass's expected turnaround. It is 0 for a quick one."""
 
 
 @dataclass(eq=False)
@@ -58,6 +68,9 @@ class Trip:
     key: PassKey
     work: Parcel
     positions: int
+    patience_s: float
+    slow_s: float = 0.0
+    predicted_at: float | None = None
     prediction: Reply = field(default_factory=asyncio.Future)
     gradient: asyncio.Future[Parcel | None] = field(default_factory=asyncio.Future)
     weight: float = 0.0
@@ -113,7 +126,6 @@ class SumBlocks:
 class OpenSum:
     id: int
     weights: Weights
-    lane: int
     pace: Pace
     engines: Engines
     blocks: SumBlocks
@@ -129,16 +141,22 @@ class OpenSum:
         self._sums: dict[Process, EngineSum] = {}
         self._counted_off: dict[int, int] = defaultdict(int)
         self._positions = self._undealt_positions = 0
-        self._patience_s = 0.0
+        self._slow: list[Trip] = []
         self._timer: asyncio.TimerHandle | None = None
-        self.used_at = time.monotonic()
 
     @property
     def positions(self) -> int:
         """About how many this step has here, if any are under way."""
         return max(self._positions, self.pace.positions) if self._trips else 0
 
-    def forward(self, trip: Trip, expected: int, patience_s: float) -> Reply:
+    @property
+    def slow_due_at(self) -> float:
+        """When the slow passes that are out should be back. 0 if none is."""
+        now = time.monotonic()
+        self._slow = [trip for trip in self._slow if not trip.gradient.done()]
+        return max(((trip.predicted_at or now) + trip.slow_s for trip in self._slow), default=0.0)
+
+    def forward(self, trip: Trip, expected: int) -> Reply:
         """The prediction, or None if the pass must wait for another step."""
         if self.sealed is not None or trip.key in self._admitted:
             return no_reply()
@@ -147,12 +165,13 @@ class OpenSum:
         self._undealt.append(trip)
         self._positions += trip.positions
         self._undealt_positions += trip.positions
-        self._patience_s, self.used_at = patience_s, time.monotonic()
+        if trip.slow_s:
+            self._slow.append(trip)
         self.count_off(trip.key[1], 1, expected)
         if self._undealt_positions >= len(self.engines.ready) * self.engines.group_positions:
             self._deal()
         elif self._undealt and not self._timer:
-            self._timer = asyncio.get_running_loop().call_later(LINGER_SHARE * self.pace.forward_s, self._linger)
+            self._timer = asyncio.get_running_loop().call_later(LINGER_SHARE * self.engines.forward_s, self._linger)
         return trip.prediction
 
     def count_off(self, step: int, legs: int, expected: int) -> None:
@@ -211,13 +230,18 @@ class OpenSum:
             self._deal()
 
     def _deal(self) -> None:
-        """Parts the passes into even groups: for their share of all engines, or of the idle ones if that is more."""
+        """A product waits for all its gradients, so slow passes have products of their own."""
         if self._timer:
             self._timer.cancel()
-        trips, positions = self._undealt, self._undealt_positions
+        trips = self._undealt
         self._undealt, self._undealt_positions, self._timer = [], 0, None
-        engines = len(self.engines.ready)
-        idle = 0 if self.lane else sum(not each.running for each in self.engines.ready)
+        self._deal_alike([trip for trip in trips if trip.slow_s])
+        self._deal_alike([trip for trip in trips if not trip.slow_s])
+
+    def _deal_alike(self, trips: list[Trip]) -> None:
+        """Parts the passes into even groups: for their share of all engines, or of the idle ones if that is more."""
+        positions, engines = sum(trip.positions for trip in trips), len(self.engines.ready)
+        idle = sum(not each.running for each in self.engines.ready)
         share = positions * max(engines / max(self.all_positions(), 1), idle / max(self.positions, 1))
         count = min(len(trips), max(1, round(share), round(positions / self.engines.group_positions)))
         sizes, groups = [0] * count, [list[Trip]() for _ in range(count)]
@@ -231,15 +255,18 @@ class OpenSum:
         number, passes = new_number(), [OnArrival(unpack, trip.work, _WITHDRAWN) for trip in group]
         with suppress(EngineLost):
             given: Any = number, self.weights, passes, self.engines.shared_bytes, [trip.tray for trip in group]
-            process, replies = await self.engines.submit(None, self.lane, Engine.forward, *given)
-            self.pace.forward_s += (process.took_s - self.pace.forward_s) / 8
+            rank = SLOW_RANK if group[0].slow_s else QUICK_RANK
+            process, replies = await self.engines.submit(None, rank, Engine.forward, *given)
+            self.engines.forward_s += (process.took_s - self.engines.forward_s) / 8
             process.claims += 1
             for trip, reply in zip(group, replies, strict=True):
+                trip.predicted_at = time.monotonic()
                 if not trip.prediction.done():
                     trip.prediction.set_result(reply)
                 if isinstance(reply, BadTensor):
                     trip.give_up()
-            await asyncio.wait([trip.gradient for trip in group], timeout=self._patience_s + SPARE_S)
+            patience_s = max(trip.patience_s for trip in group)
+            await asyncio.wait([trip.gradient for trip in group], timeout=patience_s + SPARE_S)
             for trip in (trip for trip in group if not trip.gradient.done()):
                 trip.give_up()
             if self.sealed is None and any(trip.gradient.result() is not None for trip in group):
@@ -259,7 +286,7 @@ class OpenSum:
         trays, keys = [trip.tray for trip in group], [trip.key for trip in group]
         given: Any = number, keys, gradients, [trip.weight for trip in group], new, trays
         own.unfinished += 1
-        own.jobs.append(self.engines.submit(process, 1 + self.lane, Engine.backward, *given))
+        own.jobs.append(self.engines.submit(process, BACKWARD_RANK, Engine.backward, *given))
         _, results = await own.jobs[-1]
         own.unfinished -= 1
         for trip, (result, has_gradient) in zip(group, results, strict=True):
