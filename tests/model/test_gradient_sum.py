@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from fleettune.model import kernels
-from fleettune.model.gradient_sum import GradientSum, Share
+from fleettune.model.gradient_sum import GradientSum, Place, Share
 from fleettune.model.kernels.int8 import Int8
 from fleettune.model.kernels.portable import Outer
 from tests.support.passes import error
@@ -23,7 +23,8 @@ def summed(request):
 
     @np.errstate(all="ignore")
     def summed(thin, x, *groups):
-        adding = GradientSum(run, [(RANK, WIDTH)], total := np.full(RANK * WIDTH, np.nan, np.float32), fits_cache)
+        total = np.full(RANK * WIDTH, np.nan, np.float32)
+        adding = GradientSum(run, [Place(0, (RANK, WIDTH), run)], total, fits_cache)
         outer = Outer(thin if build == "numpy" else np.pad(thin, ((0, 0), (0, 32 - RANK))), run.operand(x))
         lengths = [adding.add([outer], len(x), [Share(span, span, 2.0) for span in group]) for group in groups]
         return run.rotate_back(total), lengths[-1]

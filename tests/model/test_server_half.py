@@ -122,7 +122,9 @@ def test_a_half_at_prepared_weights_follows_them_and_gives_the_bits_of_one_with_
         own, work = ServerHalf(BASE, version, 1, exact), (BATCHES, passes_in(codec), WEIGHTS)
         for _ in range(2):
             assert exchange(BASE, half, *work) == exchange(BASE, own, *work)
-        assert np.array_equal(half.plain(total), own.take_sum())
+        assert np.array_equal(
+            np.concatenate([half.plain(*x) for x in enumerate(np.split(total, len(prepared_LP)))]), own.take_sum()
+        )
     half.begin_sum(total)
     half.backward(half.forward(passes_in(codec), True)[1], [None] * 3, WEIGHTS)
     assert not total.any()

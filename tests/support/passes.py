@@ -2,8 +2,8 @@
 
 import numpy as np
 
+from fleettune.model.adapter import place_of
 from fleettune.model.codec import BadTensor, encode_activations
-from fleettune.model.config import PROJECTIONS
 from fleettune.model.kernels import PORTABLE
 from fleettune.model.prediction import decode_mean_row
 from fleettune.model.projection import Start
@@ -33,8 +33,7 @@ def exchange(base, half, batches, passes, weights, keep_graph=True):
 
 
 def flat(version, cut):
-    layers = sorted({layer for layer, _ in version if layer >= cut})
-    return np.concatenate([x.ravel() for layer in layers for name in PROJECTIONS for x in version[layer, name]])
+    return np.concatenate([x.ravel() for key in sorted(version, key=place_of) if key[0] >= cut for x in version[key]])
 
 
 def error(ours, theirs):

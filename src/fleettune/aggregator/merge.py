@@ -87,7 +87,7 @@ class Merge:
         parent_probe = probe(self.version)
         moved = self._step(rate) if self._stacked_tokens else (0.0, (0.0, 0.0))
         packed = pack(unflatten(self._parameters, self.version), VERSION_CODEC)
-        layers, rank = range(max(self.version)[0] + 1), len(self.version[0, "q"].a_RI)
+        layers, rank = range(max(self.version)[0] + 1), len(self.version[0, "down"].a_RI)
         self.version = unpack(packed, self._config, layers, rank, VERSION_CODEC)
         version_probe, rounding = probe(self.version), ROUNDING * math.sqrt(SIZE)
         tolerances = rounding * self._summed_size, rounding * _size(self.version)

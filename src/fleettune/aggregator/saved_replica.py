@@ -10,8 +10,8 @@ import msgspec
 
 from fleettune.errors import UserError
 from fleettune.ledger.state import Version
+from fleettune.model.adapter import by_layer
 from fleettune.model.codec import decode_flat, encode_flat
-from fleettune.model.config import PROJECTIONS
 from fleettune.model.replica import Checkpoint, Schedule
 from fleettune.model.stored_layer import LayerCodec, StoredLayer
 from fleettune.store.client import Store
@@ -54,11 +54,10 @@ async def resume(
     keys, leads, layers = (version.weights, version.lead), list[bytes](), codec.config.layers
     weights, lead = await asyncio.gather(*(store.blobs.get(key) if key else asyncio.sleep(0, b"") for key in keys))
     if lead:
-        layer_floats = version.rank * sum(sum(codec.config.shape(each)) for each in PROJECTIONS)
+        layer_floats = codec._replace(rank=version.rank).floats(0)
         saved_in, checkpoint, leads = await asyncio.to_thread(unpack, lead, layer_floats)
         schedule.resume(checkpoint)
         if saved_in != night:
             schedule.begin_night()
-    size = len(weights) // layers
     leads = [b""] * (layers - len(leads)) + leads
-    return [StoredLayer(weights[layer * size : (layer + 1) * size], leads[layer]) for layer in range(layers)]
+    return list(map(StoredLayer, by_layer(weights, codec.config), leads))

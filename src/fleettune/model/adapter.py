@@ -1,13 +1,14 @@
 """LoRA adapters: a pair of thin factors for each projection of each layer, and their form as bytes."""
 
-from itertools import product
+from collections import Counter
+from itertools import accumulate, pairwise
 from typing import BinaryIO
 
 import numpy as np
 
 from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.codec import BadTensor, Codec, decode, encode, encoded_size
-from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.model.config import ALL_PROJECTIONS, ModelConfig
 from fleettune.progress import note_progress
 
 VERSION_CODEC = Codec.HALF
@@ -15,21 +16,36 @@ ROW_NORM = 1.0
 """The length of each row of a version's `a_RI`. Under one learning rate, it sets how fast `b` learns beside `a`."""
 
 
+def keys_of(config: ModelConfig, layers: range) -> list[tuple[int, str]]:
+    """Each projection of those layers, in the order in which their factors are packed."""
+    return [(layer, name) for layer in layers for name in config.projections(layer)]
+
+
+def place_of(key: tuple[int, str]) -> tuple[int, int]:
+    """Sorts keys into that order."""
+    return key[0], ALL_PROJECTIONS.index(key[1])
+
+
+def factor_widths(config: ModelConfig, layer: int) -> list[int]:
+    """The columns of each of a layer's factors, in that order."""
+    return [width for name in config.projections(layer) for width in config.shape(name)[::-1]]
+
+
 def initial_adapter(config: ModelConfig, rank: int) -> Adapter:
     """Changes nothing yet, and is the same on every machine."""
-    return {key: _initial_factors(config, *key, rank) for key in product(range(config.layers), PROJECTIONS)}
+    return {key: _initial_factors(config, *key, rank) for key in keys_of(config, range(config.layers))}
 
 
 def initial_bytes(config: ModelConfig, rank: int, layers: range) -> bytes:
     """Those layers of the initial adapter, as a version would store them."""
-    factors = (each for key in product(layers, PROJECTIONS) for each in _initial_factors(config, *key, rank))
+    factors = (each for key in keys_of(config, layers) for each in _initial_factors(config, *key, rank))
     return b"".join(encode(each, VERSION_CODEC) for each in factors)
 
 
 def _initial_factors(config: ModelConfig, layer: int, projection: str, rank: int) -> Factors:
     note_progress()
     outputs, inputs = config.shape(projection)
-    random = np.random.default_rng([layer, PROJECTIONS.index(projection)])
+    random = np.random.default_rng([layer, config.projections(layer).index(projection)])
     a_RI = random.uniform(-1, 1, (rank, inputs)) * ROW_NORM * np.sqrt(3 / inputs)
     return Factors(a_RI.astype(np.float32), np.zeros((rank, outputs), np.float32))
 
@@ -64,14 +80,24 @@ def of_layers(adapter: Adapter, layers: range) -> Adapter:
 
 
 def pack(adapter: Adapter, codec: Codec) -> bytes:
-    """Layer after layer, each the same size, so a slice of the bytes is the pack of those layers."""
-    keys = product(sorted({layer for layer, _ in adapter}), PROJECTIONS)
-    return b"".join(encode(factor, codec) for key in keys for factor in adapter[key])
+    """Layer after layer, so a slice of the bytes is the pack of those layers."""
+    return b"".join(encode(factor, codec) for key in sorted(adapter, key=place_of) for factor in adapter[key])
 
 
 def packed_size(config: ModelConfig, layers: range, rank: int, codec: Codec) -> int:
-    widths = (width for projection in PROJECTIONS for width in config.shape(projection))
-    return len(layers) * sum(encoded_size((rank, width), codec) for width in widths)
+    kinds = Counter(map(config.projections, layers))
+    return sum(count * _size(config, projections, rank, codec) for projections, count in kinds.items())
+
+
+def _size(config: ModelConfig, projections: tuple[str, ...], rank: int, codec: Codec) -> int:
+    return sum(encoded_size((rank, width), codec) for name in projections for width in config.shape(name))
+
+
+def by_layer(version: bytes, config: ModelConfig) -> list[bytes]:
+    """Cuts a version's bytes, of any rank, into its layers'. They differ in size if their mixers differ."""
+    sizes = [_size(config, config.projections(layer), 1, VERSION_CODEC) for layer in range(config.layers)]
+    ends = [len(version) * end // sum(sizes) for end in accumulate(sizes, initial=0)]
+    return [version[start:stop] for start, stop in pairwise(ends)]
 
 
 def unpack(data: bytes, config: ModelConfig, layers: range, rank: int, codec: Codec) -> Adapter:
@@ -86,7 +112,7 @@ def unpack(data: bytes, config: ModelConfig, layers: range, rank: int, codec: Co
         return decode(taken, (rank, width), codec)
 
     adapter = {}
-    for layer, projection in product(layers, PROJECTIONS):
+    for layer, projection in keys_of(config, layers):
         outputs, inputs = config.shape(projection)
         adapter[layer, projection] = Factors(take(inputs), take(outputs))
     return adapter
@@ -100,8 +126,8 @@ class PackedFile:
 
     def __getitem__(self, key: tuple[int, str]) -> Factors:
         (layer, projection), config, rank, codec = key, self._config, self._rank, self._codec
-        earlier = (width for each in PROJECTIONS[: PROJECTIONS.index(projection)] for width in config.shape(each))
-        in_layer = sum(encoded_size((rank, width), codec) for width in earlier)
+        projections = config.projections(layer)
+        in_layer = _size(config, projections[: projections.index(projection)], rank, codec)
         self._file.seek(packed_size(config, range(layer), rank, codec) + in_layer)
         shapes = ((rank, width) for width in reversed(config.shape(projection)))
         return Factors(*(decode(self._file.read(encoded_size(shape, codec)), shape, codec) for shape in shapes))

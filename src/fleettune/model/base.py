@@ -9,7 +9,7 @@ import numpy as np
 
 from fleettune.errors import UserError
 from fleettune.model.arrays import Floats, Indices
-from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.model.config import ModelConfig
 from fleettune.model.kernels.portable import soft_cap, times_cap_slope
 from fleettune.model.multimodal import loaded_name
 from fleettune.model.tokens import DEFAULT_LIMIT, SMALL_MODEL_LIMIT, Encoder
@@ -128,7 +128,7 @@ def check_whole(folder: Path) -> None:
     _ = base.embedding, base.head, base.final_norm
     for layer in range(base.config.layers):
         base.gains(layer)
-        for projection in PROJECTIONS:
+        for projection in base.config.projections(layer):
             base.matrix(layer, projection)
             base.bias(layer, projection)
     Encoder(folder)

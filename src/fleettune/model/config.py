@@ -4,7 +4,7 @@ import json
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
-from itertools import accumulate
+from itertools import accumulate, chain
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +14,12 @@ from fleettune.model.architectures import ARCHITECTURES, USUAL_SETTINGS, Attenti
 from fleettune.model.known_settings import MODEL, OF_A_FAMILY, Unsupported, check_known
 from fleettune.model.multimodal import WRAPPERS, Wrapper, text_settings
 
-PROJECTIONS = ("q", "k", "v", "o", "gate", "up", "down")
+MIXER_PROJECTIONS = {"attention": ("q", "k", "v", "o")}
+"""Those of each kind of mixer. The last gives what it adds to the residual stream, and the others read its input."""
+MLP_PROJECTIONS = ("gate", "up", "down")
+PROJECTIONS = MIXER_PROJECTIONS["attention"] + MLP_PROJECTIONS
+"""Those of a layer with attention."""
+ALL_PROJECTIONS = (*chain(*MIXER_PROJECTIONS.values()), *MLP_PROJECTIONS)
 LLAMA_MATRICES = architectures.ATTENTION_MATRICES | architectures.MLP_MATRICES
 
 
@@ -32,6 +37,7 @@ class ModelConfig:
     tied_head: bool = True
     biased: tuple[str, ...] = ()  # the projections that have a bias
     norm_epsilon: float = 1e-6
+    mixers: tuple[str, ...] = ("attention",)  # keys of MIXER_PROJECTIONS, by layer, and then over again
     attention: tuple[Attention, ...] = (Attention(),)  # by layer, and then over again
     activation: str = "silu"
     matrices: Mapping[str, tuple[str, ...]] = field(default_factory=LLAMA_MATRICES.copy, hash=False)
@@ -97,6 +103,13 @@ class ModelConfig:
     def is_small(self) -> bool:
         """Whether a layer is so small that each process may as well keep a copy of its own."""
         return sum(math.prod(self.shape(projection)) for projection in PROJECTIONS) < 1 << 20
+
+    def mixer_at(self, layer: int) -> str:
+        return self.mixers[layer % len(self.mixers)]
+
+    def projections(self, layer: int) -> tuple[str, ...]:
+        """The layer's adapted matrices, in the order in which their factors are stored."""
+        return MIXER_PROJECTIONS[self.mixer_at(layer)] + MLP_PROJECTIONS
 
     def attention_at(self, layer: int) -> Attention:
         return self.attention[layer % len(self.attention)]

@@ -3,7 +3,6 @@
 import json
 import re
 from collections.abc import Callable
-from itertools import product
 from math import prod
 from pathlib import Path
 from typing import Any
@@ -11,8 +10,8 @@ from typing import Any
 import numpy as np
 
 from fleettune.errors import UserError
-from fleettune.model.adapter import Adapter, Factors, PackedFile
-from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.model.adapter import Adapter, Factors, PackedFile, keys_of
+from fleettune.model.config import ModelConfig
 from fleettune.model.weights import header_of, read_index
 
 _PLAIN_SETTINGS = {
@@ -38,8 +37,9 @@ def export_peft(
 
     It writes the same bytes as the safetensors library, but a module at a time, where that needs all in memory.
     """
-    rank, value_bytes, shapes = len(adapter[0, "q"].a_RI), np.dtype(dtype).itemsize, {}
-    modules = list(product(range(config.layers), config.matrices.values()))
+    rank, value_bytes, shapes = len(adapter[0, "down"].a_RI), np.dtype(dtype).itemsize, {}
+    keys = keys_of(config, range(config.layers))
+    modules = [(layer, held) for layer, name in keys for held in config.matrices.values() if held[0] == name]
     modules.sort(key=lambda each: config.place(each[0], each[1][0])[0])
     for layer, held in modules:
         name, _, height = config.place(layer, held[0])
@@ -96,7 +96,7 @@ def import_peft(folder: Path | str, config: ModelConfig) -> Adapter:
         raise UserError(f"{folder} has its weights in adapter_model.bin, which is a pickle and is not read: {fix}.")
     (scale_at, is_target), tensors = _read_settings(folder), read_index(folder / "adapter_model.safetensors")
     unused = set(tensors)
-    for layer, projection in product(range(config.layers), PROJECTIONS):
+    for layer, projection in keys_of(config, range(config.layers)):
         module, rows, height = config.place(layer, projection)
         name, (outputs, inputs) = f"base_model.model.{module}", config.shape(projection)
         a, b = map(tensors.get, own := [f"{name}.lora_{factor}.weight" for factor in "AB"])

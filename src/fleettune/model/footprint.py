@@ -4,10 +4,11 @@ The bytes are for float32. In int8 a graph takes half, but no planner knows who 
 """
 
 import math
+from collections.abc import Sequence
 
-from fleettune.model.adapter import VERSION_CODEC, packed_size
+from fleettune.model.adapter import VERSION_CODEC, factor_widths, keys_of, packed_size
 from fleettune.model.codec import Codec, encoded_size
-from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.model.config import MIXER_PROJECTIONS, ModelConfig
 from fleettune.model.weights import TILE, is_kept
 
 _FLOAT = 4
@@ -18,16 +19,17 @@ _USUAL_RANK = 32  # a graph also keeps each product with a first factor
 def device_bytes(config: ModelConfig, cut: int, rank: int, version_rank: int, positions: int) -> int:
     """A device's peak above the runtime's fixed cost, in float32."""
     tables = [(config.vocab, config.width)] * (1 if config.tied_head else 2)
-    matrices = [config.shape(projection) for projection in PROJECTIONS]
-    weights = sum(math.prod(shape) for shape in tables + matrices * cut if is_kept(shape))
+    matrices = [config.shape(name) for _, name in keys_of(config, range(cut))]
+    weights = sum(math.prod(shape) for shape in tables + matrices if is_kept(shape))
     tile = 0 if all(map(is_kept, matrices)) else TILE
-    leg = cut * (version_rank + 3 * rank) * _direction(config)
+    direction = _direction(config, range(cut))
+    leg = (version_rank + 3 * rank) * direction
     if config.is_small and rank < version_rank:  # the trained and the frozen directions stay joined, for each way
-        leg += 2 * cut * version_rank * _direction(config)
+        leg += 2 * version_rank * direction
     # The widest gradient, and a part of a product or else the next tile as it is read.
     in_flight = positions * config.mlp_width + tile + max(min(positions, 256) * config.mlp_width, 3 * tile // 2)
-    backward = positions * (cut * _graph(config) + 2 * config.width) + in_flight
-    return _FLOAT * (weights + leg + max(backward, 3 * cut * rank * _direction(config)))
+    backward = positions * (_graph(config, range(cut)) + 2 * config.width) + in_flight
+    return _FLOAT * (weights + leg + max(backward, 3 * rank * direction))
 
 
 def slot_bytes(config: ModelConfig, positions: int, codec: Codec) -> int:
@@ -42,12 +44,12 @@ def pass_bytes(config: ModelConfig, positions: int) -> int:
 
 def graph_bytes(config: ModelConfig, cut: int, positions: int) -> int:
     """What a kept graph adds to that, if every position is an answer."""
-    return _FLOAT * positions * ((config.layers - cut) * _graph(config) - config.width)
+    return _FLOAT * positions * (_graph(config, range(cut, config.layers)) - config.width)
 
 
 def replica_bytes(config: ModelConfig, rank: int) -> int:
     """What a worker holds of a replica: the version, the weights plain and packed, the sum, and a pass's gradient."""
-    return _FLOAT * (config.layers - 1) * 5 * rank * _direction(config)
+    return _FLOAT * 5 * rank * _direction(config, range(1, config.layers))
 
 
 def version_bytes(config: ModelConfig, rank: int) -> int:
@@ -64,15 +66,19 @@ def device_flops(config: ModelConfig, cut: int, rank: int, skips: float = 0) -> 
 
     Attention's own products, a few percent, are left out.
     """
-    forward = cut * _flops(config, 0, PROJECTIONS) / 2
-    both = cut * _flops(config, rank, PROJECTIONS) - _flops(config, 0, ("q", "k", "v")) / 2
+    projections = [name for _, name in keys_of(config, range(cut))]
+    forward = _flops(config, 0, projections) / 2
+    both = _flops(config, rank, projections) - _flops(config, 0, MIXER_PROJECTIONS[config.mixer_at(0)][:-1]) / 2
     return (both + skips * forward) / (1 + skips)
 
 
 def server_flops(config: ModelConfig, cut: int, rank: int, answer_share: float) -> float:
     """The same for the server half, where the head and most of the last layer run only at the answer positions."""
-    everywhere = (config.layers - cut - 1) * _flops(config, rank, PROJECTIONS) + _flops(config, rank, ("k", "v"))
-    at_answers = _flops(config, rank, ("q", "o", "gate", "up", "down")) + 4 * config.vocab * config.width
+    last = config.layers - 1
+    reading = [name for name in MIXER_PROJECTIONS[config.mixer_at(last)][:-1] if name != "q"]
+    everywhere = _flops(config, rank, [*(name for _, name in keys_of(config, range(cut, last))), *reading])
+    asking = [name for name in config.projections(last) if name not in reading]
+    at_answers = _flops(config, rank, asking) + 4 * config.vocab * config.width
     return everywhere + answer_share * at_answers
 
 
@@ -82,19 +88,23 @@ def longest_piece_s(config: ModelConfig, rank: int, positions: int, token_limit:
     That is a layer's attention, its widest product, or some sweeps over a whole adapter.
     """
     flops = positions * max(5 * token_limit * config.heads * config.head_dim, 2 * config.width * config.mlp_width)
-    return max(flops / _SLOWEST_FLOPS, config.layers * rank * _direction(config) / _SLOWEST_VALUES_PER_S)
+    return max(flops / _SLOWEST_FLOPS, rank * _direction(config, range(config.layers)) / _SLOWEST_VALUES_PER_S)
 
 
-def _flops(config: ModelConfig, rank: int, projections: tuple[str, ...]) -> int:
+def _flops(config: ModelConfig, rank: int, projections: Sequence[str]) -> int:
     return sum(4 * math.prod(config.shape(name)) + 6 * rank * sum(config.shape(name)) for name in projections)
 
 
-def _direction(config: ModelConfig) -> int:
-    """The values in one direction of one layer's factors."""
-    return sum(sum(config.shape(projection)) for projection in PROJECTIONS)
+def _direction(config: ModelConfig, layers: range) -> int:
+    """The values in one direction of those layers' factors."""
+    return sum(sum(factor_widths(config, layer)) for layer in layers)
 
 
-def _graph(config: ModelConfig) -> int:
-    """The values in one position of one layer's graph."""
-    heads = (2 + config.head_norms) * (config.heads + config.kv_heads) * config.head_dim
-    return (4 + 2 * config.output_norms) * config.width + 3 * config.mlp_width + heads + len(PROJECTIONS) * _USUAL_RANK
+def _graph(config: ModelConfig, layers: range) -> int:
+    """The values in one position of those layers' graphs."""
+    common = (4 + 2 * config.output_norms) * config.width + 3 * config.mlp_width
+    return sum(common + _mixer_graph(config, each) + len(config.projections(each)) * _USUAL_RANK for each in layers)
+
+
+def _mixer_graph(config: ModelConfig, layer: int) -> int:
+    return (2 + config.head_norms) * (config.heads + config.kv_heads) * config.head_dim

@@ -29,10 +29,21 @@ class Share(NamedTuple):
         return self.length / found if SHORTEST < found < math.inf else 0.0
 
 
+class Place(NamedTuple):
+    """Where a factor lies in a flat array, and the kernels that compute its gradient."""
+
+    start: int
+    shape: tuple[int, int]
+    run: Kernels
+
+    def of(self, flat: Floats) -> Floats:
+        return flat[self.start : self.start + self.shape[0] * self.shape[1]].reshape(self.shape)
+
+
 class GradientSum:
-    def __init__(self, run: Kernels, shapes: Sequence[tuple[int, int]], total: Floats, fits_cache: bool) -> None:
-        """`total` has factors of these shapes, end to end. The first `add` overwrites it."""
-        self._run, self._shapes, self._total, self._fits_cache = run, shapes, total, fits_cache
+    def __init__(self, run: Kernels, places: Sequence[Place], total: Floats, fits_cache: bool) -> None:
+        """`total` has factors at these places, and maybe gaps between them. The first `add` overwrites the factors."""
+        self._run, self._places, self._total, self._fits_cache = run, places, total, fits_cache
         self._is_begun = False
 
     def add(self, outers: Sequence[Outer], positions: int, shares: Sequence[Share]) -> list[float]:
@@ -44,14 +55,16 @@ class GradientSum:
     def _by_pass(self, outers: Sequence[Outer], positions: int, shares: Sequence[Share]) -> list[float]:
         """Forms each pass's whole gradient, once."""
         own, lengths = self._run.empty(1, len(self._total))[0], []
-        factors = list(pieces(own, self._shapes))
+        factors = [place.of(own) for place in self._places]
+        if sum(factor.size for factor in factors) < len(own):
+            own.fill(0)
         if not self._is_begun:
             self._total.fill(0)
         for share in shares:
             note_progress()
-            for (thin, x), factor in zip(outers, factors, strict=True):
+            for (thin, x), place, factor in zip(outers, self._places, factors, strict=True):
                 some = share.rows if len(x) == positions else share.answers
-                self._run.sum_outer(thin[some], x[some], factor)
+                place.run.sum_outer(thin[some], x[some], factor)
             lengths.append(math.sqrt(own @ own))
             if scale := share.scale(lengths[-1]):
                 self._run.add_scaled(own, scale, self._total)
@@ -62,17 +75,18 @@ class GradientSum:
         rows_P2 = np.array([(each.rows.start, each.rows.stop) for each in shares], np.float32)
         answers_P2 = np.array([(each.answers.start, each.answers.stop) for each in shares], np.float32)
         squares_P = np.zeros(len(shares), np.float32)
-        for outer in outers:
+        for outer, place in zip(outers, self._places, strict=True):
             note_progress()
-            self._run.add_squares(outer, rows_P2 if len(outer.x) == positions else answers_P2, squares_P)
+            place.run.add_squares(outer, rows_P2 if len(outer.x) == positions else answers_P2, squares_P)
         lengths = [math.sqrt(square) for square in squares_P]
         scales_P = np.array(list(map(Share.scale, shares, lengths)), np.float32)
         rows_P2, answers_P2, scales_P = (x[scales_P != 0] for x in (rows_P2, answers_P2, scales_P))
         if len(scales_P):
-            for outer, out in zip(outers, pieces(self._total, self._shapes), strict=True):
+            for outer, place in zip(outers, self._places, strict=True):
                 note_progress()
+                out = place.of(self._total)
                 spans_P2 = rows_P2 if len(outer.x) == positions else answers_P2
-                self._run.add_outers(outer, spans_P2, scales_P, out if self._is_begun else None, out)
+                place.run.add_outers(outer, spans_P2, scales_P, out if self._is_begun else None, out)
         elif not self._is_begun:
             self._total.fill(0)
         return lengths

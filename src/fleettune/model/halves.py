@@ -30,7 +30,7 @@ class DeviceHalf:
         if not 1 <= cut < base.config.layers:
             raise ValueError(f"cannot cut {base.config.layers} layers at {cut}")
         self._base = base
-        directions = len(version[0, "q"].a_RI)
+        directions = len(version[0, "down"].a_RI)
         if seed and rank < directions:
             order_R = np.random.default_rng(seed).permutation(directions)
             version = {key: Factors(a[order_R], b[order_R]) for key, (a, b) in version.items() if key[0] < cut}

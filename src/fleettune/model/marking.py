@@ -1,25 +1,24 @@
 """The whole model with an adapter, marking examples: the loss of each one's answer, and the answer that it would give.
 
 One pass over the right answer gives the loss, and shows how much of that answer the model would have written itself.
-Only from its first departure does the model write, a token at a time, on the keys and values which that pass left.
+Only from its first departure does the model write, a token at a time, on the caches which that pass left.
 """
 
 from collections.abc import Collection, Generator, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from fleettune.model import kernels
-from fleettune.model.arrays import Adapter, Floats, Indices
+from fleettune.model.arrays import Adapter
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
-from fleettune.model.config import PROJECTIONS
-from fleettune.model.kernels.portable import Kernels, Norm, soft_cap
-from fleettune.model.layer import Graph, Layer
+from fleettune.model.kernels.portable import Norm
+from fleettune.model.layer import Layer
+from fleettune.model.mixers.mixer import Cache, Prompt
 from fleettune.model.projection import Start
-from fleettune.model.rope import rope_angles
 
 T = TypeVar("T")
 InPieces = Generator[None, None, T]
@@ -87,48 +86,8 @@ class _Writer:
     written: list[int]
     most_tokens: int
     place: int
-    keys: list[Floats]
-    values: list[Floats]
-    """For each layer, as (head, place, value), with room for all that may be written. The keys have RoPE."""
-
-
-class _WritingLayer(Layer):
-    def __init__(self, start: Start, index: int, run: Kernels) -> None:
-        super().__init__(start, index, {(index, name): start.top(index, name) for name in PROJECTIONS}, run)
-        self._index = index
-
-    def remembered(self, k: Floats, v: Floats, rows: Indices, room: int) -> tuple[Floats, Floats]:
-        """One example's keys and values from a forward pass, as a `_Writer` has them."""
-        keys, values = np.empty((2, self._config.kv_heads, len(rows) + room, self._config.head_dim), np.float32)
-        keys[:, : len(rows)] = self._turned(k[rows], np.arange(len(rows))).swapaxes(0, 1)
-        values[:, : len(rows)] = v[rows].reshape(len(rows), len(values), -1).swapaxes(0, 1)
-        return keys, values
-
-    def write(self, input_ED: Floats, writers: Sequence[_Writer]) -> Floats:
-        """Takes one more position of each writer through the layer."""
-        config, graph, places_E = self._config, Graph(), np.array([each.place for each in writers])
-        x = self._run.operand(self._normalize("attention_input", input_ED, graph))
-        q = self._turned(self._normalize("query", self._project("q", x, graph), graph), places_E) * config.score_scale
-        k = self._turned(self._normalize("key", self._project("k", x, graph), graph), places_E)
-        q, v = q.reshape(*k.shape[:2], -1, config.head_dim), self._project("v", x, graph).reshape(k.shape)
-        attended = self._run.empty(len(q), config.heads * config.head_dim)
-        for row, writer in enumerate(writers):
-            keys, values, stop = writer.keys[self._index], writer.values[self._index], writer.place + 1
-            keys[:, writer.place], values[:, writer.place] = k[row], v[row]
-            seen = slice(max(0, stop - (self._attention.window or stop)), stop)
-            weights = soft_cap(q[row] @ keys[:, seen].mT, config.score_cap)
-            weights = np.exp(weights - weights.max(axis=-1, keepdims=True))
-            attended[row] = (weights @ values[:, seen] / weights.sum(axis=-1, keepdims=True)).ravel()
-        stream_ED = self._add_to_stream(input_ED, "o", "attention_output", self._run.operand(attended), graph)
-        return self._mlp(stream_ED, graph)
-
-    def _turned(self, x: Floats, places: Indices) -> Floats:
-        """With RoPE, as (position, head, value)."""
-        angles = rope_angles(self._attention.rope, self._config.head_dim, int(places.max()) + 1)
-        cosine, sine = (each[places, None] for each in angles)
-        halves = x.reshape(len(x), -1, 2, self._config.head_dim // 2)
-        first, second = halves[:, :, 0], halves[:, :, 1]
-        return np.concatenate([first * cosine - second * sine, second * cosine + first * sine], axis=-1)
+    caches: list[Cache] = field(default_factory=list)
+    """One for each layer."""
 
 
 class Marker:
@@ -137,7 +96,8 @@ class Marker:
     def __init__(self, base: BaseModel, adapter: Adapter, exact: bool = True) -> None:
         self._base, self._run = base, kernels.for_model(base.config, exact)
         start = Start(base, adapter, min(len(a_RI) for a_RI, _ in adapter.values()), is_steady=True)
-        self._layers = [_WritingLayer(start, index, self._run) for index in range(base.config.layers)]
+        trained = {key: start.top(*key) for key in adapter}
+        self._layers = [Layer(start, index, trained, self._run) for index in range(base.config.layers)]
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
 
     @classmethod
@@ -154,10 +114,10 @@ class Marker:
         """The marks of one of `grouped`'s groups. An answer that is right is written whole, whatever its limit."""
         order = sorted(range(len(questions)), key=lambda index: questions[index].ids)  # that of a prefix tree
         batch = Batch.as_tree([(np.array(questions[at].ids), *questions[at][1:3]) for at in order])
-        hidden_TD, attended = np.ascontiguousarray(self._base.embed(batch.inputs_T), np.float32), []
+        hidden_TD, kept = np.ascontiguousarray(self._base.embed(batch.inputs_T), np.float32), []
         for layer in self._layers:
             hidden_TD, graph = layer.forward(hidden_TD, batch.layout)
-            attended.append(graph["attend"][0][1:])
+            kept.append(layer.mixer.kept(graph))
             del graph
             yield
         hidden_AD, head = self._run.normalize(hidden_TD, self._norm), self._base.head
@@ -166,7 +126,8 @@ class Marker:
         losses_A = np.nan_to_num(losses_A, nan=WORST_LOSS, posinf=WORST_LOSS, neginf=WORST_LOSS) * batch.scored_A
         yield
         likeliest_A = self._run.likeliest(head, hidden_AD)
-        marks, writers, rows, next_row, answers_end = dict[int, Mark](), list[_Writer](), np.arange(0), 0, 0
+        marks, writers, prompts = dict[int, Mark](), list[_Writer](), list[Prompt]()
+        rows, next_row, answers_end = np.arange(0), 0, 0
         for index, shared, own in zip(order, batch.layout.shared_lengths, batch.layout.own_lengths, strict=True):
             question, turn = questions[index], questions[index].last_turn
             rows, next_row = np.concatenate([rows[:shared], next_row + np.arange(own)]), next_row + own
@@ -177,12 +138,12 @@ class Marker:
             marks[index] = Mark(float(losses_A[answers].sum()), written)
             if wrong is not None and len(written) < question.most_tokens and not set(written) & set(end_ids):
                 place = turn.start + wrong
-                kept = (
-                    layer.remembered(k, v, rows[:place], question.most_tokens - wrong)
-                    for layer, (k, v) in zip(self._layers, attended, strict=True)
-                )
-                writers.append(_Writer(written, question.most_tokens, place, *map(list, zip(*kept, strict=True))))
-        del attended
+                writers.append(_Writer(written, question.most_tokens, place))
+                prompts.append(Prompt(rows[:place], question.most_tokens - wrong))
+        for layer in self._layers if writers else ():
+            for writer, cache in zip(writers, layer.mixer.caches(kept.pop(0), prompts), strict=True):
+                writer.caches.append(cache)
+            yield
         while writers:
             yield
             self._write(writers)
@@ -192,8 +153,9 @@ class Marker:
     def _write(self, writers: Sequence[_Writer]) -> None:
         tokens_E = np.array([each.written[-1] for each in writers])
         hidden_ED = np.ascontiguousarray(self._base.embed(tokens_E), np.float32)
-        for layer in self._layers:
-            hidden_ED = layer.write(hidden_ED, writers)
+        places_E = np.array([each.place for each in writers])
+        for index, layer in enumerate(self._layers):
+            hidden_ED = layer.write(hidden_ED, [each.caches[index] for each in writers], places_E)
         likeliest_E = self._run.likeliest(self._base.head, self._run.normalize(hidden_ED, self._norm))
         for writer, token in zip(writers, likeliest_E.tolist(), strict=True):
             writer.written.append(token)

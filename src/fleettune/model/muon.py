@@ -6,7 +6,7 @@ blocks, and a few blocks are refreshed in each step, so that no step takes much 
 
 from copy import copy
 from functools import cached_property
-from itertools import accumulate, pairwise
+from itertools import accumulate, groupby, pairwise
 
 import numpy as np
 
@@ -39,51 +39,50 @@ class Muon:
 
     def __init__(self, adapter: Adapter) -> None:
         """Gradients are laid out as this adapter, flattened."""
-        self._layers = len({layer for layer, _ in adapter})
-        shapes = [x.shape for factors in list(adapter.values())[: len(adapter) // self._layers] for x in factors]
-        self._rank, self._ends = shapes[0][0], [0, *accumulate(rank * width for rank, width in shapes)]
-        widest = SMALL_BLOCK if self._layers * sum(width for _, width in shapes) > MANY_COLUMNS else BLOCK
-        blocks = {width: max(size for size in range(1, widest + 1) if width % size == 0) for _, width in shapes}
-        self._blocks = [(width, blocks[width]) for _, width in shapes]
-        self._sizes = [self._rank**2 + width * block for width, block in self._blocks]
-        self.state_floats = sum(self._sizes)
-        """The size of one layer's covariances, and also of their roots."""
-        self.layer_floats = self._ends[-1]
+        layers = groupby(adapter, key=lambda key: key[0])
+        widths = [[x.shape[1] for key in keys for x in adapter[key]] for _, keys in layers]
+        self._rank = len(next(iter(adapter.values())).a_RI)
+        widest = SMALL_BLOCK if sum(map(sum, widths)) > MANY_COLUMNS else BLOCK
+        blocks = {x: max(size for size in range(1, widest + 1) if x % size == 0) for x in set().union(*widths)}
+        self._blocks = [[(width, blocks[width]) for width in own] for own in widths]
+        self.state_floats = max(sum(_state_sizes(self._rank, own)) for own in self._blocks)
+        """The size of a row that holds any one layer's covariances, and also of one for their roots."""
+        self.layer_floats = self._rank * max(map(sum, widths))
+        """The size of a row that holds any one layer's factors."""
         self.steps = self._first = 0
 
     def over(self, roots_LS: Floats, covariances_LS: Floats, first: int, steps: int) -> "Muon":
         """One for only some layers, from the `first`, whose state is in that memory and has seen so many steps."""
         part = copy(self)
         part._state, part._first, part.steps = (roots_LS, covariances_LS), first, steps
-        vars(part).pop("_factors", None)
+        vars(part).pop("_runs", None)
         return part
 
     def forget(self) -> None:
         """Sets the state to that of no correlations."""
-        identities = (
-            part.ravel()
-            for width, block in self._blocks
-            for part in (np.eye(self._rank), np.tile(np.eye(block), (width // block, 1)))
-        )
-        self._state[0][:] = self._state[1][:] = np.concatenate([*identities])
+        for run in self._runs:
+            for factor in run.factors:
+                factor.forget()
 
     def observe(self, gradient: Floats) -> None:
         """Learns the gradients' correlations."""
         self.steps += 1
         blend = max(1 - DECAY, 1 / (self.steps + 1))
-        for index, (factor, gradient_LRW) in enumerate(zip(self._factors, self._split(gradient), strict=True)):
-            factor.observe(gradient_LRW, blend)
-            turn = (self.steps + index * self._layers - self._first) % REFRESH_STEPS
-            factor.refresh(slice(turn, None, REFRESH_STEPS))
+        for run in self._runs:
+            for index, (factor, gradient_LRW) in enumerate(zip(run.factors, run.split(gradient), strict=True)):
+                factor.observe(gradient_LRW, blend)
+                turn = (self.steps + index * len(self._blocks) - run.first) % REFRESH_STEPS
+                factor.refresh(slice(turn, None, REFRESH_STEPS))
 
     def direction(self, gradient: Floats) -> Floats:
-        pairs = zip(self._factors, self._split(gradient), strict=True)
-        whites, grams = zip(*(factor.whitened(gradient_LRW) for factor, gradient_LRW in pairs), strict=True)
-        roots_FLRR = np.array([factor.row_root_LRR for factor in self._factors])
-        turns_FLRR = roots_FLRR @ _orthogonalizer(roots_FLRR @ np.array(grams) @ roots_FLRR) @ roots_FLRR
         direction = np.empty_like(gradient)
-        for turn_LRR, white_LRW, out_LRW in zip(turns_FLRR, whites, self._split(direction), strict=True):
-            _normalized(turn_LRR @ white_LRW, out_LRW)
+        for run in self._runs:
+            pairs = zip(run.factors, run.split(gradient), strict=True)
+            whites, grams = zip(*(factor.whitened(gradient_LRW) for factor, gradient_LRW in pairs), strict=True)
+            roots_FLRR = np.array([factor.row_root_LRR for factor in run.factors])
+            turns_FLRR = roots_FLRR @ _orthogonalizer(roots_FLRR @ np.array(grams) @ roots_FLRR) @ roots_FLRR
+            for turn_LRR, white_LRW, out_LRW in zip(turns_FLRR, whites, run.split(direction), strict=True):
+                _normalized(turn_LRR @ white_LRW, out_LRW)
         return direction
 
     def copy(self) -> "Muon":
@@ -92,20 +91,40 @@ class Muon:
 
     @cached_property
     def _state(self) -> tuple[Floats, Floats]:
-        roots_LS, covariances_LS = np.empty((2, self._layers, self.state_floats), np.float32)
+        roots_LS, covariances_LS = np.zeros((2, len(self._blocks), self.state_floats), np.float32)
         self.over(roots_LS, covariances_LS, 0, 0).forget()
         return roots_LS, covariances_LS
 
     @cached_property
-    def _factors(self) -> list["_Whitener"]:
-        return [
-            _Whitener(self._rank, *sizes, *(x_LS[:, first:end] for x_LS in self._state))
-            for sizes, (first, end) in zip(self._blocks, pairwise(accumulate(self._sizes, initial=0)), strict=True)
+    def _runs(self) -> list["_Run"]:
+        runs, row, start = [], 0, 0
+        for blocks, alike in groupby(self._blocks[self._first : self._first + len(self._state[0])]):
+            rows = slice(row, row + len(list(alike)))
+            runs.append(_Run(self._rank, blocks, [x_LS[rows] for x_LS in self._state], self._first + row, start))
+            row, start = rows.stop, runs[-1].values.stop
+        return runs
+
+
+def _state_sizes(rank: int, blocks: list[tuple[int, int]]) -> list[int]:
+    return [rank**2 + width * block for width, block in blocks]
+
+
+class _Run:
+    """Neighbouring layers of one shape, which are computed together. Their values begin at `start` in a gradient."""
+
+    def __init__(self, rank: int, blocks: list[tuple[int, int]], state: list[Floats], first: int, start: int) -> None:
+        self._rank, self._layers, self.first = rank, len(state[0]), first
+        self._ends = [0, *accumulate(rank * width for width, _ in blocks)]
+        self.values = slice(start, start + self._layers * self._ends[-1])
+        places = pairwise(accumulate(_state_sizes(rank, blocks), initial=0))
+        self.factors = [
+            _Whitener(rank, *sizes, *(x_LS[:, begin:end] for x_LS in state))
+            for sizes, (begin, end) in zip(blocks, places, strict=True)
         ]
 
-    def _split(self, flat: Floats) -> list[Floats]:
-        flat_LN = flat.reshape(layers := len(self._state[0]), -1)
-        return [flat_LN[:, first:end].reshape(layers, self._rank, -1) for first, end in pairwise(self._ends)]
+    def split(self, flat: Floats) -> list[Floats]:
+        flat_LN = flat[self.values].reshape(self._layers, -1)
+        return [flat_LN[:, begin:end].reshape(self._layers, self._rank, -1) for begin, end in pairwise(self._ends)]
 
 
 class _Whitener:
@@ -119,6 +138,10 @@ class _Whitener:
         self._block = block
         self._rows_LRR, self._columns_LNBB = sides(covariances_LS)
         self.row_root_LRR, self._column_root_LNBB = sides(roots_LS)
+
+    def forget(self) -> None:
+        self._rows_LRR[:] = self.row_root_LRR[:] = np.eye(self.row_root_LRR.shape[-1])
+        self._columns_LNBB[:] = self._column_root_LNBB[:] = np.eye(self._block)
 
     def observe(self, gradient_LRW: Floats, blend: float) -> None:
         """Each side is measured with the other whitened, as in KL-Shampoo."""

@@ -16,13 +16,14 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from fleettune.model import kernels
+from fleettune.model.adapter import factor_widths, keys_of
 from fleettune.model.arrays import Adapter, Factors, Floats
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
 from fleettune.model.codec import BadTensor, Codec, decode_activations, decode_flat, encode
-from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.model.config import ModelConfig
 from fleettune.model.footprint import graph_bytes, server_flops
-from fleettune.model.gradient_sum import GradientSum, Share, pieces
+from fleettune.model.gradient_sum import GradientSum, Place, Share, pieces
 from fleettune.model.kernels.portable import Norm
 from fleettune.model.layer import Graph, Layer
 from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction, prediction_form
@@ -68,10 +69,12 @@ class ServerHalf:
         self._run = kernels.for_model(base.config, exact)
         version = {key: factors for key, factors in version.items() if key[0] in layers}
         self._longest_row = longest_row(base.head)
-        self._cut, self._rank = cut, len(version[cut, "q"].a_RI)
+        self._cut, self._rank = cut, len(version[cut, "down"].a_RI)
         self._start = Start(base, version, self._rank, is_steady=True)
         self._layers = layers
-        self._widths = [width for name in PROJECTIONS for width in base.config.shape(name)[::-1]] * len(layers)
+        self._floats = [self._rank * sum(factor_widths(base.config, layer)) for layer in layers]
+        self.layer_floats = max(self._floats)
+        """The size of a layer's row in a sum. A layer with fewer values uses the start of its row."""
         self._adding: GradientSum | None = None
         self._norm = Norm(base.final_norm, base.config.norm_epsilon)
         self._sum: Floats | None = None
@@ -89,13 +92,29 @@ class ServerHalf:
         return self._own_stack
 
     @cached_property
-    def _prepared_shapes(self) -> dict[str, list[tuple[int, int]]]:
-        return {name: self._run.prepared_shapes(*self._base.config.shape(name), self._rank) for name in PROJECTIONS}
+    def _prepared_shapes(self) -> list[dict[str, list[tuple[int, int]]]]:
+        config = self._base.config
+        return [
+            {name: self._run.prepared_shapes(*config.shape(name), self._rank) for name in config.projections(layer)}
+            for layer in self._layers
+        ]
 
-    @property
+    @cached_property
+    def _places(self) -> list[Place]:
+        """Of each factor in a sum."""
+        config, places = self._base.config, []
+        for row, layer in enumerate(self._layers):
+            start = row * self.layer_floats
+            for name in config.projections(layer):
+                for width in config.shape(name)[::-1]:
+                    places.append(Place(start, (self._rank, width), self._run))
+                    start += self._rank * width
+        return places
+
+    @cached_property
     def prepared_floats(self) -> int:
-        """The size of one layer's weights, once they are prepared."""
-        return sum(math.prod(shape) for shapes in self._prepared_shapes.values() for shape in shapes)
+        """The size of a row that holds any one layer's weights, once they are prepared."""
+        return max(sum(math.prod(x) for shapes in own.values() for x in shapes) for own in self._prepared_shapes)
 
     def load(self, parameters: bytes) -> None:
         """Sets the weights from `encode_flat`'s bytes. No forward call may still be waiting for its backward one."""
@@ -103,22 +122,24 @@ class ServerHalf:
 
     def prepare(self, layer: int, parameters_N: Floats, prepared_P: Floats) -> None:
         """Writes a layer's weights as halves like this one compute with them. Layer 0 is the first above the cut."""
-        factors = pieces(parameters_N, [(self._rank, width) for width in self._widths[: 2 * len(PROJECTIONS)]])
-        for name, parts in self._parts(prepared_P).items():
+        widths = factor_widths(self._base.config, self._layers[layer])
+        factors = pieces(parameters_N, [(self._rank, width) for width in widths])
+        for name, parts in self._parts(layer, prepared_P).items():
             weight = self._base.matrix(self._layers[layer], name)
             self._run.prepare(weight, Factors(next(factors), next(factors)), parts)
 
     def at(self, prepared_LP: Floats) -> Self:
         """A half like this one, whose weights are the prepared layers in that memory. `refresh` it before use."""
         twin, layers = copy(self), [Layer(self._start, i, self._start.version, self._run) for i in self._layers]
-        for layer, prepared_P in zip(layers, prepared_LP, strict=True):
-            layer.use(self._parts(prepared_P))
+        for row, (layer, prepared_P) in enumerate(zip(layers, prepared_LP, strict=True)):
+            layer.use(self._parts(row, prepared_P))
         twin._stack, twin._sum, twin._adding = Layers(layers), None, None
         return twin
 
-    def _parts(self, prepared_P: Floats) -> dict[str, list[Floats]]:
-        parts = pieces(prepared_P, [shape for shapes in self._prepared_shapes.values() for shape in shapes])
-        return {name: [next(parts) for _ in shapes] for name, shapes in self._prepared_shapes.items()}
+    def _parts(self, layer: int, prepared_P: Floats) -> dict[str, list[Floats]]:
+        own = self._prepared_shapes[layer]
+        parts = pieces(prepared_P, [shape for shapes in own.values() for shape in shapes])
+        return {name: [next(parts) for _ in shapes] for name, shapes in own.items()}
 
     def refresh(self) -> None:
         """Its prepared weights have changed. A core reads them where they lie, so it has nothing to do."""
@@ -126,7 +147,7 @@ class ServerHalf:
     def begin_sum(self, total: Floats) -> None:
         """After each later `backward`, that memory holds the sum of the gradients from now on, as `plain` reads it.
 
-        Until the first, it holds what it held.
+        It has `layer_floats` for each layer. Until the first, it holds what it held.
         """
         self._sum, self._adding = total, None
 
@@ -134,14 +155,17 @@ class ServerHalf:
         """Brings the sum's memory up to date, once the result has been read. Only a GPU adds anywhere else."""
         return ()
 
-    def plain(self, total: Floats) -> Floats:
-        """Turns whole layers of a sum, or of several added up, into the weights' own layout. It may work in place."""
-        return self._run.rotate_back(total)
+    def plain(self, layer: int, total_N: Floats) -> Floats:
+        """Turns a layer's row of a sum, or of several added up, into the weights' own layout. It may work in place."""
+        return self._run.rotate_back(total_N[: self._floats[layer]])
 
     def take_sum(self) -> Floats | None:
         """The gradients added since this was last called, laid out as the weights are."""
         taken, self._sum, self._adding = self._sum, None, None
-        return None if taken is None else self._run.rotate_back(taken)
+        return None if taken is None else self._end_to_end(taken)
+
+    def _end_to_end(self, total: Floats) -> Floats:
+        return np.concatenate([self.plain(*each) for each in enumerate(total.reshape(len(self._layers), -1))])
 
     def graph_bytes(self, layouts: Sequence[Layout]) -> int:
         """What keeping these passes' graph takes."""
@@ -211,10 +235,9 @@ class ServerHalf:
 
     def _gradient_sum(self) -> GradientSum:
         if self._sum is None:
-            self._sum = self._run.empty(self._rank, sum(self._widths)).ravel()
+            self._sum = self._run.empty(len(self._layers), self.layer_floats).ravel()
         if not self._adding:
-            shapes = [(self._rank, width) for width in self._widths]
-            self._adding = GradientSum(self._run, shapes, self._sum, fits_cache=self._base.config.is_small)
+            self._adding = GradientSum(self._run, self._places, self._sum, fits_cache=self._base.config.is_small)
         return self._adding
 
     def _head(self, output_AD: Floats) -> Prediction:
@@ -238,7 +261,7 @@ def warm_up(half: ServerHalf) -> None:
     gradients = [hidden_TD[: layout.answer_positions]] * len(passes)
     twin = half.at(_zero_pages(len(half._layers), half.prepared_floats))
     twin.refresh()
-    twin.begin_sum(_zero_pages(half._rank, sum(half._widths)).ravel())
+    twin.begin_sum(_zero_pages(len(half._layers), half.layer_floats).ravel())
     twin.backward(twin.forward(passes, True)[1], gradients, [1.0] * len(passes))
 
 
@@ -249,11 +272,10 @@ def _zero_pages(rows: int, columns: int) -> Floats:
 
 def blank_adapter(config: ModelConfig, rank: int) -> Adapter:
     """Zeros that take no memory, from which to make a template."""
-    blank = {
-        name: Factors(*(np.broadcast_to(np.float32(0), (rank, width)) for width in config.shape(name)[::-1]))
-        for name in PROJECTIONS
+    return {
+        key: Factors(*(np.broadcast_to(np.float32(0), (rank, width)) for width in config.shape(key[1])[::-1]))
+        for key in keys_of(config, range(config.layers))
     }
-    return {(layer, name): blank[name] for layer in range(config.layers) for name in PROJECTIONS}
 
 
 @lru_cache(maxsize=1)

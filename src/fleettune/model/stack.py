@@ -2,10 +2,9 @@
 
 import numpy as np
 
-from fleettune.model.adapter import Adapter, Factors
+from fleettune.model.adapter import Adapter, Factors, keys_of, place_of
 from fleettune.model.arrays import Floats
 from fleettune.model.batch import Layout
-from fleettune.model.config import PROJECTIONS
 from fleettune.model.kernels.portable import Kernels, Outer
 from fleettune.model.layer import Graph, Layer
 from fleettune.model.projection import Sink, Start
@@ -32,8 +31,7 @@ class Layers:
         """Uses up the graphs. Returns the input's gradient, and each factor's, not yet summed over the positions."""
         outers: dict[tuple[int, str], tuple[Outer, ...]] = {}
         gradient_TD = self._backward(graphs, gradient_TD, lambda key, *pair: outers.update({key: pair}))
-        keys = sorted(outers, key=lambda key: (key[0], PROJECTIONS.index(key[1])))
-        return gradient_TD, [outer for key in keys for outer in outers[key]]
+        return gradient_TD, [outer for key in sorted(outers, key=place_of) for outer in outers[key]]
 
     def _backward(self, graphs: list[Graph], gradient_TD: Floats, into: Sink) -> Floats:
         gradient_TD = np.ascontiguousarray(gradient_TD, np.float32)
@@ -44,7 +42,7 @@ class Layers:
 
 class Stack(Layers):
     def __init__(self, start: Start, layers: range, run: Kernels) -> None:
-        self._start = {(layer, name): start.top(layer, name) for layer in layers for name in PROJECTIONS}
+        self._start = {key: start.top(*key) for key in keys_of(start.base.config, layers)}
         self.parameters = np.concatenate([x.ravel() for pair in self._start.values() for x in pair], dtype=np.float32)
         """The trained factors, end to end. An optimizer moves them in place."""
         self._trained = self.as_factors(self.parameters)

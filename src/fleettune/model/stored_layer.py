@@ -1,13 +1,15 @@
 """One layer of a replica in the form in which a version stores it. Only its holder has it in float32."""
 
+from functools import lru_cache
+from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.model.adapter import VERSION_CODEC, initial_bytes, pack, packed_size, unpack, widened
+from fleettune.model.adapter import VERSION_CODEC, factor_widths, initial_bytes, pack, packed_size, unpack, widened
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.codec import decode_flat, encode, encode_flat
-from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.model.config import ModelConfig
 from fleettune.model.muon import flatten, unflatten
 from fleettune.model.probe import flat_probe, probe
 
@@ -33,11 +35,21 @@ class Probes(NamedTuple):
 
 
 class LayerCodec(NamedTuple):
-    """Converts layers, which are counted from the cut."""
+    """Converts layers, which are counted from the cut. An array may be longer than its layer: the rest is not used."""
 
     config: ModelConfig
     cut: int
     rank: int
+
+    def floats(self, layer: int) -> int:
+        """How many values the layer's factors have."""
+        starts = _starts(self.config, self.cut)
+        return self.rank * (starts[layer + 1] - starts[layer])
+
+    def flat_probe(self, layer: int, values_N: Floats) -> np.ndarray:
+        """The layer's part of the flat probe of all layers above the cut."""
+        starts = _starts(self.config, self.cut)
+        return flat_probe(values_N, self.rank * starts[layer], self.rank * starts[-1])
 
     def mean_of(self, layer: int, stored: StoredLayer) -> tuple[bytes, Adapter]:
         """The mean at the replica's rank: its bytes, and what those stand for."""
@@ -50,6 +62,7 @@ class LayerCodec(NamedTuple):
     def load(self, layer: int, stored: StoredLayer, parameters_N: Floats, lead_N: Floats) -> Probes:
         """Fills the two arrays."""
         _, mean = self.mean_of(layer, stored)
+        parameters_N, lead_N = parameters_N[: self.floats(layer)], lead_N[: self.floats(layer)]
         lead_N[:] = 0
         if stored.lead:
             rest = whole = decode_flat(stored.lead, exact=False)
@@ -60,15 +73,21 @@ class LayerCodec(NamedTuple):
         return self._probes(layer, mean, parameters_N - flatten(mean))
 
     def store(self, layer: int, parameters_N: Floats, lead_N: Floats) -> tuple[StoredLayer, Probes]:
-        mean_N, widths = published(parameters_N, lead_N), [self.config.shape(each)[::-1] for each in PROJECTIONS]
+        parameters_N, lead_N = parameters_N[: self.floats(layer)], lead_N[: self.floats(layer)]
+        mean_N, widths = published(parameters_N, lead_N), factor_widths(self.config, self.cut + layer)
         factors = (each.reshape(self.rank, -1) for each in np.split(mean_N, self.rank * np.cumsum(widths)[:-1]))
         mean = b"".join(encode(each, VERSION_CODEC) for each in factors)
         stored = StoredLayer(mean, encode_flat(lead_N, exact=False))
         return stored, self._probes(layer, self.mean_of(layer, stored)[1], parameters_N - mean_N)
 
     def _probes(self, layer: int, mean: Adapter, lead_N: Floats) -> Probes:
-        lead = flat_probe(lead_N, layer * len(lead_N), (self.config.layers - self.cut) * len(lead_N))
-        return Probes(probe(mean).tolist(), lead.tolist())
+        return Probes(probe(mean).tolist(), self.flat_probe(layer, lead_N).tolist())
+
+
+@lru_cache(4)
+def _starts(config: ModelConfig, cut: int) -> list[int]:
+    """Where each layer above the cut begins in a flat adapter of rank 1, and where the last ends."""
+    return [*accumulate((sum(factor_widths(config, layer)) for layer in range(cut, config.layers)), initial=0)]
 
 
 def published(parameters_N: Floats, lead_N: Floats) -> Floats:

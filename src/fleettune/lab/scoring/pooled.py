@@ -10,7 +10,6 @@ import mmap
 import multiprocessing
 import os
 from collections.abc import Callable, Sequence
-from itertools import product
 from multiprocessing.connection import wait
 from typing import NamedTuple
 
@@ -18,10 +17,10 @@ import numpy as np
 
 from fleettune.errors import UserError
 from fleettune.lab.scoring.whole_model import Corpus, WholeModel
-from fleettune.model.adapter import ROW_NORM
+from fleettune.model.adapter import ROW_NORM, keys_of
 from fleettune.model.arrays import Adapter, Factors, Floats, Indices
 from fleettune.model.base import BaseModel
-from fleettune.model.config import PROJECTIONS, ModelConfig
+from fleettune.model.config import ModelConfig
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.muon import Muon
 from fleettune.model.replica import MOMENTUM
@@ -91,7 +90,7 @@ def method_for(optimizer: str, rank: int) -> Method:
 
 def new_adapter(config: ModelConfig, method: Method) -> Adapter:
     random, adapter = np.random.default_rng(0), {}
-    for layer, projection in product(range(config.layers), PROJECTIONS):
+    for layer, projection in keys_of(config, range(config.layers)):
         outputs, inputs = config.shape(projection)
         a_RI = random.uniform(-1, 1, (method.rank, inputs)) * method.row_norm * math.sqrt(3 / inputs)
         adapter[layer, projection] = Factors(a_RI.astype(np.float32), np.zeros((method.rank, outputs), np.float32))

@@ -1,20 +1,20 @@
 """The frozen model on a GPU: its matrices, its norms' gains and its head."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 import torch
 from torch import Tensor
 
 from fleettune.errors import UserError
+from fleettune.model.adapter import factor_widths
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Layout
-from fleettune.model.config import PROJECTIONS
 from fleettune.model.gpu.attention import Examples
-from fleettune.model.gpu.layer import Attend, Block, Chain, Gate, Positions
+from fleettune.model.gpu.layer import Attend, Block, Chain, Gate, Mix, Positions
 from fleettune.model.gpu.packing import Packing, bounds
 from fleettune.model.gpu.pointwise import SOFTMAX_TIMES, softmax_of_the_rest
-from fleettune.model.gpu.projection import FUSED, Matrix, Projection
+from fleettune.model.gpu.projection import Matrix, Projection, fused
 from fleettune.model.gpu.transfers import upload
 from fleettune.model.rope import rope_angles
 from fleettune.model.weights import Weight
@@ -43,7 +43,7 @@ class Gpu:
                 self._bias(layer, names),
             )
             for layer in layers
-            for names in FUSED
+            for names in fused(base.config.projections(layer))
         }
         self._gains = {layer: {role: self.tensor(x) for role, x in base.gains(layer).items()} for layer in layers}
         self._head_VD = self._stacked([base.head], torch.float16 if dtype == torch.bfloat16 else dtype)
@@ -63,12 +63,27 @@ class Gpu:
         return upload(array, self.device)
 
     def chain(self, parameters_LN: np.ndarray) -> Chain:
-        """So many of the last layers, with these factors."""
+        """So many of the last layers, with these factors. A layer with fewer than others uses the start of its row."""
         config, layers = self.config, range(self.config.layers - len(parameters_LN), self.config.layers)
-        rank = parameters_LN.shape[1] // sum(sum(config.shape(name)) for name in PROJECTIONS)
-        values_LN, end, fused = self.tensor(parameters_LN).to(self.dtype), 0, []
-        for names in FUSED:
-            sizes, first = [rank * width for name in names for width in config.shape(name)[::-1]], end
+        rank = parameters_LN.shape[1] // max(sum(factor_widths(config, layer)) for layer in layers)
+        values_LN, products = self.tensor(parameters_LN).to(self.dtype), dict[int, Sequence[Projection]]()
+        for kind in set(map(config.mixer_at, layers)):
+            alike = [layer for layer in layers if config.mixer_at(layer) == kind]
+            rows_LN = values_LN[self.tensor(np.subtract(alike, layers[0]))] if len(alike) < len(layers) else values_LN
+            products.update(zip(alike, self._products(alike, rows_LN, rank), strict=True))
+        blocks, gains = [], list[Tensor | None]([None])
+        for layer in layers:
+            into_mixer, out_of_mixer, gate_up, down = products[layer]
+            blocks += [Block(into_mixer, self._mixer(layer), out_of_mixer), Block(gate_up, Gate(config), down)]
+            gains += map(self._gains[layer].get, ("attention_input", "attention_output", "mlp_input", "mlp_output"))
+        between = [*zip(gains[::2], [*gains[1::2], self._final_gain_D], strict=True)]
+        return Chain(config, blocks, between, parameters_LN.shape[1])
+
+    def _products(self, layers: Sequence[int], values_LN: Tensor, rank: int) -> Iterator[Sequence[Projection]]:
+        """The four of each of these layers, which are of one kind."""
+        end, products = 0, []
+        for names in fused(self.config.projections(layers[0])):
+            sizes, first = [rank * width for name in names for width in self.config.shape(name)[::-1]], end
             end += sum(sizes)
             factors = [x.unflatten(1, (rank, -1)) for x in values_LN[:, first:end].split(sizes, 1)]
             a_LKI, widths = torch.cat(factors[::2], 1), [b.shape[2] for b in factors[1::2]]
@@ -76,14 +91,12 @@ class Gpu:
             for place, b_LRO in enumerate(factors[1::2]):
                 b_LKO.split(rank, 1)[place].split(widths, 2)[place].copy_(b_LRO)
             own = zip(layers, a_LKI, b_LKO, strict=True)
-            fused.append([Projection(*self._frozen[layer, names], a, b, widths, first) for layer, a, b in own])
-        blocks, gains = [], list[Tensor | None]([None])
-        for layer, qkv, o, gate_up, down in zip(layers, *fused, strict=True):
-            gain = self._gains[layer].get
-            attend = Attend(config, config.attention_at(layer), (gain("query"), gain("key")), layer == layers[-1])
-            blocks += [Block(qkv, attend, o), Block(gate_up, Gate(config), down)]
-            gains += map(gain, ("attention_input", "attention_output", "mlp_input", "mlp_output"))
-        return Chain(config, blocks, [*zip(gains[::2], [*gains[1::2], self._final_gain_D], strict=True)])
+            products.append([Projection(*self._frozen[layer, names], a, b, widths, first) for layer, a, b in own])
+        return zip(*products, strict=True)
+
+    def _mixer(self, layer: int) -> Mix:
+        config, gain, is_last = self.config, self._gains[layer].get, layer == self.config.layers - 1
+        return Attend(config, config.attention_at(layer), (gain("query"), gain("key")), is_last)
 
     def positions(self, layouts: Sequence[Layout]) -> Positions:
         config, whole = self.config, Layout.joined(layouts)

@@ -18,19 +18,20 @@ from torch import Tensor
 from fleettune.model.arrays import Adapter, Floats
 from fleettune.model.batch import Layout
 from fleettune.model.codec import LEAST_SPREAD, BadTensor, Codec, decode, decode_flat, encode, encoded_size
-from fleettune.model.config import PROJECTIONS
 from fleettune.model.gpu.codec import Blocks, decode_rows, encode_rows
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.layer import Chain, Graph
 from fleettune.model.gpu.packing import FILLER
 from fleettune.model.gpu.plain import PlainHalf
 from fleettune.model.gpu.pointwise import scaled_sum
+from fleettune.model.gpu.projection import fused
 from fleettune.model.gpu.transfers import Pending, download
 from fleettune.model.gradient_sum import SHORTEST
 from fleettune.model.kernels.portable import BLOCK
 from fleettune.model.prediction import EncodedPrediction, Prediction, encode_prediction
 from fleettune.model.recipe import pass_length
 from fleettune.model.server_half import Pass, with_rows
+from fleettune.model.stack import Stack
 
 MOST_PASSES, MOST_POSITIONS, PRODUCT_SHARE = 256, 16_384, 0.09
 """Of one product. Its graph, and its passes' gradients, may each take that share of the GPU's free memory."""
@@ -68,7 +69,7 @@ class GpuHalf(PlainHalf):
         """The products are in the GPU's type, whether or not the weights travel `exact`."""
         gpu.make_current()  # a half is made on the thread that computes with it
         super().__init__(gpu.base, version, cut, exact)
-        self._gpu, self._prepared_LP = gpu, self._own_stack.parameters.reshape(len(self._layers), -1)
+        self._gpu, self._prepared_LP = gpu, self._in_rows(Stack(self._start, self._layers, self._run).parameters)
         self._chain: Chain | None = None
         self._sum_LN: Tensor | None = None
         room, position = PRODUCT_SHARE * gpu.free_bytes, self.graph_bytes([Layout((1024,), (1024,))]) / 1024
@@ -76,7 +77,11 @@ class GpuHalf(PlainHalf):
         self._most_passes = min(math.ceil(room / self._prepared_LP.size / gpu.dtype.itemsize), MOST_PASSES)
 
     def load(self, parameters: bytes) -> None:
-        self._prepared_LP, self._chain = decode_flat(parameters, self._exact).reshape(len(self._layers), -1), None
+        self._prepared_LP, self._chain = self._in_rows(decode_flat(parameters, self._exact)), None
+
+    def _in_rows(self, parameters: Floats) -> Floats:
+        layers = np.split(parameters, np.cumsum(self._floats)[:-1])
+        return np.stack([np.pad(each, (0, self.layer_floats - len(each))) for each in layers])
 
     def at(self, prepared_LP: Floats) -> Self:
         twin = copy(self)
@@ -97,16 +102,22 @@ class GpuHalf(PlainHalf):
 
     def take_sum(self) -> Floats | None:
         taken, self._sum_LN = self._sum_LN, None
-        return None if taken is None else taken.flatten().numpy(force=True)
+        return None if taken is None else self._end_to_end(taken.numpy(force=True))
 
     def graph_bytes(self, layouts: Sequence[Layout]) -> int:
         config, whole = self._gpu.config, Layout.joined([*layouts, FILLER])
-        stream, qkv = (1 + config.output_norms) * config.width, sum(config.shape(name)[0] for name in "qkv")
-        early = stream + qkv + len(PROJECTIONS) * self._rank
-        late = stream + config.heads * (config.head_dim + 2) + 2 * config.mlp_width
-        values = whole.positions * (len(self._layers) * (early + late) - late) + whole.answer_positions * (
-            late + stream
-        )
+        stream, values = (1 + config.output_norms) * config.width, 0
+        for layer in self._layers:
+            projections = config.projections(layer)
+            early = (
+                stream + sum(config.shape(name)[0] for name in fused(projections)[0]) + len(projections) * self._rank
+            )
+            late = stream + 2 * config.mlp_width
+            if config.mixer_at(layer) == "attention":
+                late += config.heads * (config.head_dim + 2)
+            is_last = layer == self._layers[-1]
+            values += whole.positions * early + (whole.answer_positions if is_last else whole.positions) * late
+        values += whole.answer_positions * stream
         angles = config.head_dim * len(set(config.attention)) * whole.positions
         return self._gpu.dtype.itemsize * values + 4 * angles + 32 * sum(whole.lengths)
 

@@ -1,11 +1,11 @@
-"""`model/layer.py` again, for a GPU: the layers above the cut as a chain of blocks, attention and an MLP in turn.
+"""`model/layer.py` again, for a GPU: the layers above the cut as a chain of blocks, a mixer and an MLP in turn.
 
 A block is a projection, some mixing, and a second projection. Its graph keeps the stream and the first one's output.
-Only the head reads the last layer, so there a prompt's positions give keys and values and go no further.
+Only the head reads the last layer, so there a prompt's positions go no further than the mixer.
 """
 
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import torch
 from torch import Tensor
@@ -28,6 +28,18 @@ class Positions(NamedTuple):
     angles_T2H: Mapping[Attention, Tensor]
 
 
+class Mix(Protocol):
+    """What a block does between its two projections."""
+
+    def forward(self, wide_TO: Tensor, at: Positions, /) -> tuple[Tensor, tuple[Tensor, ...]]:
+        """The output, and what `backward` needs besides the input."""
+
+    def backward(
+        self, wide_TO: Tensor, at: Positions, kept: tuple[Tensor, ...], gradient: Tensor, /
+    ) -> tuple[Tensor, Tensor]:
+        """The input's gradient, and the output again."""
+
+
 class Attend(NamedTuple):
     config: ModelConfig
     kind: Attention
@@ -35,14 +47,12 @@ class Attend(NamedTuple):
     only_answers: bool
 
     def forward(self, qkv_TO: Tensor, at: Positions) -> tuple[Tensor, tuple[Tensor, ...]]:
-        """The output, and what `backward` needs besides the input."""
         attended = attend(*self._inputs(qkv_TO, at))
         return attended[0].flatten(1), attended
 
     def backward(
         self, qkv_TO: Tensor, at: Positions, attended: tuple[Tensor, ...], gradient: Tensor
     ) -> tuple[Tensor, Tensor]:
-        """The input's gradient, and the output again."""
         q, *kv = attend_gradient(*self._inputs(qkv_TO, at), attended, gradient.view_as(attended[0]))
         if self.only_answers:
             q = q.new_zeros(len(qkv_TO), *q.shape[1:]).index_copy_(0, at.answer_rows_A, q)
@@ -71,7 +81,7 @@ class Gate(NamedTuple):
 
 class Block(NamedTuple):
     first: Projection
-    mix: Attend | Gate
+    mix: Mix
     second: Projection
 
 
@@ -88,6 +98,8 @@ class Chain(NamedTuple):
     blocks: Sequence[Block]
     gains: Sequence[Gains]
     """Of the norms between each two blocks, and at both ends. The last is the model's final norm."""
+    layer_floats: int
+    """The size of a row that holds any one layer's parameters."""
 
     def forward(self, stream: Tensor, at: Positions, keep_graph: bool) -> tuple[Tensor, Graph]:
         """What the head is given, and the graph, which is empty unless it is kept."""
@@ -110,7 +122,6 @@ class Chain(NamedTuple):
         """The input's gradient, and for each layer its parameters', with a row for each pass."""
         at, config, gains, layers = graph.at, self.config, [*self.gains], list[Tensor]()
         last = self.blocks[-1].second
-        shape = len(at.pass_bounds[0]) - 1, last.first + last.a_KI.numel() + last.b_KO.numel()
 
         def sink(x: Tensor) -> Sink:
             return Sink(layers[0], at.pass_bounds[len(x) == len(at.answer_rows_A)])
@@ -119,7 +130,8 @@ class Chain(NamedTuple):
         stream, added, _ = pointwise.join_gradient(*graph.joins.pop(), *given, gains.pop(), config)
         for block in reversed(self.blocks):
             if isinstance(block.mix, Gate):
-                layers.insert(0, added.new_empty(shape))
+                layers.insert(0, added.new_empty(len(at.pass_bounds[0]) - 1, self.layer_floats))
+                layers[0][:, block.second.first + block.second.a_KI.numel() + block.second.b_KO.numel() :] = 0
             wide, first_thin, second_thin, rest = graph.blocks.pop()
             of_mixed, of_thin = block.second.backward(added)
             of_wide, mixed = block.mix.backward(wide, at, rest, of_mixed)

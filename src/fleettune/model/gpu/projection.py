@@ -6,7 +6,10 @@ from typing import NamedTuple
 
 from torch import Tensor
 
-FUSED = ("q", "k", "v"), ("o",), ("gate", "up"), ("down",)
+
+def fused(projections: tuple[str, ...]) -> list[tuple[str, ...]]:
+    """A layer's projections as its four products: into its mixer and out of it, and into its MLP and out of it."""
+    return [projections[:-4], projections[-4:-3], projections[-3:-1], projections[-1:]]
 
 
 class Matrix(NamedTuple):

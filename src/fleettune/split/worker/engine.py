@@ -25,7 +25,6 @@ from fleettune.model.gpu.plain import PlainHalf
 from fleettune.model.marking import InPieces, Mark, Marker, Question
 from fleettune.model.muon import Muon, flatten
 from fleettune.model.prediction import Prediction
-from fleettune.model.probe import flat_probe
 from fleettune.model.replica import Move
 from fleettune.model.server_half import Activations, Pass, ServerHalf, blank_adapter, warm_up
 from fleettune.model.stored_layer import LayerCodec, Probes, StoredLayer
@@ -243,7 +242,8 @@ class Engine:
         config, (rank, cut, _) = self.base.config, weights.form
         start, stop = (packed_size(config, range(cut + each), rank, VERSION_CODEC) for each in (layer, layer + 1))
         packed = self.memory[version].view(np.uint8)[start:stop].tobytes()
-        self._prepare(weights, layer, flatten(unpack(packed, config, range(1), rank, VERSION_CODEC)))
+        own = range(cut + layer, cut + layer + 1)
+        self._prepare(weights, layer, flatten(unpack(packed, config, own, rank, VERSION_CODEC)))
 
     def load_held(self, shard: Shard, layer: int, stored: StoredLayer) -> Probes:
         self.memory.margins(shard.values)[layer - shard.first] = 0
@@ -274,13 +274,13 @@ class Engine:
         layer, row = gradient.layer, gradient.layer - shard.first
         optimizer, momentum_N = self._optimizer(shard, layer), self.memory[shard.momentum][row]
         total_W, total_N = self._added_up(weights.form, gradient)
-        change_N = move.change(total_N, optimizer, momentum_N)
+        change_N = move.change(total_N, optimizer, momentum_N[: len(total_N)])
         (after_2N := self.memory[shard.spare][row])[:] = self.memory[shard.values][row]
-        move.apply(change_N, *after_2N)
+        move.apply(change_N, *after_2N[:, : len(change_N)])
         (margin_W := self.memory.margins(shard.spare)[row])[0] = self.memory.margins(shard.values)[row, 0] + 1
         self._prepare(weights, layer, after_2N[0], margin_W)
-        tally = margins.tally_of(total_W, int(self.memory.margins(made_at)[row, 0]), layers := weights.block.rows)
-        return flat_probe(change_N, layer * len(change_N), layers * len(change_N)), tally
+        tally = margins.tally_of(total_W, int(self.memory.margins(made_at)[row, 0]), weights.block.rows)
+        return self._layers.flat_probe(layer, change_N), tally
 
     def begin_marking(
         self, number: int, version: Block, rank: int, questions: list[Question], end_ids: Collection[int]
@@ -332,7 +332,7 @@ class Engine:
         for block in gradient.sums:
             total_W += self.memory.margins(block)[gradient.layer]
             total_N += self.memory[block][gradient.layer]
-        total_N = self._like(form).plain(total_N)
+        total_N = self._like(form).plain(gradient.layer, total_N)
         for margin_W, values in map(margins.parted, gradient.encoded):
             total_W += margin_W
             total_N += decode_flat(values, form.exact)
