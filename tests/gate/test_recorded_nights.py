@@ -9,3 +9,11 @@ def test_no_ruined_night_is_released_and_nine_in_ten_sound_ones_are_if_all_voter
     sound = [each.outcome for each in nights if each.kind == "sound" and each.all_answer]
     assert {*ruined} == {"held", "disputed", "incomplete"}
     assert sound.count("released") >= 0.9 * len(sound) >= 20
+
+
+def test_swapped_answers_on_a_task_that_is_hardly_learnt_are_not_released(new_fleet):
+    """They take accuracy on banking77 from 21.5% to 10.3%, and these four devices' losses fall."""
+    fleet = RecordedFleet(*new_fleet.args, seed=372)
+    sound, ruined = fleet.nights()
+    assert sound.outcome == "released" and ruined.is_ruined and ruined.outcome == "inconclusive"
+    assert fleet.c1.reviews[-1].why.startswith("it gets about 7% of 112 examples held back on released nights right")

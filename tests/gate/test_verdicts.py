@@ -12,6 +12,7 @@ from fleettune.coordinator.releases.measurements import HIGHEST_LOSS
 from fleettune.coordinator.releases.verdict import Verdict
 from fleettune.ledger import records as r
 from fleettune.ledger.panel import PANEL_SIZE, is_drawn, may_be_asked
+from fleettune.ledger.review import Review
 from fleettune.ledger.scores import Score, Scores
 from fleettune.ledger.state import RuleTally
 from fleettune.model.base import SMALL_MODEL
@@ -236,6 +237,45 @@ def test_a_night_whose_vote_and_mean_loss_disagree_is_inconclusive_and_says_only
     review = fleet.review()
     assert review.name == "inconclusive" and review.why.startswith(f"the devices vote it {vote} worse")
     assert review.losses["all"].loss < review.losses["all"].released_loss and "Its loss" not in review.why
+
+
+def second_night_measured(new_fleet, losses: list[float], released_losses: list[float]) -> Review:
+    """Each of three devices reports these losses on tonight's examples, and on as many of the first night's."""
+    fleet, count = new_fleet(), len(losses)
+    fleet.night(), fleet.work(RIGHT)
+    about = {"round": 2, "cluster": "c1", "version": fleet.c1.head.number, "nights": [2] * count + [1] * count}
+    measured = {"losses": losses * 2, "released_losses": released_losses * 2, "base_losses": [99] * count}
+    for device in fleet.devices.values():
+        device.measure(pb.MeasureRequest(**about, **measured, tokens=[1] * 2 * count))
+    return fleet.review()
+
+
+def test_a_night_that_loses_right_answers_waits_though_its_vote_and_mean_loss_are_better(new_fleet):
+    """As after wrong labels on a task that is hardly learnt: its one good answer is lost, and the bad ones gain."""
+    review = second_night_measured(new_fleet, [2.5] + [4] * 7, [0.7] + [5] * 7)
+    assert review.name == "inconclusive" and review.losses["all"].loss < review.losses["all"].released_loss
+    assert review.why.startswith(
+        "it gets about 5% of 24 examples held back on released nights right, and its predecessor 14%."
+    )
+
+
+def test_long_answers_that_no_version_gets_right_are_judged_by_their_loss_alone(new_fleet):
+    assert second_night_measured(new_fleet, [25] + [45] * 7, [20] + [50] * 7).name == "released"
+
+
+@pytest.mark.parametrize(
+    ("losses", "released_losses", "name"),
+    [
+        ([0.16] * 15 + [9], [0.1] * 15 + [10], "released"),
+        ([0.16] * 15 + [10], [0.1] * 15 + [10], "inconclusive"),
+        ([10.6] * 15 + [80], [10] * 15 + [90], "inconclusive"),
+    ],
+    ids=["only less sure of right answers", "its mean loss has risen too", "its answers are not right"],
+)
+def test_a_slightly_worse_vote_is_forgiven_only_if_the_answers_stay_right_and_the_mean_loss_does_not_rise(
+    new_fleet, losses, released_losses, name
+):
+    assert second_night_measured(new_fleet, losses, released_losses).name == name
 
 
 def test_a_night_waits_for_the_operators_word_on_a_rule_for_secrets_that_changed_its_task(fleet):

@@ -1,5 +1,6 @@
 """Compares two versions by devices' losses, so that each device has one vote and no small minority can decide."""
 
+import math
 from collections.abc import Sequence
 from enum import IntEnum
 from typing import NamedTuple
@@ -10,6 +11,8 @@ TOLERANCE = 0.03
 """On the scale of `badness`: a right answer that is 3% less likely, or 3% more loss on a long one."""
 LEAST_TOLERANCE = 0.01
 """Where there is evidence enough to show so small a rise."""
+SURELY_RIGHT = math.log(2)
+"""An answer with no more loss than this has half of the probability, so it is the one that the version gives."""
 CLIPPED = 0.2
 """The share of the votes at each end that is winsorized."""
 STANDARD_ERRORS = 2
@@ -44,6 +47,20 @@ def badness(losses: Sequence[float] | np.ndarray | float) -> np.ndarray:
     """Of whole answers. It follows a small loss and the ratio of large ones, so that one tolerance suits labels and
     prose, and an answer that both versions get wrong counts for little."""
     return np.log1p(losses)
+
+
+def rightness(losses: Sequence[float]) -> np.ndarray:
+    """Returns how far each whole answer counts as right: in full if it surely is, and else by its probability.
+
+    The mean is close to the accuracy, and shows a change in fewer examples than a count of right answers would.
+    """
+    return np.exp(SURELY_RIGHT - np.maximum(losses, SURELY_RIGHT))
+
+
+def loses_right_answers(new: Sequence[np.ndarray], before: Sequence[np.ndarray]) -> bool:
+    """Whether each device's `rightness` has fallen by over `TOLERANCE` of what it was, and over `LEAST_TOLERANCE`."""
+    fall = consensus([before_E - new_E for new_E, before_E in zip(new, before, strict=True)])
+    return fall > max(LEAST_TOLERANCE, TOLERANCE * consensus(before))
 
 
 def rises_of_the_mean(new_E: np.ndarray, before_E: np.ndarray) -> np.ndarray:

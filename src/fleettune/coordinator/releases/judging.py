@@ -12,7 +12,16 @@ from fleettune.ledger import secret_rules
 from fleettune.ledger.adapter_links import is_confirmed
 from fleettune.ledger.review import UNIT, Review
 from fleettune.ledger.state import Cluster, State
-from fleettune.model.votes import CLIPPED, TOLERANCE, Rise, Tally, badness, consensus, vote_in_words
+from fleettune.model.votes import (
+    CLIPPED,
+    TOLERANCE,
+    Rise,
+    Tally,
+    badness,
+    consensus,
+    loses_right_answers,
+    vote_in_words,
+)
 
 UNHEEDED = 0.05
 """So few of the voters cannot make a release wait. In a large fleet, some are always silent or lying."""
@@ -153,6 +162,11 @@ def _rises(votes: Votes) -> dict[Rise, str]:
         counted = earlier.tally(votes.drift)
         if counted.rise != Rise.NONE:
             found[counted.rise] = in_words(earlier, "examples held back on released nights", counted)
+        elif loses_right_answers(earlier.rightness(), earlier.released_rightness()):
+            found[Rise.UNCLEAR] = (
+                f"it gets about {consensus(earlier.rightness()):.0%} of {earlier.loss().examples} examples held back "
+                f"on released nights right, and its predecessor {consensus(earlier.released_rightness()):.0%}"
+            )
     if tonight.reports:
         counted = tonight.tally(among=both)
         if counted.rise == Rise.CLEAR:

@@ -10,7 +10,17 @@ import numpy as np
 from fleettune.ledger.release_records import Measurement
 from fleettune.ledger.review import Loss, Review
 from fleettune.ledger.state import State
-from fleettune.model.votes import Rise, Tally, badness, rises_of_the_mean, ruined_night, tally
+from fleettune.model.votes import (
+    FAR_WORSE,
+    SURELY_RIGHT,
+    Rise,
+    Tally,
+    badness,
+    rightness,
+    rises_of_the_mean,
+    ruined_night,
+    tally,
+)
 
 LEAST_HEARD, ALWAYS_ENOUGH = 0.25, 8
 """The share of the drawn devices that must vote, of those that are switched off or shut out too; or else so many."""
@@ -32,8 +42,20 @@ class Poll(NamedTuple):
     def of_each(self, values: Callable[[Measurement], np.ndarray]) -> list[np.ndarray]:
         return [values(each)[[night in self.nights for night in each.nights]] for each in self.reports]
 
-    def rises(self) -> list[np.ndarray]:
-        return self.of_each(lambda each: badness(each.losses) - badness(each.released_losses))
+    def rises(self, least_loss: float = 0.0) -> list[np.ndarray]:
+        """Returns each device's rises in `badness`. A loss below `least_loss` counts as that."""
+
+        def rises_E(report: Measurement) -> np.ndarray:
+            new_E, before_E = badness(np.maximum([report.losses, report.released_losses], least_loss))
+            return np.asarray(new_E - before_E)
+
+        return self.of_each(rises_E)
+
+    def rightness(self) -> list[np.ndarray]:
+        return self.of_each(lambda each: rightness(each.losses))
+
+    def released_rightness(self) -> list[np.ndarray]:
+        return self.of_each(lambda each: rightness(each.released_losses))
 
     def rises_of_the_means(self) -> list[np.ndarray]:
         """Takes each of a device's answers to be of its mean length, as the loss that is shown does."""
@@ -44,11 +66,18 @@ class Poll(NamedTuple):
         ]
 
     def tally(self, drift: float = 0.0, among: "Poll | None" = None) -> Tally:
-        """Counts the votes. A rise is clear only if the devices' mean losses have risen too, since the typical answer
-        of a task that is learnt wanders by itself."""
+        """Counts the votes. How sure a version is of its right answers wanders by itself once a task is learnt, so
+        a rise in that alone does not count, and no rise is clear unless the devices' mean losses have risen too."""
         spread = among.rises() if among else ()
         typical = tally(self.rises(), drift, spread)
-        if typical.rise == Rise.CLEAR and tally(self.rises_of_the_means(), among=spread).rise == Rise.NONE:
+        if typical.rise == Rise.NONE:
+            return typical
+        rises_of_the_means = self.rises_of_the_means()
+        if typical.mean + typical.noise < FAR_WORSE:
+            but_for_sureness = tally(self.rises(SURELY_RIGHT), drift, spread)
+            if but_for_sureness.rise == tally(rises_of_the_means, drift, spread).rise == Rise.NONE:
+                return but_for_sureness
+        if tally(rises_of_the_means, among=spread).rise == Rise.NONE:
             return typical._replace(noise=math.inf)
         return typical
 
