@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 
-from fleettune.coordinator.releases import adapter_downloads, judging
+from fleettune.coordinator.releases import adapter_downloads
 from fleettune.device.training import measuring
 from tests.support.gate import Fleet
 
@@ -27,6 +27,7 @@ def fleet(new_fleet):
 
 
 @pytest.fixture
-def d0_is_a_twentieth(monkeypatch):
-    """Lets five devices stand for twenty, among whom one objector stops no release and must look after itself."""
-    monkeypatch.setattr(judging, "UNHEEDED", 1 / 5)
+def twenty_devices(fleet):
+    """The fleet grows so large that one objector stops no release, and must look after itself."""
+    while len(fleet.devices) < 20:
+        fleet.enroll()

@@ -24,7 +24,7 @@ def night_that_forgets(fleet, work: str, but: dict) -> str:
     return fleet.judge()
 
 
-@pytest.mark.usefixtures("d0_is_a_twentieth")
+@pytest.mark.usefixtures("twenty_devices")
 def test_a_device_keeps_its_adapter_for_as_long_as_releases_are_worse_at_its_work(fleet, caplog):
     fleet.night(RIGHT, {"d0": RARE})
     for _ in range(20):
@@ -37,7 +37,7 @@ def test_a_device_keeps_its_adapter_for_as_long_as_releases_are_worse_at_its_wor
     assert fleet["d0"].has() == fleet.c1.released.sha256 and not fleet.warnings()
 
 
-@pytest.mark.usefixtures("d0_is_a_twentieth")
+@pytest.mark.usefixtures("twenty_devices")
 def test_a_device_whose_own_wrong_labels_ruined_a_release_refuses_it_night_after_night(fleet):
     fleet.night(RIGHT, {"d0": RARE})
     for _ in range(6):
@@ -45,7 +45,7 @@ def test_a_device_whose_own_wrong_labels_ruined_a_release_refuses_it_night_after
         assert "Nothing changed on d0" in fleet.warnings() and len(fleet["d0"].disk.held_back.nights) <= 6
 
 
-@pytest.mark.usefixtures("d0_is_a_twentieth")
+@pytest.mark.usefixtures("twenty_devices")
 def test_an_idle_device_is_judged_on_its_earlier_examples(fleet):
     fleet.night(RIGHT, {"d0": RARE})
     assert night_that_forgets(fleet, RARE, {"d0": ""}) == "released" and fleet["d0"].knows(RARE)

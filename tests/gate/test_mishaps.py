@@ -24,7 +24,7 @@ RARE, SPOILT = "rare:right", {"d0": "rare:wrong"}
 
 
 @pytest.fixture
-def d0(fleet, d0_is_a_twentieth):
+def d0(fleet):
     """The one device whose work is rare. It has an adapter that knows it."""
     host = Host(fleet["d0"])
     fleet.night(RIGHT, {"d0": RARE})
@@ -48,6 +48,7 @@ def test_a_named_task_stands_until_a_later_round_has_other_examples(fleet, names
     assert fleet["d0"].knows(WRONG) == moves
 
 
+@pytest.mark.usefixtures("twenty_devices")
 @pytest.mark.parametrize("nights_with_a_finding", [0, 3])
 def test_mornings_with_no_way_to_measure_cost_a_device_no_evidence(fleet, d0, nights_with_a_finding):
     for _ in range(nights_with_a_finding):
@@ -58,6 +59,7 @@ def test_mornings_with_no_way_to_measure_cost_a_device_no_evidence(fleet, d0, ni
     assert fleet.night(RIGHT, SPOILT) == "released" and d0.device.knows(RARE)
 
 
+@pytest.mark.usefixtures("twenty_devices")
 def test_a_finding_outlasts_forget_until_a_release_is_measured_again(fleet, d0):
     fleet.night(RIGHT, SPOILT), d0.forget(), d0.restart(), d0.wake()
     assert d0.device.knows(RARE) and "Nothing changed on d0" in fleet.warnings()
@@ -75,12 +77,14 @@ def test_forget_does_not_move_a_link_that_had_stayed(new_fleet):
     assert fleet["d0"].knows(RIGHT)
 
 
+@pytest.mark.usefixtures("twenty_devices")
 def test_a_change_of_the_answers_ends_the_finding_of_a_device_that_was_off(fleet, d0):
     fleet.night(RIGHT, SPOILT), fleet.night(WRONG, {"d0": None}), fleet.release(number=fleet.c1.reviews[-1].version)
     fleet.night(WRONG, {"d0": None}), d0.wake()
     assert d0.serves == fleet.c1.released.sha256
 
 
+@pytest.mark.usefixtures("twenty_devices")
 def test_nights_that_await_approval_do_not_push_out_the_released_ones_examples(fleet, d0):
     fleet.needs_approval = True
     assert [fleet.night(RIGHT, SPOILT) for _ in range(5)] == ["passed"] * 5 and not fleet.release()
@@ -88,12 +92,14 @@ def test_nights_that_await_approval_do_not_push_out_the_released_ones_examples(f
     assert d0.device.knows(RARE) and fleet["d1"].has() == fleet.c1.released.sha256
 
 
+@pytest.mark.usefixtures("twenty_devices")
 @pytest.mark.parametrize("order", [r.Release, r.Rollback])
 def test_an_order_does_not_impose_a_later_release(fleet, d0, order):
     fleet.propose(order("c1", fleet.c1.released.number))
     assert fleet.night(RIGHT, SPOILT) == "released" and d0.device.knows(RARE)
 
 
+@pytest.mark.usefixtures("twenty_devices")
 def test_an_order_lasts_while_its_weights_are_the_release(fleet, d0):
     fleet.night(RIGHT, SPOILT), fleet.release()
     assert fleet.night(WRONG, {"d0": None}) == "held"
@@ -101,6 +107,7 @@ def test_an_order_lasts_while_its_weights_are_the_release(fleet, d0):
     assert d0.serves == fleet.c1.released.sha256
 
 
+@pytest.mark.usefixtures("twenty_devices")
 @pytest.mark.parametrize("share", [0.99, 1.0])
 def test_releasing_an_unmeasured_night_overrides_no_finding(fleet, d0, share):
     fleet.work(RIGHT, SPOILT)
@@ -196,12 +203,14 @@ def test_an_old_offer_from_a_coordinator_that_lags_is_asked_for_again(fleet, d0,
     assert d0.serves == fleet.c1.released.sha256
 
 
+@pytest.mark.usefixtures("twenty_devices")
 def test_a_device_with_nothing_to_change_asks_for_no_offer(fleet, d0, monkeypatch):
     fleet.night(RIGHT, SPOILT), fleet.morning()
     monkeypatch.setattr(fleet.downloads, "fetch", lambda *_: pytest.fail("it has asked"))
     fleet.morning()
 
 
+@pytest.mark.usefixtures("twenty_devices")
 def test_a_finding_that_release_0_2_0_wrote_still_stands(fleet, d0):
     fleet.work(RIGHT, SPOILT), fleet.judge(off=["d0"]), d0.forget()
     finding = [fleet.c1.released.sha256, 8, 1.0, 0.1, True, False, 2]
@@ -222,6 +231,7 @@ def test_a_rollback_to_a_higher_number_withdraws_the_branch_that_it_leaves(fleet
     assert fleet["d0"].has() == fleet.c1.kept[4].sha256
 
 
+@pytest.mark.usefixtures("twenty_devices")
 @pytest.mark.parametrize("harm_remains", [False, True])
 def test_a_finding_ends_once_every_night_that_it_may_be_about_is_withdrawn(fleet, d0, harm_remains):
     fleet.night(RIGHT, SPOILT), fleet.night(RIGHT, SPOILT), d0.forget()
@@ -267,6 +277,7 @@ def test_a_damaged_hash_in_its_memo_does_not_stop_a_device(fleet, d0):
     assert d0.serves == sha256
 
 
+@pytest.mark.usefixtures("twenty_devices")
 def test_new_keys_leave_a_device_the_adapter_that_the_ledger_vouches_for_under_its_true_number(fleet, d0):
     fleet.night(RIGHT, SPOILT)
     Facts.read(link := d0.device.folder.in_use)._replace(version=10**15, era=10**15).write(link)
@@ -283,6 +294,7 @@ def test_the_application_is_told_when_the_same_weights_are_back_after_damage(fle
     assert d0.serves == fleet.c1.released.sha256
 
 
+@pytest.mark.usefixtures("twenty_devices")
 @pytest.mark.parametrize("forgets", [False, True])
 @pytest.mark.parametrize("is_copied", [False, True])
 def test_after_new_keys_no_adapter_can_be_loaded_until_the_ledger_has_vouched_for_it(fleet, d0, forgets, is_copied):
@@ -298,6 +310,7 @@ def test_after_new_keys_no_adapter_can_be_loaded_until_the_ledger_has_vouched_fo
     assert d0.serves == d0.device.has() == kept
 
 
+@pytest.mark.usefixtures("twenty_devices")
 def test_a_kill_at_any_point_of_taking_new_keys_costs_no_adapter(fleet, d0):
     fleet.night(RIGHT, SPOILT)
     for d0.syncs_to_live in range(25):
@@ -320,6 +333,7 @@ def test_after_new_keys_weights_that_the_cluster_does_not_offer_are_deleted(flee
     assert d0.serves == good
 
 
+@pytest.mark.usefixtures("twenty_devices")
 def test_a_finding_outlasts_a_restore_after_which_the_same_night_is_trained_again(fleet, d0):
     backup = back_up(fleet)
     fleet.night(RIGHT, SPOILT), d0.forget(), restore(fleet, backup)
@@ -328,6 +342,7 @@ def test_a_finding_outlasts_a_restore_after_which_the_same_night_is_trained_agai
     assert d0.device.knows(RARE)
 
 
+@pytest.mark.usefixtures("twenty_devices")
 @pytest.mark.parametrize("harm_remains", [False, True])
 def test_a_finding_against_a_night_that_a_restore_has_undone_stands_until_the_operator_orders_the_release(
     fleet, d0, harm_remains
@@ -449,6 +464,7 @@ def test_new_keys_do_not_move_the_link_to_another_task_though_its_weights_must_g
     assert d0.serves == good.sha256
 
 
+@pytest.mark.usefixtures("twenty_devices")
 def test_a_rollback_that_only_ends_a_trial_overrides_no_finding_against_the_release(fleet, d0):
     fleet.night(RIGHT, SPOILT)
     fleet.needs_approval, release, backup = True, fleet.c1.released, back_up(fleet)

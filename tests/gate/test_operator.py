@@ -50,16 +50,16 @@ def test_releasing_the_older_of_two_unmeasured_nights_sets_the_newer_aside_and_o
     assert fleet.c1.imposed is None and fleet.night() == "released" and not fleet.breaches()
 
 
-@pytest.mark.usefixtures("d0_is_a_twentieth")
+@pytest.mark.usefixtures("twenty_devices")
 def test_with_nothing_waiting_release_reaches_the_devices_that_kept_another_adapter(fleet):
     with pytest.raises(UserError, match="waits to be released"):
         fleet.release()
     fleet.night(RIGHT, {"d0": "rare:right"}), fleet.work(RIGHT, {"d0": ""})
     del fleet.knowledge[fleet.c1.head.sha256]["rare"]
     fleet.judge()
-    assert holders(fleet, fleet.c1.released) == EVERYONE[1:] and not fleet.release()
+    assert holders(fleet, fleet.c1.released) == [*fleet.devices][1:] and not fleet.release()
     fleet.morning()
-    assert holders(fleet, fleet.c1.released) == EVERYONE
+    assert holders(fleet, fleet.c1.released) == [*fleet.devices]
 
 
 def test_the_command_that_status_advises_for_a_link_releases_no_held_night(fleet):

@@ -77,6 +77,25 @@ def test_slow_voters_are_heard_after_a_fault(new_fleet, fault, ruined, name):
     assert vote_until_the_verdicts(fleet, first(2, Voter(vote_at=200)), **fault) == 200 and outcome(fleet) == name
 
 
+@pytest.mark.parametrize(
+    "is_up",
+    [lambda second: second >= 200, lambda second: not 3 <= second < 200, lambda second: second == 1 or second >= 200],
+    ids=["lost before any ticket", "lost while they measure", "lost between two voters' tickets"],
+)
+@pytest.mark.parametrize(("ruined", "name"), [(0, "released"), (2, "held")])
+def test_voters_are_heard_once_a_lost_split_server_is_back(new_fleet, is_up, ruined, name):
+    fleet = after_a_night(new_fleet, 5, ruined)
+    took_s = vote_until_the_verdicts(fleet, first(2, Voter(ticket_at=2)), split_server_is_up=is_up)
+    assert outcome(fleet) == name and took_s == 200 and {"d0", "d1"}.isdisjoint(fleet.c1.reviews[-1].unheard)
+
+
+@pytest.mark.parametrize("ruined", [0, 2])
+def test_a_night_waits_if_the_split_server_is_lost_for_good_before_the_last_voters_tickets(new_fleet, ruined):
+    fleet = after_a_night(new_fleet, 5, ruined)
+    vote_until_the_verdicts(fleet, first(2, Voter(10, 15)), split_server_is_up=lambda second: second < 8)
+    assert outcome(fleet) == "incomplete" and fleet.c1.reviews[-1].unheard == ("d0", "d1")
+
+
 @pytest.mark.parametrize("outage_s", [60, 2000])
 def test_an_outage_before_the_vote_is_not_waited_again_for_an_absent_voter(fleet, outage_s):
     fleet.work(RIGHT)

@@ -31,7 +31,7 @@ def test_a_held_version_whose_trial_was_rolled_back_before_the_upgrade_is_withdr
     assert fleet.c1.withdrawn == [fleet.c1.kept[2].weights]
 
 
-@pytest.mark.usefixtures("d0_is_a_twentieth")
+@pytest.mark.usefixtures("twenty_devices")
 def test_an_order_from_before_the_upgrade_stands_while_its_weights_are_the_release(fleet):
     fleet.night(RIGHT, {"d0": RARE}), fleet.night(RIGHT, {"d0": "rare:wrong"}), fleet.release()
     fleet.night(WRONG, {"d0": None}), upgrade(fleet), fleet.morning()

@@ -38,10 +38,12 @@ def vote_until_the_verdicts(
     by_set: Verdict | None = None,
     leads: Callable[[int], bool] = lambda _: True,
     store_is_up: Callable[[int], bool] = lambda _: True,
+    split_server_is_up: Callable[[int], bool] = lambda _: True,
 ) -> int:
     """Returns the seconds that the verdicts took. A device that is not in `voters` is quick.
 
-    `leads` and `store_is_up` are given the seconds since the close. A leader that stops leading forgets its wait.
+    The three functions are given the seconds since the close. A leader that stops leading forgets its wait. While no
+    split server is up, a voter's turn to take its ticket or to vote waits until one is.
     """
     second, sleep = 0, asyncio.sleep
 
@@ -77,11 +79,14 @@ def vote_until_the_verdicts(
         while not fleet.state.reviewed:
             assert not leader.done(), leader.exception()
             second, fleet.now = second + 1, fleet.now + 1
+            fleet.set_split_servers(split_server_is_up(second))
             for name, plan in plans.items():
                 if second == plan.ticket_at:
                     fleet[name].measure(pb.MeasureRequest(round=fleet.state.round.number))
-                if second == plan.vote_at:
+                if second == plan.vote_at and split_server_is_up(second):
                     fleet[name].vote()
+                elif second == plan.vote_at:
+                    plans[name] = plan._replace(vote_at=second + 1)
             fleet.run(look())
         fleet.run(stop())
     return second
