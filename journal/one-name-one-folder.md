@@ -37,7 +37,7 @@ These were settled by going through the histories, which are now `tests/ledger/t
 
 It also tells a clone from its original before either is fenced, so a depot's image parts by itself.
 
-**Cost.** Whoever has a depot's live token and guesses a serial can take that device's name, as a token for the name would. The device then says that it was replaced. And a depot's device that gives no `--name`, and loses both notes but not its files, now trains them again where the 16 lines would mostly have found it. It is warned at each start. A default serial was rejected: images share their machine id and path, so each join would evict the last.
+**Cost.** Whoever has a depot's live token and guesses a serial can take that device's name, as a token for the name would. The device then says that it was replaced. And a depot's device that gives no `--name`, and loses both notes but not its files, would train them again, so it [is refused](bugs/2140-a-depots-device-with-no-name-trains-its-files-again.md). A default serial was rejected: images share their machine id and path, so each join would evict the last.
 
 ## Wrong guesses
 

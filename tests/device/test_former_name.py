@@ -33,7 +33,7 @@ def test_a_machine_that_keeps_only_its_examples_finds_its_name_with_them(tmp_pat
     data.mkdir()
     with running_site(tmp_path) as site:
         depot = site.run("enroll", "north", "--depot", 9)
-        site.start("van", "device", "--join", depot, "--data", data, "--state", state)
+        site.start("van", "device", "--join", depot, "--data", data, "--state", state, "--name", "SN-1")
         until(lambda: "Waiting for a round" in site.log("van"))
         site.processes["van"].terminate()
         site.processes["van"].wait()
@@ -41,6 +41,33 @@ def test_a_machine_that_keeps_only_its_examples_finds_its_name_with_them(tmp_pat
         with pytest.raises(UserError, match="fleettune enroll north"):
             Trainer(state, depot, data=data)
         Trainer(tmp_path / "neighbour", depot, data=data).close()
+
+
+def test_a_depots_device_with_no_serial_is_refused_before_it_could_train_its_files_under_a_second_name(tmp_path):
+    state = tmp_path / "machine/state"
+    with running_site(tmp_path, "coordinator.held_back=0") as site:
+        depot = site.run("enroll", "north", "--depot", 2)
+        site.write("card/day.jsonl", 12)
+        assert "needs `--name SERIAL`" in site.run("device", "--join", depot, "--data", "card", "--nights", 1, code=1)
+        assert not (tmp_path / "card/.fleettune").exists()
+        with Trainer(state, depot) as trainer:
+            with pytest.raises(UserError, match="fleettune enroll north-DIGITS"):
+                trainer.train_nightly(tmp_path / "card", nights=1)
+            with pytest.raises(UserError, match="needs `--name SERIAL`"):
+                trainer.train("day", sums(12))
+        site.run("open")
+        with Trainer(state, depot, name="SN-1") as trainer:
+            trainer.train_nightly(tmp_path / "card", nights=1)
+        until(lambda: not site.json("status")["open"])
+        for is_wiped in False, True:  # one that knows its name, or is told it, goes on without a serial
+            if is_wiped:
+                shutil.rmtree(state.parent)
+            site.write("card/day.jsonl", 4)
+            site.run("open")
+            with Trainer(state, site.run("enroll", trainer.name) if is_wiped else depot) as again:
+                again.train_nightly(tmp_path / "card", nights=1)
+            until(lambda: not site.json("status")["open"])
+        assert site.json("status", "--device", trainer.name)["examples_saved"] == 20
 
 
 def test_a_machine_that_loses_every_note_trains_nothing_twice_if_it_gives_its_serial(tmp_path):
