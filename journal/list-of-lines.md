@@ -37,7 +37,7 @@ With seed 0, 24 devices had 2 nights with 13 wipes and 11 kills, and none was wr
 - Four of the property test's 48 seeds failed on the commit that brought it, all after a change of `--field`. Files that begin alike share rows. Once one had given a row its copy under the new fields, the others found that row disowned, and trained it again.
   Fields that came back left a ring of copies, none of which counted. A row is now its line wherever its copies agree with the file.
 - 480 further histories then found two more, both under `append`. In one, copies grew apart as the fields changed, and each got its own rows for their untrained beginning. That is mended.
-  In the other (seed 177), a copy had grown before anything was read, so no record tells its beginning from repeats. That is listed as a limit.
+  The other (seed 177) was first taken for a limit, and is [bug 2260](bugs/2260-a-copy-beside-a-longer-one-was-trained-twice.md).
 
 ## Tests
 

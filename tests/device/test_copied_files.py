@@ -58,14 +58,25 @@ def with_a_new_file_that_begins_as_a_saved_one(tmp_path) -> Machine:
     return machine
 
 
-@pytest.mark.parametrize(("train", "trained"), [(None, [0, 1, 50]), (True, [0, 1, 50]), (False, [50])])
-def test_a_file_that_looked_like_a_copy_in_progress_is_new_once_it_differs(
+@pytest.mark.parametrize("train", [True, False])
+def test_the_beginning_of_a_file_that_looked_like_a_copy_waits_for_an_answer_though_it_then_differs(
+    with_a_new_file_that_begins_as_a_saved_one, train
+):
+    """It may be a new day's, or an early copy that was added to."""
+    machine = with_a_new_file_that_begins_as_a_saved_one
+    machine.append("tuesday.jsonl", [50])
+    assert (machine.night(), machine.counts["unsure"]) == ([50], 2)
+    machine.queue.settle(train)
+    assert (machine.night(), machine.counts["unsure"]) == ([0, 1] if train else [], 0)
+
+
+@pytest.mark.parametrize(("train", "trained"), [(True, [0, 1, 50]), (False, [50])])
+def test_the_answer_about_a_file_that_looked_like_a_copy_holds_once_it_differs(
     with_a_new_file_that_begins_as_a_saved_one, train, trained
 ):
     machine = with_a_new_file_that_begins_as_a_saved_one
-    if train is not None:
-        machine.queue.settle(train)
-        assert machine.night() == [0, 1] * train
+    machine.queue.settle(train)
+    assert machine.night() == [0, 1] * train
     machine.append("tuesday.jsonl", [50])
     machine.night()
     assert (machine.ledger.trained[10:], machine.counts["unsure"]) == (trained, 0)

@@ -106,3 +106,7 @@ def test_no_line_is_trained_twice_or_called_saved_or_left_out_with_no_word(tmp_p
 
 def test_copies_that_grow_apart_as_the_fields_change_train_their_untrained_beginning_once(tmp_path):
     assert History(tmp_path, 106, "append").run()["trained"]
+
+
+def test_a_copy_that_is_read_between_two_longer_ones_and_then_grows_has_its_beginning_trained_once(tmp_path):
+    assert History(tmp_path, 177, "append").run()["trained"]

@@ -24,6 +24,7 @@ from fleettune.device.examples.adding import (
     beginning_of,
     first_chain,
     give_texts_back,
+    has_other_feedback,
     has_texts,
     was_added_by_0_2,
 )
@@ -259,6 +260,10 @@ class Queue:
                 again = Added(0, broken, was_there=True, given=spool.count, may_differ=may_differ)
                 if queue and has_texts(db, queue, spool):
                     return again
+                if queue and has_other_feedback(db, queue, spool):
+                    raise NotExamples(
+                        f"Nothing was added: the batch {name!r} had other feedback, so name this one anew."
+                    )
                 self._make_room(db, spool.size)
                 if name:  # making room may have shrunk this very batch
                     old_batches.revive(db, name, task, spool)

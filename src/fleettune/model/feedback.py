@@ -12,6 +12,8 @@ from fleettune.model.unused import REPLY_FIELDS, REQUEST_FIELDS, is_given, strin
 
 Verdict = Literal["up", "down"]
 
+FIELDS = ("verdict", "correction", "label", "kto_tag")
+"""A line with none of these has no verdict."""
 _UP = ("up", "thumbs_up", "👍", "good", "like", "positive", "true", "1", "+1", "1.0")
 _DOWN = ("down", "thumbs_down", "👎", "bad", "dislike", "negative", "false", "0", "0.0", "-1", "-1.0")
 _VERDICTS: dict[str, Verdict] = {**dict.fromkeys(_UP, "up"), **dict.fromkeys(_DOWN, "down")}

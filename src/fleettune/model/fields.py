@@ -54,6 +54,8 @@ class Fields:
         """`reading` is 2 or 3 for the fields by which release 0.2.0 or 0.3.0 read a file."""
         self._reading, as_in_0_2 = reading, reading == 2
         self.as_json = json.dumps([reading, dict(names or {})], sort_keys=True)
+        self.reads_feedback = reading == _READING
+        """Whether a followed line is known by its feedback too."""
         self.in_0_2 = None if as_in_0_2 else Fields(names, reading=2)
         self._ignored = {ours for ours, theirs in (names or {}).items() if not theirs}
         self._named = {ours: theirs for ours, theirs in (names or {}).items() if theirs}

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from typing import IO, Any, NamedTuple
 
 from fleettune.device.examples.database import FORGOTTEN, Kind, Row, chained, hashed, one, signed
-from fleettune.device.examples.digest import digest_of
+from fleettune.device.examples.digest import digest_of, objection_in
 from fleettune.device.examples.files import MAX_LINE_BYTES
 from fleettune.device.examples.findings import Findings
 from fleettune.model.broken import Broken, ThumbsDown, UnknownField, Withheld
@@ -167,6 +167,13 @@ def has_texts(db: sqlite3.Connection, queue: int, spool: Spool) -> bool:
     """Whether each of a batch's rows has the text that is given now."""
     stored = db.execute("SELECT json FROM rows LEFT JOIN texts ON row = id WHERE queue = ? ORDER BY seq", [queue])
     return sum(text == given.text for (text,), given in zip(stored, spool, strict=False)) == spool.count
+
+
+def has_other_feedback(db: sqlite3.Connection, queue: int, spool: Spool) -> bool:
+    """Whether a text that a batch still has differs in its feedback from that which is given now."""
+    stored = db.execute("SELECT json FROM rows LEFT JOIN texts ON row = id WHERE queue = ? ORDER BY seq", [queue])
+    pairs = ((text, given.text) for (text,), given in zip(stored, spool, strict=False) if text and given.text)
+    return any(objection_in(json.loads(old)) != objection_in(json.loads(new)) for old, new in pairs)
 
 
 def give_texts_back(db: sqlite3.Connection, queue: int, name: str, spool: Spool) -> int:

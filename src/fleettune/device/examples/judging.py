@@ -4,6 +4,8 @@
 2. Otherwise it is unsure if it equals a line that is saved, or is about to be, from any other reading.
 3. Otherwise it is new.
 
+A file in which only feedback has been changed still counts as beginning with what it was.
+
 The user settles the unsure ones: for good by saying how the files are written, or for one reading by an answer.
 """
 
@@ -46,7 +48,9 @@ class Line(NamedTuple):
     """The furthest trained first."""
     answer: Answer | None = None
     is_in_a_partial_copy: bool = False
-    """Whether its file has only the first lines of another."""
+    """Whether it was there when its file was read with only the first lines of another."""
+    before_rating: Equal | None = None
+    """The row that settled it, if only other lines' feedback has changed in its file since."""
 
 
 class Verdict(Enum):
@@ -60,6 +64,8 @@ class Verdict(Enum):
 
 def judge(line: Line, files: Files | None) -> tuple[Verdict, Equal | None]:
     """Returns the verdict, and the equal line on which it rests. `files` is None until the user has said."""
+    if line.before_rating:
+        return Verdict.SAME, line.before_rating
     if files == "unique":
         for equal in line.equals:
             if equal.state != Row.PARKED:

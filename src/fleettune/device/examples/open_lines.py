@@ -3,6 +3,7 @@
 Only rows that are trained, dropped or parked are facts. Every other line is judged again at each reading.
 """
 
+import json
 import logging
 import sqlite3
 from collections import Counter
@@ -10,6 +11,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from fleettune.device.examples.database import OF_FILES, OF_PRESENT_FILES, Row, one
+from fleettune.device.examples.digest import FEEDBACK_BITS
 from fleettune.device.examples.judging import Answer, Equal, Line, Place, Verdict, judge
 from fleettune.device.examples.readings import HAS_A_COPY
 from fleettune.wire.repeats import Files
@@ -30,10 +32,14 @@ _TABLES = (
     # The lines that did not wait before, and so may be ones that have left another reading. See `vanishing.py`.
     "CREATE TEMP TABLE arrivals (file INTEGER, number INTEGER, row INTEGER)",
 )
-_PARTIAL_COPIES = """SELECT tonight.id FROM (
+_PARTIAL_COPIES = """SELECT file, max(last) AS copied_through FROM (
         SELECT queue, seq, chain FROM rows UNION ALL SELECT queue, seq, chain FROM open_lines
-    ) AS its CROSS JOIN tonight USING (chain) CROSS JOIN queues ON queues.id = queue
-    WHERE seq + 1 < length AND name IS NOT path AND queue NOT IN (SELECT queue FROM own WHERE file = tonight.id)"""
+    ) AS line CROSS JOIN queues AS part ON part.chain = line.chain AND part.id != line.queue
+    CROSS JOIN queues AS whole ON whole.id = line.queue AND line.seq + 1 < whole.length
+    CROSS JOIN own ON own.queue = part.id CROSS JOIN tonight ON tonight.id = file
+    WHERE whole.name IS NOT path AND whole.id NOT IN (SELECT queue FROM own AS its WHERE its.file = tonight.id)
+    GROUP BY file"""
+"""The files that begin with a reading which had only the first lines of another file, and that reading's last line."""
 
 
 class _Open(NamedTuple):
@@ -48,11 +54,11 @@ def judge_all(db: sqlite3.Connection, files: Files | None, check: Callable[[], N
     """Call once all files are scanned. A partial copy comes after the file that it may be a copy of."""
     for statement in _TABLES:
         db.execute(statement)
-    for file, is_partial in db.execute(
-        f"""SELECT id, is_partial FROM (SELECT id, lines, id IN ({_PARTIAL_COPIES}) AS is_partial FROM tonight)
-        WHERE id IN (SELECT file FROM open_lines) ORDER BY is_partial, iif(is_partial, -lines, id)"""
+    for file, copied_through in db.execute(
+        f"""SELECT id, coalesce(copied_through, 0) FROM tonight LEFT JOIN ({_PARTIAL_COPIES}) ON file = id
+        WHERE id IN (SELECT file FROM open_lines) ORDER BY iif(copied_through, 1, 0), -copied_through, id"""
     ).fetchall():
-        _File(db, file, files, is_partial).judge_lines(check)
+        _File(db, file, files, copied_through).judge_lines(check)
     is_current = "queue IN (SELECT queue FROM file_queues WHERE is_current)"
     is_left = "id NOT IN (SELECT row FROM chosen WHERE heir IS NULL)"
     for statement in (
@@ -70,8 +76,8 @@ def judge_all(db: sqlite3.Connection, files: Files | None, check: Callable[[], N
 
 
 class _File:
-    def __init__(self, db: sqlite3.Connection, file: int, files: Files | None, is_partial: bool) -> None:
-        self._db, self._id, self._files, self._is_partial = db, file, files, is_partial
+    def __init__(self, db: sqlite3.Connection, file: int, files: Files | None, copied_through: int) -> None:
+        self._db, self._id, self._files, self._copied_through = db, file, files, copied_through
         self._path, self._view, self._family = db.execute(
             "SELECT path, view, family FROM tonight JOIN queues ON queues.id = reading WHERE tonight.id = ?", [file]
         ).fetchone()
@@ -79,6 +85,24 @@ class _File:
         self._own = {queue for (queue,) in db.execute(f"SELECT queue {own}", [file])}
         self._answers = db.execute(f"SELECT last, answer, queue {own} AND answer ORDER BY last", [file]).fetchall()
         self._counts = Counter[str]()
+        self._before_rating = self._readings_before_rating()
+
+    def _readings_before_rating(self) -> list[int]:
+        """The file's earlier states, if it differs from them only in feedback. Their untrained rows give way."""
+        earlier = "SELECT id FROM queues WHERE family = :family AND NOT is_open"
+        differs = f"""SELECT seq, digest >> :bits FROM rows WHERE queue IN ({earlier})
+            EXCEPT SELECT seq, digest >> :bits FROM open_lines WHERE file = :file
+            EXCEPT SELECT seq, digest >> :bits FROM own CROSS JOIN rows USING (queue)
+            WHERE file = :file AND view = :view"""
+        db, file = self._db, {"file": self._id, "family": self._family, "view": self._view}
+        if not db.execute(differs, file | {"bits": 0}).fetchmany():
+            return []
+        if db.execute(differs, file | {"bits": FEEDBACK_BITS}).fetchmany():
+            return []
+        untrained = f"queue IN ({earlier}) AND +state <= {Row.SKIPPED}"
+        db.execute(f"UPDATE rows SET state = {Row.TWIN}, position = NULL WHERE {untrained}", file)
+        db.execute(f"UPDATE queues SET is_needed = 1 WHERE id IN ({earlier})", file)
+        return [queue for (queue,) in db.execute(earlier, file)]
 
     def judge_lines(self, check: Callable[[], None]) -> None:
         db = self._db
@@ -111,11 +135,17 @@ class _File:
         elif has_waited and answer == Answer.DROP:  # it was not among the unsure lines then
             answer = None
         equals = self._equals(line.number, answered_in)
-        verdict, equal = judge(Line(equals, answer, self._is_partial), self._files)
+        before = self._row_before_rating(line)
+        settled = before if before and before.state > Row.SKIPPED else None
+        is_copied = line.number <= self._copied_through
+        facts = Line(equals, answer, is_in_a_partial_copy=is_copied, before_rating=settled)
+        verdict, equal = judge(facts, self._files)
         self._counts[verdict.name] += 1
         row = None
         if verdict == Verdict.NEW:
             row = self._wait(line)
+            if before:  # so that its verdict is not counted again
+                db.execute("UPDATE OR IGNORE feedback SET row = ? WHERE row = ?", [row, before.row])
             is_a_repeat = any(each.place != Place.SAME_FILE for each in equals)
             if is_a_repeat and self._files == "append" and not (has_waited or answer):
                 self._counts["repeats"] += 1
@@ -125,6 +155,16 @@ class _File:
             self._tie(line, equal)
         if not has_waited and verdict != Verdict.DROPPED:
             db.execute("INSERT INTO arrivals VALUES (?, ?, ?)", [self._id, line.number, row])
+
+    def _row_before_rating(self, line: _Open) -> Equal | None:
+        if not self._before_rating:
+            return None
+        found = self._db.execute(
+            """SELECT id, state FROM rows WHERE queue IN (SELECT value FROM json_each(?)) AND seq = ? AND digest = ?
+            ORDER BY state DESC, id DESC""",
+            [json.dumps(self._before_rating), line.seq, line.digest],
+        )
+        return next((Equal(row, Row(state), Place.SAME_FILE) for row, state in found.fetchall()), None)
 
     def _answer_for(self, number: int) -> tuple[Answer | None, int]:
         """The user's answer about this line. If it came after an answer, the reading that the answer was about."""
@@ -137,7 +177,7 @@ class _File:
         """What a file was before the user's answer about it is no earlier state of the lines that it has gained."""
 
         def place_of(queue: int, family: int, is_open: bool) -> Place:
-            if queue in self._own:
+            if queue in self._own or queue in self._before_rating:
                 return Place.SAME_FILE
             is_earlier_state = family == self._family and not is_open and queue > answered_in
             return Place.EARLIER_STATE if is_earlier_state else Place.ELSEWHERE

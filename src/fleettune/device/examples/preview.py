@@ -8,7 +8,7 @@ from itertools import groupby
 from pathlib import Path
 from typing import Any
 
-from fleettune.device.examples.digest import digest_of
+from fleettune.device.examples.digest import line_digest
 from fleettune.device.examples.feedback import Rating
 from fleettune.device.examples.files import read_file, why_unreadable
 from fleettune.device.examples.findings import Findings
@@ -16,7 +16,6 @@ from fleettune.device.examples.replacing import KINDS, Replacer
 from fleettune.model.batch import Batch, Tokens, sequences_of
 from fleettune.model.broken import Broken, ThumbsDown, UnknownField
 from fleettune.model.fields import Fields
-from fleettune.model.shapes import identity_of
 from fleettune.model.tokens import Encoder, Unusable
 from fleettune.wire.repeats import QUESTION, Files
 
@@ -123,7 +122,7 @@ class Preview:
         except Unusable as why:
             return self.skipped.add(str(why), source, line)
         self.usable += 1
-        if not self.files and self._first_in.setdefault(digest_of(identity_of(record)), source) != source:
+        if not self.files and self._first_in.setdefault(line_digest(record), source) != source:
             self.repeats.add("they are in an earlier file too", source, line)
         self.tokens += encoded.size
         self.scored_tokens += encoded.scored

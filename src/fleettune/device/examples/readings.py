@@ -12,13 +12,13 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from fleettune.device.examples import from_0_1
-from fleettune.device.examples.database import Kind, Row, chained, inserted, new_key, one, printable, signed
-from fleettune.device.examples.digest import digest_of
+from fleettune.device.examples.database import Kind, Row, chained, inserted, new_key, one, printable
+from fleettune.device.examples.digest import digest_by, line_digest
 from fleettune.device.examples.files import spelt
 from fleettune.device.examples.findings import Findings
 from fleettune.device.examples.sources import Source
 from fleettune.model.fields import Fields
-from fleettune.model.shapes import Broken, identity_of
+from fleettune.model.shapes import Broken
 from fleettune.wire.repeats import Files
 
 TABLES = (
@@ -57,7 +57,7 @@ _DIFFERS_FROM_A_COPY = f"""EXISTS (
     )
 )"""
 """Whether later fields tell a row from the scanned line. If not, the row is that line in each file that has it."""
-_HOME = "(SELECT queue FROM own WHERE file = :file AND view = :view AND length > scan.seq ORDER BY length LIMIT 1)"
+_HOME = "(SELECT queue FROM own WHERE file = :file AND view = :view AND length > scan.seq ORDER BY queue LIMIT 1)"
 """A line's row is in the first reading that had it, so it is the same row in each copy of its file."""
 _OWN_ROWS = """own CROSS JOIN rows ON rows.queue = own.queue
     CROSS JOIN scan ON scan.view = own.view AND scan.seq = rows.seq WHERE file = :file"""
@@ -81,7 +81,7 @@ _COPY_LINES_READ_OTHERWISE = (
     f"""INSERT INTO changes SELECT row, {_HOME}, scan.seq, scan.digest, scan.chain
     FROM scan CROSS JOIN settled USING (number) CROSS JOIN rows ON rows.id = row
     WHERE view = :view AND +state >= {Row.COPY}
-    AND (rows.digest != scan.digest OR (SELECT fields FROM queues WHERE id = rows.queue) IS NULL)""",
+    AND (SELECT fields FROM queues WHERE id = rows.queue) IS NOT (SELECT fields FROM views WHERE id = :view)""",
     f"""INSERT INTO rows (queue, seq, digest, chain, state, position, since)
     SELECT changes.queue, changes.seq, changes.digest, changes.chain, {Row.COPY}, position, since
     FROM changes CROSS JOIN rows ON id = row WHERE TRUE
@@ -93,8 +93,7 @@ _COPY_LINES_READ_OTHERWISE = (
     # Fields that come back make their rows count again.
     f"UPDATE rows SET heir = NULL WHERE (queue, seq) IN (SELECT queue, seq FROM changes) AND {HAS_A_COPY}",
 )
-"""A saved line whose digest the present fields change gets a second row, by which its equals are found. So does one
-that release 0.1.0 read, since only this disk can read the file as that did."""
+"""A saved line that other fields or an earlier release read gets a second row, by which its equals are found."""
 _LIST_OPEN_LINES = (
     f"""INSERT INTO open_lines SELECT :file, number, {_HOME}, seq, digest, chain FROM scan
     WHERE view = :view AND number NOT IN (SELECT number FROM settled)""",
@@ -144,7 +143,7 @@ class Scan:
     def _digest(self, number: int, record: object) -> int | None:
         ours = self._source.fields.apply(record)
         try:
-            return signed(digest_of(identity_of(ours)))
+            return line_digest(ours)
         except Broken as why:
             self.broken.add(str(why), self._source.name, number)
             self.marks.append(zlib.crc32(spelt(ours), self._lengths[self.view]))
@@ -153,8 +152,7 @@ class Scan:
     def _earlier_digest(self, view: int, record: object) -> int | None:
         if not (fields := self._earlier[view]):
             return from_0_1.digest_then(self._db, record, seq=self._lengths[view], chain=self._chains[view])
-        example = fields.example_in(record)
-        return signed(digest_of(example)) if example else None
+        return digest_by(fields, record)
 
     def record(self, file: int, files: Files | None) -> int:
         """Notes the readings with which the file begins, and the lines that they leave open. Returns its whole one."""

@@ -7,11 +7,11 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from fleettune.device.examples.database import AMONG, Database, Kind, Row, one, signed
-from fleettune.device.examples.digest import digest_of
+from fleettune.device.examples.digest import digest_by, digest_of, line_digest
 from fleettune.device.examples.files import why_unreadable
 from fleettune.device.examples.sources import Source
 from fleettune.model.fields import Fields
-from fleettune.model.shapes import Broken, identity_of, known_as
+from fleettune.model.shapes import Broken, identity_of
 
 log = logging.getLogger(__name__)
 
@@ -111,8 +111,7 @@ class Texts:
                 break
             with suppress(OSError):
                 for number, record in source.records():
-                    examples = filter(None, (fields.example_in(record) for fields in views))
-                    for digest in wanted.intersection(signed(digest_of(each)) for each in examples):
+                    for digest in wanted.intersection(digest_by(fields, record) for fields in views):
                         found[digest] = _Line(number, source.fields.apply(record))
         return found
 
@@ -131,7 +130,7 @@ def _stored(number: int, text: str) -> _Line:
 def _lines_in(source: Source) -> Iterator[_Line]:
     try:
         for number, record in source.numbered():
-            if example := known_as(record):
-                yield _Line(number, record, signed(digest_of(example)))
+            with suppress(Broken):
+                yield _Line(number, record, line_digest(record))
     except OSError as error:
         log.warning("%s: mend that, and it is trained in a later round.", why_unreadable(source.name, error))

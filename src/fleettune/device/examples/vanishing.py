@@ -5,12 +5,14 @@ import logging
 import sqlite3
 
 from fleettune.device.examples.database import OF_FILES, Kind, Row, one
+from fleettune.device.examples.feedback import IS_THUMBS_DOWN
 from fleettune.device.examples.saving import IS_UNFINISHED
 from fleettune.wire.repeats import Files
 
 log = logging.getLogger(__name__)
 
-HAS_VANISHED = f"(+state = {Row.AWAY} AND queue IN (SELECT id FROM queues WHERE kind != {Kind.FILE} OR NOT is_open))"
+HAS_VANISHED = f"""(+state = {Row.AWAY} AND NOT {IS_THUMBS_DOWN}
+    AND queue IN (SELECT id FROM queues WHERE kind != {Kind.FILE} OR NOT is_open))"""
 """Whether a row is untrained, and its text is nowhere: its file has gone, or a lost disk had it."""
 _WITH_VIEWS = f"""rows CROSS JOIN queues ON queues.id = queue AND kind = {Kind.FILE}
     CROSS JOIN views ON views.fields IS queues.fields"""
