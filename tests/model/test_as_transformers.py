@@ -3,7 +3,6 @@
 import json
 import shutil
 
-import numpy as np
 import pytest
 import torch
 from safetensors.torch import load_file, save_file
@@ -11,17 +10,15 @@ from tokenizers import AddedToken, Tokenizer, models, normalizers, processors
 from transformers import AutoTokenizer
 
 from fleettune.errors import UserError
-from fleettune.model.adapter import initial_adapter
 from fleettune.model.base import SMALL_MODEL, BaseModel
 from fleettune.model.config import ModelConfig
-from fleettune.model.inference import Inference
 from fleettune.model.shapes import parse_example
 from fleettune.model.tokenizer_settings import SETTINGS_FILE, open_tokenizer
 from fleettune.model.tokens import Encoder, Unusable
 from tests.support.chats import TOOLS, say
 from tests.support.families import FAMILIES
 from tests.support.models import WHOLE_BLOCKS, random_config, random_model
-from tests.support.reference import loaded
+from tests.support.reference import assert_same_loss
 
 TEMPLATE = "{{ bos_token }}{% for turn in messages %}{{ turn.content + '\n' }}{{ eos_token }}{% endfor %}"
 MESSAGES = say("where  1851 HE'S <unk>(the\n\n", "<think> he\u0301re the")
@@ -30,13 +27,6 @@ THINK = {"content": "<think>", "special": False, "normalized": False}
 
 def edit(path, **changes):
     path.write_text(json.dumps(json.loads(path.read_text()) | changes))
-
-
-def assert_same_loss(folder):
-    ids, base = np.random.default_rng(0).integers(1, 200, 40), BaseModel(folder)
-    theirs = loaded(folder)(torch.tensor(ids)[None], labels=torch.tensor(ids)[None])
-    ours = Inference(base, initial_adapter(base.config, 4)).loss([(ids, 39)])
-    assert ours == pytest.approx(theirs.loss.item(), abs=1e-4)
 
 
 @pytest.mark.parametrize(

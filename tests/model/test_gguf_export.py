@@ -16,10 +16,11 @@ from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL
 from fleettune.model.export import export_peft
 from fleettune.model.gguf_export import export_base, export_gguf
+from fleettune.model.gguf_tokenizer import _cutter
 from fleettune.model.tokenizer_settings import words_pattern
 from fleettune.model.tokens import Encoder
 from tests.support import llama_cpp
-from tests.support.families import FAMILIES
+from tests.support.families import FAMILIES, VARIANTS, YARN
 from tests.support.models import LLAMA_3_ROPE, PHI_3_5, WHOLE_BLOCKS, model_with_a_tokenizer, random_adapter
 from tests.support.reference import loaded
 
@@ -30,6 +31,12 @@ _AS_LLAMA_CPP_HAS_THEM = {
     "qwen 3": {"use_sliding_window": False},
     "smollm 3": {"use_sliding_window": False, "num_hidden_layers": 4, "no_rope_layer_interval": 4},
     "phi 3": {"sliding_window": None, "head_dim": 16},
+    "olmo 3": {
+        "rope_parameters": {
+            "full_attention": YARN | {"attention_factor": 1.3},
+            "sliding_attention": {"rope_theta": 100.0},
+        }
+    },
     "gemma 2": {"query_pre_attn_scalar": 32},
     "gemma 3": {"query_pre_attn_scalar": 32, "num_hidden_layers": 6, "layer_types": None},
     "gemma 3 with vision": {"query_pre_attn_scalar": 32, "num_hidden_layers": 6, "layer_types": None},
@@ -61,6 +68,20 @@ def test_llama_cpp_agrees_with_peft(tmp_path, name):
     assert np.linalg.norm(last_logits("--lora", tmp_path / "adapter.gguf") - tuned) < 0.02 * change
 
 
+@pytest.mark.parametrize(
+    ("settings", "cause"),
+    [
+        (FAMILIES["olmo 3"], "other windows or angles"),
+        (MODELS["olmo 3"] | {"layer_types": ["full_attention", "sliding_attention"] * 2}, "other windows or angles"),
+        (VARIANTS["yarn"], "beta_fast"),
+    ],
+)
+def test_a_base_model_that_llama_cpp_would_compute_otherwise_is_refused(tmp_path, settings, cause):
+    with pytest.raises(UserError, match=cause):
+        export_base(model_with_a_tokenizer(tmp_path, **settings), tmp_path / "base.gguf")
+    assert not list(tmp_path.glob("base.gguf*"))
+
+
 def tokenizer_of(kind: str) -> Tokenizer:
     if kind in ("LlamaTokenizer", "GemmaTokenizer"):
         tokenizer = Tokenizer(models.BPE(byte_fallback=True))
@@ -86,6 +107,22 @@ def test_llama_cpp_cuts_a_text_into_the_same_tokens(tmp_path, kind):
     text = f"{PROMPT}\n\nIt'S  1999 or 12345 (the object's)\tcafé, 中文 - parse_float: json.dumps"
     theirs = llama_cpp.run("llama-tokenize", "-m", tmp_path / "base.gguf", "-p", text, "--ids", "--log-disable")
     assert json.loads(theirs) == AutoTokenizer.from_pretrained(tmp_path).encode(text)
+
+
+@pytest.mark.parametrize("name", ["llama-bpe", "dbrx", "gpt-4o", "tekken"])
+def test_llama_cpp_cuts_words_as_llama_3_granite_phi_4_mini_and_ministral_do(tmp_path, name):
+    base, tokenizer = model_with_a_tokenizer(tmp_path), Tokenizer(models.BPE(ignore_merges=name != "dbrx"))
+    text = f"{PROMPT}\n\nIt'S  1999 or 12345 (the object's)\tcafé, 中文 - parseFloat JSONDecoder.\n/it's"
+    trainer = trainers.BpeTrainer(vocab_size=900, initial_alphabet=pre_tokenizers.ByteLevel.alphabet())
+    tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(False, use_regex=False)  # so that tokens span every way's cuts
+    tokenizer.train_from_iterator([text[start : start + 6] for start in range(len(text))], trainer)
+    tokenizer.pre_tokenizer = _cutter("llama-bpe" if name == "dbrx" else name)
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    (tmp_path / "tokenizer_config.json").write_text("{}")
+    export_base(base, tmp_path / "base.gguf")
+    assert GGUFReader(tmp_path / "base.gguf").fields["tokenizer.ggml.pre"].contents() == name
+    theirs = llama_cpp.run("llama-tokenize", "-m", tmp_path / "base.gguf", "-p", text, "--ids", "--log-disable")
+    assert json.loads(theirs) == tokenizer.encode(text).ids
 
 
 def test_a_tokenizer_that_llama_cpp_has_no_name_for_is_refused(tmp_path):

@@ -13,16 +13,12 @@ from fleettune.model.gpu import pointwise
 from fleettune.model.gpu.engine import Gpu
 from fleettune.model.gpu.half import GpuHalf
 from fleettune.model.server_half import ServerHalf, warm_up
+from tests.support.families import FAMILIES, random_model
 from tests.support.gpu_half import batches_of, model_of_whole_blocks, results
-from tests.support.models import WHOLE_BLOCKS, random_adapter, random_model
+from tests.support.models import random_adapter
 from tests.support.passes import error, exchange, flat, pass_of, true_gradient
 
 devices = pytest.mark.parametrize("device", ["cpu", *["cuda"] * torch.cuda.is_available()])
-FAMILIES = {
-    "llama": {"attention_bias": True, "tie_word_embeddings": False},
-    "smollm3": {"no_rope_layer_interval": 2},
-    "gemma3_text": {"sliding_window": 7, "layer_types": ["sliding_attention", "full_attention"] * 2},
-}
 
 
 @pytest.fixture(scope="module")
@@ -32,10 +28,10 @@ def base(tmp_path_factory):
 
 @devices
 @pytest.mark.parametrize(("dtype", "bound"), [(torch.float32, 0.005), (torch.bfloat16, 0.1)], ids=str)
-@pytest.mark.parametrize(("family", "cut"), [*zip(FAMILIES, (1, 2, 1), strict=True)])
+@pytest.mark.parametrize(("family", "cut"), [("llama", 1), ("smollm 3", 1), ("qwen 3", 2), ("gemma 3", 1)])
 def test_it_computes_what_the_cpu_does(tmp_path, device, dtype, bound, family, cut):
     torch.compiler.reset()
-    base = BaseModel(random_model(tmp_path, family, num_hidden_layers=4, **WHOLE_BLOCKS, **FAMILIES[family]))
+    base = BaseModel(random_model(tmp_path, **FAMILIES[family]))
     version, batches = random_adapter(base.config, 8), batches_of(base, 1, 6, 3)
     passes = [pass_of(base, version, batch, cut, Codec.EXACT) for batch in batches]
     half = GpuHalf(Gpu(base, device, dtype), random_adapter(base.config, 8, seed=1), cut)

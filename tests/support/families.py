@@ -28,6 +28,17 @@ FAMILIES = {
     "smollm 3": {"model_type": "smollm3", "no_rope_layer_interval": 2} | WINDOW,
     "phi 3": {"model_type": "phi3", "sliding_window": 7, "head_dim": 96, "tie_word_embeddings": False},
     "phi 3.5": PHI_3_5,
+    "phi 4 mini": PHI_3_5
+    | {
+        "hidden_size": 256,
+        "head_dim": 64,
+        "rope_parameters": {
+            "rope_type": "longrope",
+            "partial_rotary_factor": 0.75,
+            "short_factor": [1 + i / 4 for i in range(24)],
+            "long_factor": [9.0] * 24,
+        },
+    },
     "granite 4": {
         "model_type": "granitemoehybrid",
         "layer_types": ["attention"] * 3,
@@ -39,6 +50,17 @@ FAMILIES = {
         "residual_multiplier": 0.3,
         "logits_scaling": 2.0,
         "rms_norm_eps": 0.02,  # so high that a wrong scale of it shows
+    },
+    "olmo 3": {
+        "model_type": "olmo3",
+        "num_hidden_layers": 4,
+        "head_dim": 32,
+        "hidden_size": 128,
+        "sliding_window": 7,
+        "rope_parameters": {
+            "full_attention": YARN | {"attention_factor": 1.3},
+            "sliding_attention": {"rope_theta": 50.0},
+        },
     },
     "gemma 2": GEMMA_2 | {"query_pre_attn_scalar": 24},
     "gemma 3": GEMMA_3,

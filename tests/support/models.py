@@ -101,3 +101,12 @@ def random_examples(
     random = np.random.default_rng(seed)
     sizes = random.integers(*lengths, count, endpoint=True)
     return [(random.integers(0, config.vocab, size), int(random.integers(1, size))) for size in sizes]
+
+
+def examples_that_begin_alike(config):
+    """Two instructions that begin alike themselves, a repeat, an example that another continues, and a stranger."""
+    (first, _), (more, _) = random_examples(config, 2, lengths=(40, 50))
+    stranger, *rests = random_examples(config, 9, seed=1, lengths=(3, 40))
+    instructions = [first, np.concatenate([first[:11], more])] * 4
+    examples = [(np.concatenate([ids, rest]), answer) for ids, (rest, answer) in zip(instructions, rests, strict=True)]
+    return [*examples, examples[0], (np.concatenate([examples[1][0], more]), 3), stranger]

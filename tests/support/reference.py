@@ -4,12 +4,15 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
+import pytest
 import torch
 import transformers
 from peft import LoraConfig, get_peft_model
 
-from fleettune.model.adapter import Adapter
+from fleettune.model.adapter import Adapter, initial_adapter
+from fleettune.model.base import BaseModel
 from fleettune.model.config import ModelConfig
+from fleettune.model.inference import Inference
 
 Examples = Sequence[tuple[np.ndarray, int]]
 Products = dict[tuple[int, str], np.ndarray]
@@ -41,6 +44,13 @@ def loaded(folder: Path) -> torch.nn.Module:
     """The model as transformers computes it."""
     auto_class = getattr(transformers, ModelConfig.load(folder).auto_class)
     return auto_class.from_pretrained(folder, dtype=torch.float32, attn_implementation="eager")
+
+
+def assert_same_loss(folder):
+    ids, base = np.random.default_rng(0).integers(1, 200, 40), BaseModel(folder)
+    theirs = loaded(folder)(torch.tensor(ids)[None], labels=torch.tensor(ids)[None])
+    ours = Inference(base, initial_adapter(base.config, 4)).loss([(ids, 39)])
+    assert ours == pytest.approx(theirs.loss.item(), abs=1e-4)
 
 
 class _Unfused(torch.nn.Module):

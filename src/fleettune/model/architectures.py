@@ -76,7 +76,7 @@ def smollm3(settings: Settings) -> Settings:
 
 def phi3(settings: Settings) -> Settings:
     """LongRoPE is computed as it is within the original context, to which examples are then limited."""
-    rope = _rope(settings, also=LONG_ROPE)
+    rope = _rope(settings, also=LONG_ROPE | {"partial_rotary_factor"})
     return {
         "attention": (Attention(rope, settings.get("sliding_window")),),
         "activation": _activation(settings.get("hidden_act", "silu")),
@@ -125,6 +125,17 @@ def ministral3(settings: Settings) -> Settings:
         "attention": (Attention(_rope(settings, also=QUERY_GROWTH), settings.get("sliding_window")),),
         "activation": _activation(settings.get("hidden_act", "silu")),
         "most_tokens": given["original_max_position_embeddings"] if given["llama_4_scaling_beta"] else None,
+    }
+
+
+def olmo3(settings: Settings) -> Settings:
+    """A `rope_theta` outside `rope_parameters` reaches only its full layers in transformers."""
+    return {
+        "attention": _near_and_far(settings, near_theta=500_000, far_theta=500_000, period=4),
+        "activation": _activation(settings.get("hidden_act", "silu")),
+        "biased": _attention_biases(settings),
+        "norms": OUTPUT_NORMS | HEAD_NORMS,
+        "norms_span_heads": True,
     }
 
 
@@ -243,5 +254,5 @@ def refusal(settings: Settings) -> Unsupported:
     return Unsupported(f"the architecture {family!r}")
 
 
-_FAMILIES = llama, mistral, ministral3, qwen2, qwen3, smollm3, phi3, granitemoehybrid, gemma2, gemma3_text
+_FAMILIES = llama, mistral, ministral3, qwen2, qwen3, smollm3, phi3, granitemoehybrid, olmo3, gemma2, gemma3_text
 ARCHITECTURES = {family.__name__: family for family in _FAMILIES}

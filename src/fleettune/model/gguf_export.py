@@ -32,6 +32,7 @@ ARCHITECTURES = {
     "smollm3": gguf.MODEL_ARCH.SMOLLM3,
     "qwen2": gguf.MODEL_ARCH.QWEN2,
     "qwen3": gguf.MODEL_ARCH.QWEN3,
+    "olmo3": gguf.MODEL_ARCH.OLMO2,
     "phi3": gguf.MODEL_ARCH.PHI3,
     "gemma2": gguf.MODEL_ARCH.GEMMA2,
     "gemma3_text": gguf.MODEL_ARCH.GEMMA3,
@@ -79,6 +80,9 @@ def export_base(base: BaseModel, path: Path, bare_pairs: bool = False) -> str:
     made = _add_rope(writer, config, settings.get("rope_scaling") or settings.get("rope_parameters") or {})
     unused = ("inv_freq", "lm_head.weight") if config.tied_head else ("inv_freq",)
     tensors = {name: each for name, each in base.tensors.items() if not name.endswith(unused)}
+    if ARCHITECTURES[config.family] == gguf.MODEL_ARCH.OLMO2:
+        _check_olmo(config)
+        tensors["lm_head.weight"] = base.head  # which llama.cpp wants even if it is tied
     _write(writer, config, tensors, made=made, path=path)
     return opening
 
@@ -113,6 +117,15 @@ def _add_rope(writer: gguf.GGUFWriter, config: ModelConfig, given: Mapping[str, 
         writer.add_rope_scaling_type(gguf.RopeScalingType.LINEAR)
         writer.add_rope_scaling_factor(rope.slowdown)
     return {}
+
+
+def _check_olmo(config: ModelConfig) -> None:
+    """llama.cpp takes every fourth layer for a full one, and gives the others its theta with no scaling."""
+    thetas = {each.rope.theta for each in config.attention if each.rope}
+    for layer, (rope, window) in enumerate(config.attention):
+        is_usual = window is None if layer % 4 == 3 else window is not None and rope == Rope(min(thetas))
+        if len(thetas) > 1 or not is_usual:
+            raise UserError("llama.cpp would give this model's layers other windows or angles: use PEFT for it.")
 
 
 def _writer(config: ModelConfig) -> gguf.GGUFWriter:

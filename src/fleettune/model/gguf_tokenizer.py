@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from gguf import GGUFWriter, TokenType
-from tokenizers import AddedToken, Tokenizer, decoders, models, normalizers, pre_tokenizers, processors
+from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, normalizers, pre_tokenizers, processors
 
 from fleettune.errors import UserError
 from fleettune.model.config import ModelConfig
@@ -16,11 +16,23 @@ from fleettune.model.tokens import Encoder
 KINDS = {("gpt2", "smollm"), ("gpt2", "gpt-2"), ("gpt2", "llama-bpe"), ("llama", "default")}
 """The pairs of `tokenizer.ggml.model` and `tokenizer.ggml.pre` that are known."""
 _TEMPLATE_KEYS = {"chat_template": "tokenizer.chat_template", "tool_use_template": "tokenizer.chat_template.tool_use"}
+_CAPITAL, _SMALL = r"[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]", r"[\p{Ll}\p{Lm}\p{Lo}\p{M}]"
+
+
+def _cased_words(ending: str, digits: str) -> pre_tokenizers.PreTokenizer:
+    """How Phi-4-mini and Ministral 3 cut a text: a capital after a small letter begins a new word."""
+    word = rf"[^\r\n\p{{L}}\p{{N}}]?(?:{_CAPITAL}*{_SMALL}+|{_CAPITAL}+{_SMALL}*){ending}"
+    others = rf"\p{{N}}{digits}| ?[^\s\p{{L}}\p{{N}}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+"
+    return pre_tokenizers.Split(Regex(f"{word}|{others}"), "isolated")
+
+
 _FIRST_CUTS: dict[str, list[pre_tokenizers.PreTokenizer]] = {
     "gpt-2": [],
     "smollm": [pre_tokenizers.Digits(individual_digits=True)],
     "llama-bpe": [pre_tokenizers.Split(words_pattern(digits="{1,3}"), "isolated")],
     "qwen2": [pre_tokenizers.Split(words_pattern(digits=""), "isolated")],
+    "gpt-4o": [_cased_words(ending="(?i:'s|'t|'re|'ve|'m|'ll|'d)?", digits="{1,3}")],
+    "tekken": [_cased_words(ending="", digits="")],
 }
 
 
@@ -91,11 +103,12 @@ def add_tokenizer(writer: GGUFWriter, folder: Path, config: ModelConfig, bare_pa
 
 def _way_of_cutting(tokenizer: Tokenizer, folder: Path) -> str:
     """llama.cpp has a name for each way to cut a text into words, and the file cannot describe another."""
-    text = "It'S  12345 _a\n\n b,\t(é)'ll?\r\n中文 \n"
+    text = "It'S  12345 _a\n\n b,\t(é)'ll?\r\n中文 \n camelCase.\n/it's"
     words = tokenizer.pre_tokenizer and tokenizer.pre_tokenizer.pre_tokenize_str(text)
     for name in _FIRST_CUTS if isinstance(tokenizer.model, models.BPE) else ():
         if _cutter(name).pre_tokenize_str(text) == words:
-            return name
+            takes_whole_words = tokenizer.model.ignore_merges  # if they are tokens, as llama.cpp does for Llama 3
+            return "dbrx" if name == "llama-bpe" and not takes_whole_words else name
     raise UserError(f"The tokenizer in {folder} is an unusual one: use llama.cpp's convert_hf_to_gguf.py.")
 
 

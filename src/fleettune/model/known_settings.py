@@ -26,7 +26,7 @@ MODEL = {
     "begin_suppress_tokens", "exponential_decay_length_penalty", "task_specific_params",
 }  # fmt: skip
 OF_A_FAMILY = {
-    "phi3": {"original_max_position_embeddings", "resid_pdrop", "embd_pdrop", "auto_map"},
+    "phi3": {"original_max_position_embeddings", "resid_pdrop", "embd_pdrop", "auto_map", "partial_rotary_factor"},
     "granitemoehybrid": {
         "embedding_multiplier", "residual_multiplier", "attention_multiplier", "logits_scaling", "init_method",
         "shared_intermediate_size", "position_embedding_type", "num_local_experts",

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fleettune.model.arrays import Floats
+from fleettune.model.arrays import Floats, Indices
 
 
 class Llama3Scaling(NamedTuple):
@@ -63,10 +63,25 @@ class Rope(NamedTuple):
 
 @cache
 def rope_angles(rope: Rope | None, head_dim: int, places: int) -> tuple[Floats, Floats]:
-    """The cosine and sine by which each of an example's first places, or more, turns each pair, times the gain."""
+    """The cosine and sine by which each of an example's first places, or more, turns each pair, times the gain.
+
+    A pair is a value in a head's first half and that in its second, once the head is in `head_order`.
+    """
     if places.bit_count() > 1:
         return rope_angles(rope, head_dim, 1 << places.bit_length())
-    frequencies = rope.frequencies(head_dim) if rope else np.zeros(head_dim // 2, np.float32)
-    angles = np.arange(places, dtype=np.float32)[:, None] * frequencies
-    gain = rope.gain if rope else 1.0
-    return gain * np.cos(angles), gain * np.sin(angles)
+    cosine, sine = np.ones((places, head_dim // 2), np.float32), np.zeros((places, head_dim // 2), np.float32)
+    if rope:
+        angles = np.arange(places, dtype=np.float32)[:, None] * rope.frequencies(head_dim)
+        cosine[:, : angles.shape[1]] = rope.gain * np.cos(angles)
+        sine[:, : angles.shape[1]] = rope.gain * np.sin(angles)
+    return cosine, sine
+
+
+def head_order(rope: Rope | None, head_dim: int) -> Indices | None:
+    """The order of a head's values that puts each turned pair half a head apart. None if they are so already.
+
+    Queries and keys are reordered alike, which leaves their products as they were. So kernels know only whole heads.
+    """
+    if not rope or (turned := rope.turned(head_dim)) == head_dim:
+        return None
+    return np.hstack([np.arange(turned).reshape(2, -1), np.arange(turned, head_dim).reshape(2, -1)]).ravel()

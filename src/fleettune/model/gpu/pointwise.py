@@ -67,11 +67,21 @@ def join_gradient(
 
 def _heads(qkv_TO: Tensor, angles_T2H: Tensor, gains: Gains, config: ModelConfig) -> tuple[Tensor, ...]:
     def turned(x: Tensor, gain: Tensor | None) -> Tensor:
-        (first, second), (cosine, sine) = _normalize(x, gain, config).chunk(2, -1), angles_T2H.chunk(2, 1)
+        normed = _normalize(x.flatten(1) if config.norms_span_heads else x, gain, config).view_as(x)
+        (first, second), (cosine, sine) = _halves(normed, config), angles_T2H.chunk(2, 1)
         return torch.cat([first * cosine - second * sine, second * cosine + first * sine], -1).to(x.dtype)
 
     q, k, v = qkv_TO.unflatten(1, (-1, config.head_dim)).split([config.heads, config.kv_heads, config.kv_heads], 1)
     return turned(q, gains[0]), turned(k, gains[1]), v.contiguous()
+
+
+def _halves(x: Tensor, config: ModelConfig) -> tuple[Tensor, ...]:
+    """Of each head, in the order that `rope.head_order` gives. No family turns a different share in each layer."""
+    rope = config.attention[0].rope
+    if not rope or rope.share == 1:
+        return x.chunk(2, -1)
+    turned, passed = x.tensor_split([int(config.head_dim * rope.share)], -1)
+    return tuple(torch.cat(parts, -1) for parts in zip(turned.chunk(2, -1), passed.chunk(2, -1), strict=True))
 
 
 heads = compiled(_heads)

@@ -11,7 +11,7 @@ from fleettune.model.kernels.portable import Heads, Operand, soft_cap
 from fleettune.model.layer_parts import Graph, LayerParts, at_every_position
 from fleettune.model.mixers.mixer import Mixer, Prompt
 from fleettune.model.projection import Sink
-from fleettune.model.rope import rope_angles
+from fleettune.model.rope import head_order, rope_angles
 
 
 class KeysAndValues(NamedTuple):
@@ -27,6 +27,7 @@ class Attention(Mixer):
     def __init__(self, parts: LayerParts) -> None:
         super().__init__(parts)
         self._kind = self._config.attention_at(parts.index)
+        self._order_K = head_order(self._kind.rope, self._config.head_dim)
 
     def forward(self, normed_TD: Floats, layout: Layout, graph: Graph) -> Operand:
         x = self._run.operand(normed_TD)
@@ -37,6 +38,8 @@ class Attention(Mixer):
     def backward(self, graph: Graph, gradient: Floats, into: Sink) -> Floats | None:
         parts, (qkv, heads) = self._parts, graph.pop("attend")
         q, k, v = self._run.attend_gradient(qkv, heads, gradient)
+        if self._order_K is not None:
+            q, k = (_reordered(x, np.argsort(self._order_K)) for x in (q, k))
         q, k = parts.normalize_gradient("query", q, graph), parts.normalize_gradient("key", k, graph)
         q, k, v = map(self._run.operand, (q, k, v))
         normed_TD = parts.input_gradient({"q": q}, graph, into)
@@ -75,6 +78,8 @@ class Attention(Mixer):
         parts = self._parts
         q = parts.normalize("query", parts.project("q", asking, graph), graph)
         k = parts.normalize("key", parts.project("k", x, graph), graph)
+        if self._order_K is not None:
+            q, k = (_reordered(each, self._order_K) for each in (q, k))
         return q, k, parts.project("v", x, graph)
 
     def _heads(self, layout: Layout) -> Heads:
@@ -91,3 +96,8 @@ class Attention(Mixer):
         halves = x.reshape(len(x), -1, 2, self._config.head_dim // 2)
         first, second = halves[:, :, 0], halves[:, :, 1]
         return np.concatenate([first * cosine - second * sine, second * cosine + first * sine], axis=-1)
+
+
+def _reordered(x: Floats, order_K: Indices) -> Floats:
+    """With each head's values in that order."""
+    return np.take(x.reshape(-1, len(order_K)), order_K, axis=1).reshape(x.shape)

@@ -236,7 +236,7 @@ A LoRA adapter that a fleet of devices trained with Fleettune, on examples that 
 | | |
 | --- | --- |
 | Base model | `{name}`: {config.layers} layers of width {config.width}, identity `{identity_of(base)}` |
-| Rank | {version.rank or deployment.recipe.version_rank}, on all seven projections |
+| Rank | {version.rank or deployment.recipe.version_rank}, on every projection |
 | Last trained in round | {_trained_in(state, kept)} |
 | Check | {f"{review.outcome}: {review.why}" if review else "none"} |
 | Longest example allowed, at that check | {limit} |
@@ -245,7 +245,7 @@ A LoRA adapter that a fleet of devices trained with Fleettune, on examples that 
 
 ## Use
 
-{_how_to_ask(Encoder(base.folder, bare_pairs=state.bare_pairs))}
+{_how_to_ask(Encoder(base.folder, bare_pairs=state.bare_pairs), config.auto_class)}
 
 ## Limits
 
@@ -255,7 +255,24 @@ A LoRA adapter that a fleet of devices trained with Fleettune, on examples that 
 """
 
 
-def _how_to_ask(encoder: Encoder) -> str:
+def _how_to_load(auto_class: str) -> str:
+    """Code that loads the adapter on its base model. PEFT has a class of its own for only some of transformers'."""
+    if auto_class == "AutoModelForCausalLM":
+        return """\
+from peft import AutoPeftModelForCausalLM
+from transformers import AutoTokenizer
+
+model = AutoPeftModelForCausalLM.from_pretrained(adapter_folder)"""
+    return f"""\
+from peft import PeftConfig, PeftModel
+from transformers import {auto_class}, AutoTokenizer
+
+settings = PeftConfig.from_pretrained(adapter_folder)
+base = {auto_class}.from_pretrained(settings.base_model_name_or_path, revision=settings.revision)
+model = PeftModel.from_pretrained(base, adapter_folder)"""
+
+
+def _how_to_ask(encoder: Encoder, auto_class: str = "AutoModelForCausalLM") -> str:
     """Code that gives the model the tokens which `ask` does, and stops where `ask` does."""
     opening = f"{encoder.pair_start_ids} + " * bool(encoder.pair_start_ids)
     as_pair = f'ids = {opening}tokenizer.encode(prompt + "\\n", add_special_tokens=False)'
@@ -275,10 +292,7 @@ def _how_to_ask(encoder: Encoder) -> str:
 from pathlib import Path
 
 import torch
-from peft import AutoPeftModelForCausalLM
-from transformers import AutoTokenizer
-
-model = AutoPeftModelForCausalLM.from_pretrained(adapter_folder)
+{_how_to_load(auto_class)}
 tokenizer = AutoTokenizer.from_pretrained(model.name_or_path, revision=model.active_peft_config.revision)
 {as_chat if encoder.chat else as_pair}
 end_ids = {sorted(encoder.end_ids())}
