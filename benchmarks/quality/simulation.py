@@ -24,7 +24,6 @@ from benchmarks.quality.simulated_fleet import Fleet, Setup, Worker, read_fleet
 from fleettune.aggregator import merge
 from fleettune.coordinator.admission import legs as admission
 from fleettune.coordinator.admission import pacing
-from fleettune.coordinator.admission.planning import SLOW_PASSES
 from fleettune.lab.scoring import pooled
 from fleettune.model import adapter, muon, recipe, replica
 from fleettune.model.arrays import Adapter
@@ -82,7 +81,7 @@ class Night:
             left, setup = int(self.left[device]), self.setup
             load = pacing.Load(int(self.left.sum()), np.count_nonzero(self.left))
             batch = round(pacing.pass_examples(left, left, load, self.cluster.recipe.batch))
-            batch = setup.pass_examples or (min(SLOW_PASSES * batch, FITTING) if setup.is_slow(device) else batch)
+            batch = setup.pass_examples or (min(pacing.SLOW_STEPS * batch, FITTING) if setup.is_slow(device) else batch)
             examples = admission.leg_examples(left, batch, setup.workers)
             leg = Leg(int(device), int(np.argmin([len(each) for each in self.quick])), batch, examples)
             self.is_busy[device] = True

@@ -89,7 +89,7 @@ class ReplayedLeg(Leg):
         try:
             self._ends_at = time.monotonic() + self.ticket.seconds
             check_stamp(self._call(calls.OPEN, pb.OpenRequest(ticket=self._sealed_ticket)).stamp, self._stamp)
-            self._train(None, all_epochs([self._recording.example] * examples, self.ticket), None)
+            self._train(None, all_epochs([self._recording.example] * examples, self.ticket, self._fitter), None)
             self.close()
         except (Refused, TryAgain) as failure:
             self.failure = failure.with_traceback(None)

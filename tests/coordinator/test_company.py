@@ -506,13 +506,19 @@ def test_a_cluster_that_is_short_of_time_stops_waiting_for_its_neediest_device_a
     assert rehearsal_pass_examples(1000, load._replace(window_used=0.9), 16) == 1
 
 
+def test_a_slow_device_holds_back_no_new_work_and_rehearsal_lasts_for_it():
+    load = Load(12_000, 12, slow_passes=1000)
+    assert pass_examples(1000, 1000, load, 16) > 9
+    assert rehearsal_pass_examples(1000, load, 16) == 1
+
+
 def test_a_cluster_keeps_pace_with_no_device_that_is_slow_silent_or_finished():
     (night := Night(4)).finish("d3")
     night.call("d0", "d1", "d2")
     for name, largest_pass in zip(night.names, (4, 2, 1, 1), strict=True):
         night.state.devices[name].largest_pass = largest_pass
     night.state.devices["d2"].is_slow = True
-    assert night.company.most_passes == 50
+    assert (night.company.most_passes, night.company.slow_passes) == (50, 100)
     night.write(r.Waiting("d0", 1, "c1"), at=HERE_IN_A_LEG_S + 1)
     assert night.company.most_passes == 25
 

@@ -49,10 +49,18 @@ def test_less_memory_means_a_smaller_batch_and_then_a_refusal():
         plan(1 / 20)
 
 
-def test_a_slow_device_makes_fewer_round_trips_on_the_light_plan_in_the_same_memory():
+def test_a_slow_device_gets_the_light_plan_in_the_same_memory():
     normal, slow = plan(1, examples=4), plan(1, is_slow=True, examples=4)
     assert [(each.codec, each.skips) for each in (normal, slow)] == [(Codec.INT8, 0), (Codec.INT4, 7)]
-    assert slow.batch >= 10 * normal.batch and slow.max_positions == normal.max_positions
+    assert (slow.batch, slow.max_positions) == (normal.batch, normal.max_positions)
+
+
+@pytest.mark.parametrize(
+    ("fitting_answers", "examples"), [(0, 16), (68, 4), (5, 1), (float("inf"), 16), (float("nan"), 16), (-1, 16)]
+)
+def test_a_devices_largest_pass_is_what_it_can_turn_around_in_time(fitting_answers, examples):
+    backlog = pb.Backlog(total=3000, mean_positions=80, mean_answer=17)
+    assert Planner(CONFIG, Recipe(), 192, Codec.INT8).largest_pass(1 << 30, backlog, fitting_answers) == examples
 
 
 def test_a_scanner_at_1b_gets_the_light_plan():

@@ -119,6 +119,7 @@ class FleetView:
             examples=examples,
             devices=devices,
             most_passes=company.most_passes if company else 0.0,
+            slow_passes=company.slow_passes if company else 0.0,
             trained=cluster.trained if cluster else 0,
             epochs=(cluster.epochs if cluster else 0) or recipe.epochs,
             window_used=self._window_used(cluster) if cluster else 0.0,

@@ -13,6 +13,7 @@ from fleettune.device.recounting import recount
 from fleettune.device.rehearsal import MOST_KEPT, Repertoire, all_epochs
 from fleettune.device.releases import Subscription
 from fleettune.device.servers import Servers
+from fleettune.device.training.fitting import PassFitter
 from fleettune.device.training.leg import Leg
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch
@@ -38,9 +39,11 @@ class Legs:
         """The split server at which the latest leg failed, if it did."""
         self.least_bytes = 0
         """What a leg of one step would have cost, on the latest ticket."""
+        self.fitter = PassFitter()
         self._repertoire = Repertoire()
 
     def begin_night(self) -> None:
+        self.fitter.forget()
         self._repertoire, self._servers.before_check_in = Repertoire(), lambda: None
 
     def recall(self, backlog: Backlog) -> None:
@@ -59,7 +62,7 @@ class Legs:
         first = position - backlog.first
         stop = len(backlog.examples) if ticket.is_replay else stop_in(first, ticket.cluster)
         examples = backlog.examples.some(first, min(stop, first + ticket.max_examples))
-        batches = all_epochs(examples, ticket)
+        batches = all_epochs(examples, ticket, self.fitter)
         batches = self._while_allowed(base.config, next(batches), batches, ticket)
         before_try = partial(self._require_a_try, base.config, ticket)
         if_cut_off = partial(recount, self._link, reply.aggregators, self._limits, closing_bytes(base.config, ticket))
@@ -128,7 +131,7 @@ class Legs:
         leg, limits = self._leg(self._permit, base, reply.ticket), self._limits
         self._link.hang_up()
         if self._accept(night, leg.ticket, reply.why, waited_s):
-            batches = self._repertoire.batches(leg.ticket)
+            batches = self._repertoire.batches(leg.ticket, self.fitter)
             leg.run(takewhile(lambda _: limits.has_half_left() and not limits.why_not_now(), batches))
         self._link.hang_up()
         self._disk.record(night, "rehearsed", **leg.summary(), **limits.traffic.report())
@@ -138,8 +141,9 @@ class Legs:
         self._failed_legs = 0 if leg.steps else self._failed_legs + 1
 
     def _leg(self, permit: Permit, base: BaseModel, sealed: pb.Sealed) -> Leg:
+        self.fitter.width = base.config.width
         closing = closing_bytes(base.config, pb.Ticket.FromString(sealed.body))
-        return Leg(permit.over(self._link), base, sealed, lambda size: self._limits.require(size + closing))
+        return Leg(permit.over(self._link), base, sealed, lambda size: self._limits.require(size + closing), self.fitter)
 
     def _while_allowed(
         self, config: ModelConfig, first: Batch, rest: Iterator[Batch], ticket: pb.Ticket

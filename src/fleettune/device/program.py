@@ -457,6 +457,7 @@ class Device:
             memory_bytes=self._memory_bytes,
             highest_version=self._notes.highest_version,
             avoid=self._legs.failed_server,
+            fitting_answers=self._legs.fitter.fitting_answers(),
             layers=self._download.layers,
             backlog=backlog.summary(position),
             lines=pb.LineCounts(missing=self._missing, **backlog.counts),

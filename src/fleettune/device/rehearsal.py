@@ -8,6 +8,7 @@ from dataclasses import replace
 from itertools import chain, count, islice
 from statistics import fmean
 
+from fleettune.device.training.fitting import PassFitter
 from fleettune.model.batch import Batch, Tokens, in_batches
 from fleettune.wire import fleet_pb2 as pb
 
@@ -42,16 +43,16 @@ class Repertoire:
             longest=max(lengths),
         )
 
-    def batches(self, ticket: pb.Ticket) -> Iterator[Batch]:
+    def batches(self, ticket: pb.Ticket, fitter: PassFitter) -> Iterator[Batch]:
         kept = self.kept[ticket.cluster]
         examples = chain.from_iterable(random.sample(kept, len(kept)) for _ in count())
-        return all_epochs([*islice(examples, ticket.max_examples)], ticket)
+        return all_epochs([*islice(examples, ticket.max_examples)], ticket, fitter)
 
 
-def all_epochs(examples: Sequence[Tokens], ticket: pb.Ticket) -> Iterator[Batch]:
+def all_epochs(examples: Sequence[Tokens], ticket: pb.Ticket, fitter: PassFitter) -> Iterator[Batch]:
     """A leg's batches: the examples in their order, and then in a new one for each later epoch."""
     size = ticket.pass_examples or ticket.batch
-    yield from in_batches(examples, size, ticket.max_positions)
+    yield from in_batches(examples, size, ticket.max_positions, fitter.most_answers)
     for _ in range(1, ticket.epochs):
-        for batch in in_batches(random.sample(examples, len(examples)), size, ticket.max_positions):
+        for batch in in_batches(random.sample(examples, len(examples)), size, ticket.max_positions, fitter.most_answers):
             yield replace(batch, is_repeat=True)

@@ -8,7 +8,8 @@ An example is one sequence of tokens, unless its chat template writes a turn oth
 has a `Branch` for each such turn, which is trained in the same pass and is no further example.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import chain, pairwise
@@ -160,17 +161,26 @@ def _branches_of(example: Tokens) -> Sequence[Branch]:
     return example[3] if len(example) > 3 else ()
 
 
-def in_batches(examples: Iterable[Tokens], size: float, max_positions: int) -> Iterator[Batch]:
-    """The examples in their order, in batches of at most so many positions. `size` is rounded up and down in turn."""
+def in_batches(
+    examples: Iterable[Tokens], size: float, max_positions: int, most_answers: Callable[[], float] = lambda: math.inf
+) -> Iterator[Batch]:
+    """The examples in their order, in batches of at most so many positions. `size` is rounded up and down in turn.
+
+    `most_answers` is asked as each batch is begun. It limits the answer positions of a batch of several examples.
+    """
     batch: list[Tokens] = []
-    positions, due = 0, size
+    positions, due, answers_left = 0, size, most_answers()
     for example in examples:
         own_positions = size_of(example) - 1
-        if len(batch) >= max(due - 0.5, 1) or positions + own_positions > max_positions:
+        own_answers = example[1] + sum(branch.answer for branch in _branches_of(example))
+        is_full = len(batch) >= due - 0.5 or own_answers > answers_left
+        if (batch and is_full) or positions + own_positions > max_positions:
             yield Batch.as_tree(batch)
-            batch, positions, due = [], 0, size + min(due - len(batch), 0.5)
+            due = size + min(due - len(batch), 0.5)
+            batch, positions, answers_left = [], 0, most_answers()
         batch.append(example)
         positions += own_positions
+        answers_left -= own_answers
     if batch:
         yield Batch.as_tree(batch)
 

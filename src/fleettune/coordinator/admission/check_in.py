@@ -14,6 +14,7 @@ from fleettune.coordinator.admission.pacing import (
     late_pass_examples,
     pass_examples,
     rehearsal_ratio,
+    slow_pass_examples,
 )
 from fleettune.coordinator.admission.planning import Planner
 from fleettune.coordinator.admission.replies import call_again, rate_limited
@@ -314,13 +315,14 @@ class CheckInService:
             examples = min(pass_examples(own, own, load, recipe.batch), most, left)
         elif load.devices > MIXED_DEVICES and 2 * left <= own:
             examples = max(examples, closing_pass_examples(left, company.stored, load, recipe.batch))
+        if device.is_slow:
+            examples = slow_pass_examples(examples, left, recipe.batch)
         plan = self._planner.plan(request.memory_bytes, backlog, math.ceil(examples), device.is_slow)
-        examples = min(plan.batch, examples * max(1, plan.batch // math.ceil(examples)))  # a slow plan joins several
+        largest = self._planner.largest_pass(request.memory_bytes, backlog, request.fitting_answers)
         usual = pass_examples(mean := max(1, int(load.mean)), mean, load._replace(trained=0), recipe.batch)
-        fitting = min(examples, plan.max_positions / backlog.mean_positions)
         believed = 0 if has_had_its_turns(device.legs, census.legs.get(cluster, 0)) else left
         is_first = bool(believed) and not device.pulls.get(cluster or "")
-        needs = urgency(believed, fitting / usual, device.is_slow)
+        needs = urgency(believed, min(examples, largest) / usual, device.is_slow)
         return WaitingDevice(
             name,
             cluster,
@@ -329,8 +331,8 @@ class CheckInService:
             request=request,
             is_first=is_first,
             is_late=is_late,
-            pass_examples=examples,
-            largest_pass=self._planner.largest_pass(request.memory_bytes, backlog),
+            pass_examples=min(examples, plan.batch),
+            largest_pass=largest,
         )
 
     async def _hold(self, waiting: WaitingDevice, hold_s: float = CHECK_IN_HOLD_S) -> pb.CheckInReply:

@@ -2,8 +2,7 @@
 
 from typing import NamedTuple
 
-from fleettune.coordinator.admission.pacing import LAST_PART, rehearsal_left
-from fleettune.coordinator.admission.planning import SLOW_PASSES
+from fleettune.coordinator.admission.pacing import LAST_PART, SLOW_STEPS, rehearsal_left
 from fleettune.coordinator.rounds.timing import crowding
 from fleettune.ledger.allowance import LEAST_WEIGHT
 from fleettune.ledger.roll_call import ALLOWANCE_TIMES
@@ -21,6 +20,7 @@ MAX_RETRY_SPEEDUP = 8
 def leg_examples(left: int, batch: float, cores: int, is_first: bool = False, epochs: int = 1) -> int:
     """Half of what is left, within limits, so that a cluster's devices take turns and its last legs are short.
 
+    The limits are in passes of `batch` examples, which is what the device really takes, so all legs last about as long.
     A night's first is short too, since it is planned before much of the fleet has called. But each leg costs two
     records and an update, so with very many cores, legs lengthen to keep those few. Epochs are taken
     within a leg, so with several, legs are as long as they may be.
@@ -82,7 +82,7 @@ def urgency(left: int, pass_size: float, is_slow: bool) -> float:
 
     `pass_size` is in its cluster's usual passes. Otherwise the clusters would train one after another.
     """
-    return left / pass_size * (SLOW_PASSES if is_slow else 1)
+    return left / pass_size * (SLOW_STEPS if is_slow else 1)
 
 
 def longest_away_s(waiting: int, legs_per_s: float, elapsed_s: float, left_s: float, size: float) -> float:

@@ -15,6 +15,8 @@ REHEARSAL_RATIO = 8
 """A step has about so many rehearsed examples for each of latecomers', who could all be thieves. With 3, a late
 tenth still cost ten points in `benchmarks/robustness/latecomers.py`."""
 REHEARSAL_FADE = 0.25
+SLOW_STEPS = 3
+"""A slow device is in about one step of so many, since it spends the others sending its next pass."""
 
 
 class Load(NamedTuple):
@@ -24,6 +26,8 @@ class Load(NamedTuple):
     devices: int
     most_passes: float = 0.0
     """The most passes that any device at work needs for its night's examples, if each is as large as it can take."""
+    slow_passes: float = 0.0
+    """The same, of the slow devices. Only rehearsal is paced by them."""
     trained: int = 0
     epochs: int = 1
     window_used: float = 0.0
@@ -53,6 +57,11 @@ def _passes_of_new_work(load: Load) -> float:
     return passes_a_night(load._replace(most_passes=0.0) if is_short_of_time else load)
 
 
+def _passes_of_rehearsal(load: Load) -> float:
+    """Rehearsal must last until the neediest device has finished, even if that is a slow one."""
+    return passes_a_night(load._replace(most_passes=max(load.most_passes, load.slow_passes)))
+
+
 def pass_examples(own: int, left: int, load: Load, batch: int) -> float:
     """The mean examples in a pass of a device that has `left` of its night's `own`.
 
@@ -61,6 +70,11 @@ def pass_examples(own: int, left: int, load: Load, batch: int) -> float:
     passes = _passes_of_new_work(load)
     passes_left = passes * max(1 - load.trained / max(load.examples, 1), 0.5)
     return max(1, min(max(own / passes, left / passes_left), batch, left))
+
+
+def slow_pass_examples(usual: float, left: int, batch: int) -> float:
+    """A slow device's pass has what it would have given in the steps that it misses, so that it keeps up."""
+    return min(SLOW_STEPS * usual, batch, left)
 
 
 def closing_pass_examples(left: int, stored: int, load: Load, batch: int) -> float:
@@ -76,7 +90,7 @@ def closing_pass_examples(left: int, stored: int, load: Load, batch: int) -> flo
 def rehearsal_pass_examples(own: int, load: Load, batch: int, for_latecomers: bool = True) -> int:
     """Its usual pass. For latecomers it is larger where fewer rehearse than usually meet, so steps keep their size."""
     fewer = max(1.0, min(load.devices, PASSES_A_STEP) / MIXED_DEVICES) if for_latecomers else 1.0
-    return max(1, min(round(fewer * own / passes_a_night(load)), batch, own))
+    return max(1, min(round(fewer * own / _passes_of_rehearsal(load)), batch, own))
 
 
 def rehearsal_ratio(latecomers: int, reserve: int) -> float:

@@ -19,8 +19,6 @@ LEAST_RANK = 4
 """The rank of a device which has just enough memory. It doubles with the memory, up to the version's."""
 SKIPS = 7
 """The light plan's steps that skip the device's own layers, after each that trains them."""
-SLOW_PASSES = 12
-"""A slow device's pass takes about so many usual ones. It joins as many, if they fit the same memory, to keep up."""
 LIGHT_ABOVE_KB = 200.0
 
 
@@ -48,16 +46,21 @@ class Planner:
         positions, batch = max_positions(size.batch, fitted.token_limit), min(examples, size.batch)
         plan = Plan(self.recipe.cut, size.rank, batch, positions, int(self.codec), "the most that its memory allows")
         if self.codec in (Codec.INT8, Codec.INT4) and is_slow:
-            return Plan(plan.cut, plan.rank, SLOW_PASSES * batch, positions, Codec.INT4, "light, as it is slow", SKIPS)
+            return Plan(plan.cut, plan.rank, batch, positions, Codec.INT4, "light, as it is slow", SKIPS)
         if self.codec == Codec.INT8 and self._bytes_an_example(backlog) > 1000 * self.light_above_kb:
             return Plan(plan.cut, plan.rank, batch, positions, Codec.INT4, "light, to spare its link", SKIPS)
         return plan
 
-    def largest_pass(self, memory_bytes: int, backlog: pb.Backlog) -> float:
-        """The most examples of the device's mean length that one pass can have in that memory."""
+    def largest_pass(self, memory_bytes: int, backlog: pb.Backlog, fitting_answers: float = 0.0) -> float:
+        """The most examples of the device's mean length that one pass can have, in that memory and by its deadline.
+
+        `fitting_answers` is what the device says that it can turn around in time, if it knows.
+        """
         fitted = self._fitted_to(backlog)
         batch = _largest_within(fitted, memory_bytes).batch
-        return min(batch, max_positions(batch, fitted.token_limit) / backlog.mean_positions)
+        in_memory = min(batch, max_positions(batch, fitted.token_limit) / backlog.mean_positions)
+        in_time = max(fitting_answers / backlog.mean_answer, 1.0) if fitting_answers > 0 else batch
+        return min(in_memory, in_time)
 
     def limit_within(self, memory_bytes: int) -> int:
         """The token limit, or as much of it as can be trained in that memory, if that is `SHORT_EXAMPLE` or more."""

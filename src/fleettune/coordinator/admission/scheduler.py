@@ -119,7 +119,9 @@ class Scheduler:
             share = legs.Share(weight=weight, most_examples=examples, allowance=0.0)
         else:
             share = legs.device_share(device, waiting.cluster, here, allowance, is_in_last_part=company.is_in_last_part)
-            batch = Recipe.batch if state.is_private else size  # or there would be 16 times the legs
+            batch = min(size, waiting.largest_pass or size)
+            if state.is_private:
+                batch = Recipe.batch  # or there would be 16 times the legs
             examples = legs.leg_examples(left, batch, cores, is_first=not pull, epochs=epochs)
         if not share.most_examples:
             return waiting.answer(call_again(EVERY_S, "its allowance has changed"))

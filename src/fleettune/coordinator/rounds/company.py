@@ -32,7 +32,7 @@ class Company:
     """A count of one cluster's devices in this round."""
 
     members: int = 0
-    """Those that have work in it, had, or may have. Slow ones are left out, since no step is to wait for them."""
+    """Those that have work in it, had, or may have. Slow ones are left out, since they miss most steps."""
     trained: int = 0
     finished: int = 0
     unfinished: int = 0
@@ -66,7 +66,9 @@ class Company:
     lacks_rehearsers: bool = False
     """Whether any that is working has waited for rehearsers in vain, and gone on with the quorum that it found."""
     most_passes: float = 0.0
-    """The most that any of those working needs for its night's examples. No step waits for a slow one."""
+    """The most that any of those working needs for its night's examples, unless it is slow."""
+    slow_passes: float = 0.0
+    """The most that any slow one needs."""
 
     @classmethod
     def of(cls, state: State, cluster: str, devices: Iterable[Device], unplaced: int) -> "Company":
@@ -106,8 +108,11 @@ class Company:
                 count.refused += 1
             if is_working and device.lacks_rehearsers:
                 count.lacks_rehearsers = True
-            if is_working and not device.is_slow:
-                count.most_passes = max(count.most_passes, device.backlog / (device.largest_pass or Recipe.batch))
+            passes = device.backlog / (device.largest_pass or Recipe.batch) if is_working else 0.0
+            if device.is_slow:
+                count.slow_passes = max(count.slow_passes, passes)
+            else:
+                count.most_passes = max(count.most_passes, passes)
         return count
 
     def quorum(self, most: int) -> int:

@@ -10,6 +10,7 @@ import numpy as np
 
 from fleettune.device.examples.erasing import Erased
 from fleettune.device.limits import opening_bytes, step_bytes
+from fleettune.device.training.fitting import PassFitter
 from fleettune.model.adapter import VERSION_CODEC, pack, unpack, widened
 from fleettune.model.arrays import Floats
 from fleettune.model.base import BaseModel
@@ -26,7 +27,7 @@ from fleettune.wire.refusals import Reason, Refused, TryAgain, Unresponsive
 from fleettune.wire.tensors import check_stamp, refusing_bad_tensors, trains_own_layers, update_codec
 
 MOST_LATE = 8
-"""The most late gradients in one step. A late device gets a slower lane, so more means another fault."""
+"""The most late gradients in one step. A late device is waited for longer, so more means another fault."""
 TIMEOUT_S = 3600.0
 """The longest wait for a server that shows signs of life. The link gives up on any other within seconds, and a
 server that is getting nowhere says so itself."""
@@ -46,8 +47,13 @@ class Leg:
         base: BaseModel,
         sealed_ticket: pb.Sealed,
         before_retry: Callable[[int], None] = lambda _: None,
+        fitter: PassFitter | None = None,
     ) -> None:
-        """`before_retry` is given the most bytes that another try may take. It raises `Refused` to end the leg."""
+        """`before_retry` is given the most bytes that another try may take. It raises `Refused` to end the leg.
+
+        `fitter` is told each pass's turnaround.
+        """
+        self._fitter = fitter or PassFitter()
         self._link, self._before_retry = link, before_retry
         self._base = base
         self._sealed_ticket = sealed_ticket
@@ -136,15 +142,12 @@ class Leg:
             columns=columns,
             is_repeat=batch.is_repeat,
         )
-        for attempts_left in reversed(range(MOST_LATE)):
+
+        def attempt() -> None:
             before_try(batch)
-            try:
-                self._exchange(half, request, batch, trains)
-                break
-            except Refused as refusal:
-                if refusal.reason != Reason.LATE_GRADIENT or not attempts_left:
-                    raise
-                self.late += 1
+            self._exchange(half, request, batch, trains)
+
+        self._until_in_time(attempt)
         self.step_s.append(time.monotonic() - started)
 
     def close(self) -> None:
@@ -176,6 +179,17 @@ class Leg:
                     raise
                 break  # the server is stopping, or a lighter plan would suit this device
 
+    def _until_in_time(self, attempt: Callable[[], None]) -> None:
+        """Takes a pass again whenever its gradient has come late."""
+        for attempts_left in reversed(range(MOST_LATE)):
+            try:
+                return attempt()
+            except Refused as refusal:
+                if refusal.reason != Reason.LATE_GRADIENT or not attempts_left:
+                    raise
+                self.late += 1
+                self._fitter.forget()
+
     def _exchange(self, half: DeviceHalf, request: pb.ForwardRequest, batch: Batch, trains: bool) -> None:
         """A step's two trips."""
         size = step_bytes(self._base.config, self.ticket, batch.layout, tries=1)
@@ -202,6 +216,10 @@ class Leg:
             added = half.backward(np.zeros_like(gradient_TD) if self.ticket.is_private else gradient_TD)
             self._beyond_receipt[self.steps] = encode(added[None], update_codec(self._codec))
             self._losses[self.steps] = loss
+        self._count_pass(batch, backward)
+
+    def _count_pass(self, batch: Batch, backward: pb.BackwardReply) -> None:
+        self._fitter.note(batch.layout, backward.turnaround_s, backward.deadline_s)
         if backward.HasField("receipt"):
             self._keep_receipt(backward.receipt)
         self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))
