@@ -1,9 +1,13 @@
 """An audited night of replaying devices and a few real ones, on a whole deployment that the real commands run.
 
-    python -m benchmarks.speed.replayed_night MODEL OUT [--gpu-tflops N | --engines gpus | --engines cores]
+    python -m benchmarks.speed.replayed_night MODEL OUT [--tasks 1] [--engines gpus | --engines cores]
 
 MODEL has a model, or gets Llama 3.2 1B's shape with 2.5 GB of random weights. OUT keeps the deployment, the histories
 and the recording. The rate is of acknowledged tokens, from the first ticket to the last acknowledgement.
+
+By default it is a short night for six cores, with a stand-in for half an H200, and devices that have more examples
+than the window has time for. A stand-in's *useful time* is what the passes whose gradients came would take it if no row
+went forward twice. That is counted in the night's body, from a quarter of its tokens to nine tenths.
 """
 
 import json
@@ -18,6 +22,7 @@ from pathlib import Path
 from typing import Any
 
 import click
+import numpy as np
 import psutil
 
 from benchmarks.speed.host import has_a_gpu, stand_in_environment
@@ -28,6 +33,9 @@ from fleettune.model.base import BaseModel
 from tests.support.site import FLEETTUNE, Site, until
 
 DECLARING, REAL_EXAMPLES = 20, 32
+BODY = 0.25, 0.9
+HALF_AN_H200 = {"STAND_IN_OVERLAPS": "1", "STAND_IN_ISSUE_MS": "26", "STAND_IN_GB": "52"}
+LAST_HAND_IN_S = 300
 
 
 def pairs(task: int, count: int) -> list[tuple[str, str]]:
@@ -51,7 +59,9 @@ def cpu_seconds(site: Site) -> dict[tuple[str, int], float]:
     return seconds
 
 
-def start_devices(site: Site, tasks: int, real: int, devices: int, processes: int, **each_device: Any) -> None:
+def start_devices(
+    site: Site, tasks: int, real: int, devices: int, processes: int, seed: int, **each_device: Any
+) -> None:
     histories, deployment = site.folder / "devices", site.deployment
     histories.mkdir()
     for task in range(tasks):
@@ -64,7 +74,8 @@ def start_devices(site: Site, tasks: int, real: int, devices: int, processes: in
     options += [f"--task=task{task}" for task in range(tasks)] + [f"--{x}={y}" for x, y in each_device.items()]
     for at in range(processes):
         own, command = len(range(at, devices, processes)), [sys.executable, "-m", "benchmarks.speed.replaying"]
-        site.start(f"replayers-{at}", "recording", histories, f"--devices={own}", *options, command=command)
+        own_options = f"--devices={own}", f"--seed={seed * processes + at}"
+        site.start(f"replayers-{at}", "recording", histories, *own_options, *options, command=command)
     for at in range(real):
         site.write(f"real-{at}/day.jsonl", pairs(at % tasks, REAL_EXAMPLES))
         site.device(f"real-{at}", f"--task=task{at % tasks}", "--memory-mb=1024")
@@ -77,6 +88,28 @@ def check_devices(site: Site) -> None:
         raise click.ClickException(f"{name} failed: {site.log(name)[-2000:]}")
 
 
+def body_figures(log: Path) -> dict[str, float]:
+    """What the stand-ins did in the night's body."""
+    lines = [*map(json.loads, log.read_text().splitlines())]
+    products = [line for line in lines if line["event"] == "product"]
+    tokens_so_far = np.cumsum([line["tokens"] for line in products])
+    began, ended = (products[np.searchsorted(tokens_so_far, share * tokens_so_far[-1])]["t"] for share in BODY)
+    total = Counter[str]()
+    for line in lines:
+        if began < line["t"] <= ended:
+            total[line["event"]] += 1
+            total.update({name: line.get(name, 0) for name in ("rows", "recomputed", "passes", "tokens", "useful_s")})
+    gpus = len({line["gpu"] for line in products})
+    return {
+        "body_s": round(ended - began),
+        "useful_time": round(total["useful_s"] / gpus / (ended - began), 3),
+        "recomputed_rows": round(total["recomputed"] / total["rows"], 3),
+        "tokens_a_step": round(total["tokens"] * gpus / max(total["sum"], 1)),
+        "tokens_a_product": round(total["tokens"] / total["product"]),
+        "tokens_a_pass": round(total["tokens"] / total["passes"]),
+    }
+
+
 def run_round(site: Site, window_s: int) -> dict[str, Any]:
     before, after = cpu_seconds(site), {}
     waiting = site.start("open", "open", f"--window={window_s}s", "--wait", "--json")
@@ -85,16 +118,22 @@ def run_round(site: Site, window_s: int) -> dict[str, Any]:
             waiting.wait(2)
         check_devices(site)
         after |= cpu_seconds(site)
+    replayers = [process for name, process in site.processes.items() if name.startswith("replayers")]
+    until(lambda: all(process.poll() is not None for process in replayers), LAST_HAND_IN_S)
+    check_devices(site)
     paths = [*site.folder.glob("devices/replayer*/history.jsonl"), *site.folder.glob("real-*/.fleettune/history.jsonl")]
     counts, spent, times = Counter[str](), Counter[str](), []
     for path in paths:
-        for line in map(json.loads, path.read_text().splitlines()):
+        lines = [*map(json.loads, path.read_text().splitlines())]
+        is_slow = any(line.get("is_slow") for line in lines)
+        for line in lines:
             counts.update({line["event"]: 1, "late": line.get("late", 0)})
             times += [line["t"]] if line["event"] in ("handed", "acked") and "to_use" not in line else []
             if line["event"] == "sent":
                 sent = line
             elif line["event"] == "acked":
                 counts.update(tokens=sent["tokens"], passes=sent["steps"], acked_real=path.parent.name == ".fleettune")
+                counts.update(slow_tokens=sent["tokens"] if is_slow else 0)
     for (part, pid), seconds in after.items():
         spent[part] += seconds - before.get((part, pid), 0.0)
     return {
@@ -110,16 +149,19 @@ def run_round(site: Site, window_s: int) -> dict[str, Any]:
 @click.argument("model", type=click.Path(path_type=Path, resolve_path=True))
 @click.argument("out", type=click.Path(path_type=Path, resolve_path=True))
 @click.option("--engines", type=click.Choice(["stand-ins", "gpus", "cores"]), default="stand-ins")
-@click.option("--split", default=4, help="How many of those.")
-@click.option("--aggregators", default=3)
-@click.option("--gpu-tflops", default="500", help="The useful rate of each GPU that is stood in for.")
+@click.option("--split", default=1, help="How many of those.")
+@click.option("--aggregators", default=2)
+@click.option("--gpu-tflops", default="207", help="The useful rate of each GPU that is stood in for.")
 @click.option("--tasks", default=3)
-@click.option("--devices", default=2000, help="Those that replay.")
-@click.option("--real", default=3, help="Real devices beside them.")
-@click.option("--processes", default=4, help="Of replaying devices.")
-@click.option("--examples", default=1000, help="Each replaying device's.")
-@click.option("--turnaround", default=2.0, help="Its seconds from a prediction to its gradient.")
-@click.option("--window", default=3600, help="The round's, in seconds.")
+@click.option("--devices", default=600, help="Those that replay.")
+@click.option("--real", default=0, help="Real devices beside them.")
+@click.option("--processes", default=3, help="Of replaying devices.")
+@click.option("--examples", default=50_000, help="Each replaying device's.")
+@click.option("--links", default=True, type=bool, help="Whether they have links, and some are slow or silent.")
+@click.option("--slow", default=0.15, help="The share of scanners that are slow.")
+@click.option("--silent", default=0.02, help="The share of devices that freeze in mid-step.")
+@click.option("--seed", default=0, help="Of the links.")
+@click.option("--window", default=100, help="The round's, in seconds.")
 @click.option("--set", "settings", multiple=True, metavar="KEY=VALUE")
 def main(
     model: Path,
@@ -133,7 +175,9 @@ def main(
     **fleet: Any,
 ) -> None:
     os.environ.update(PYTHONPATH=os.pathsep.join([str(Path(__file__).parents[2]), os.environ.get("PYTHONPATH", ".")]))
-    os.environ.update(stand_in_environment(gpu_tflops) if engines == "stand-ins" else {})
+    if engines == "stand-ins":
+        os.environ.update(HALF_AN_H200 | dict(os.environ) | stand_in_environment(gpu_tflops))
+        os.environ.update(STAND_IN_LOG=str(out / "stand-ins.jsonl"))
     settings = "coordinator.idle_call_s=2", f"split.gpu={json.dumps(engines != 'cores')}", *settings
     out.mkdir(parents=True)
     site = Site(out)
@@ -157,6 +201,8 @@ def main(
         finally:
             for process in site.processes.values():
                 process.kill()
+    if engines == "stand-ins":
+        click.echo(json.dumps(body_figures(out / "stand-ins.jsonl")))
     sys.exit(audit.returncode)
 
 

@@ -5,17 +5,22 @@
 Each joins with the depot's TOKEN, has its own key and connections, rehearses when asked, and writes the history that
 `fleettune audit` reads. It needs no model, so any machine that has the RECORDING can run some. It computes nothing,
 holds nothing back and fetches no release, and what it teaches is worthless. `replayed_night.py` runs a whole night.
+
+Each has a link as `fleettune workload` draws them. A leg's calls take its round trip and their bytes' time, and its
+passes are fitted to their deadline by the real devices' code.
 """
 
 import asyncio
 import json
+import math
 import pickle
 import resource
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
+from random import Random
+from typing import Any, NamedTuple
 
 import click
 import numpy as np
@@ -26,7 +31,9 @@ from fleettune.device.limits import Limits
 from fleettune.device.recounting import recount
 from fleettune.device.rehearsal import all_epochs
 from fleettune.device.servers import Servers, pause_s
-from fleettune.device.training.leg import MOST_LATE, Leg
+from fleettune.device.training.fitting import PassFitter
+from fleettune.device.training.leg import Leg
+from fleettune.lab.workloads.fleet import KINDS
 from fleettune.model.adapter import initial_adapter, pack
 from fleettune.model.base import BaseModel
 from fleettune.model.batch import Batch, Tokens
@@ -34,21 +41,26 @@ from fleettune.model.codec import Codec, encode, encode_activations
 from fleettune.model.halves import DeviceHalf
 from fleettune.model.heap import keep_freed_memory
 from fleettune.model.recipe import Recipe
+from fleettune.ops.capacity.device_kinds import LINKS, SLOWDOWN
 from fleettune.wire import calls
 from fleettune.wire import fleet_pb2 as pb
 from fleettune.wire.enrollment import read_token
 from fleettune.wire.fingerprint import BLANK
-from fleettune.wire.link import GrpcLink
-from fleettune.wire.refusals import Reason, Refused, TryAgain
+from fleettune.wire.link import GrpcLink, Link
+from fleettune.wire.refusals import Refused, TryAgain
 from fleettune.wire.tensors import SHORT_EXAMPLE, check_stamp
 
 JOINING_AT_ONCE = 8
 TOKENS, ANSWER = 80, 16
 LENGTHS = {"mean_positions": TOKENS - 1, "mean_answer": ANSWER, "longest": TOKENS}
+SPREAD = 0.2
+"""Of the logarithm of a call's delay."""
+SILENT_S, SILENT_WITHIN_PASSES = 30.0, 16
 
 
 class Recording(NamedTuple):
     memory_bytes: int
+    width: int
     example: Tokens
     passes: dict[tuple[int, int], tuple[bytes, bytes, bytes]]
     """For each codec and number of examples: the activations, their columns, and the gradient."""
@@ -74,15 +86,59 @@ def record(base: BaseModel, recipe: Recipe) -> Recording:
         for n in range(1, count + 1)
     }
     half.backward(1e-4 * random.standard_normal(hidden_TD.shape, np.float32))
-    return Recording(memory_bytes, examples[0], passes, pack(half.change(), Codec.INT8))
+    return Recording(memory_bytes, base.config.width, examples[0], passes, pack(half.change(), Codec.INT8))
+
+
+class Fleet(NamedTuple):
+    """What a process's devices have in common."""
+
+    recording: Recording
+    histories: Path
+    token: pb.Token
+    examples: int
+    has_links: bool
+    slow: float
+    silent: float
+
+
+class DelayedLink:
+    """A link of a kind of device that is drawn at random. A silent one freezes once, between a pass's two trips."""
+
+    def __init__(self, inner: Link, fleet: Fleet, random: Random) -> None:
+        [kind] = random.choices([*KINDS], [*KINDS.values()])
+        self.is_slow = kind == "scanner" and random.random() < fleet.slow
+        slowdown = SLOWDOWN if self.is_slow else 1
+        round_trip_ms, mbit_s = (usual * random.uniform(0.6, 1.4) for usual in LINKS[kind])
+        self._round_trip_s, self._byte_s = slowdown * round_trip_ms / 1e3, slowdown * 8 / (mbit_s * 1e6)
+        self._gradients_to_silence = math.inf
+        if random.random() < fleet.silent:
+            self._gradients_to_silence = random.randint(1, SILENT_WITHIN_PASSES)
+        self._inner, self._random = inner, random
+
+    def call(self, address: str, call: calls.Call, request: Any, timeout_s: float) -> Any:
+        if call is calls.BACKWARD:
+            self._gradients_to_silence -= 1
+            if self._gradients_to_silence == 0:
+                time.sleep(SILENT_S)
+        self._cross(request)
+        reply = self._inner.call(address, call, request, timeout_s)
+        self._cross(reply)
+        return reply
+
+    def hang_up(self, role: str | None = None) -> None:
+        self._inner.hang_up(role)
+
+    def _cross(self, message: Any) -> None:
+        usual_s = self._round_trip_s / 2 + message.ByteSize() * self._byte_s
+        time.sleep(usual_s * self._random.lognormvariate(-(SPREAD**2) / 2, SPREAD))
 
 
 class ReplayedLeg(Leg):
     """A real device's leg, with the recording in place of its half of the model."""
 
-    def __init__(self, link: GrpcLink, ticket: pb.Sealed, recording: Recording, turnaround_s: float) -> None:
-        super().__init__(link, None, ticket)
-        self._recording, self._turnaround_s = recording, turnaround_s
+    def __init__(self, link: Link, ticket: pb.Sealed, recording: Recording, fitter: PassFitter) -> None:
+        super().__init__(link, None, ticket, fitter=fitter)
+        self._recording = recording
 
     def replay(self, examples: int, aggregators: list[str]) -> pb.Sealed | None:
         """Returns its receipt, if any step is stored."""
@@ -99,14 +155,7 @@ class ReplayedLeg(Leg):
 
     def step(self, half: None, batch: Batch, before_try: None) -> None:
         started = time.monotonic()
-        for tries_left in reversed(range(MOST_LATE)):
-            try:
-                self._replay_pass(batch)
-                break
-            except Refused as refusal:
-                if refusal.reason != Reason.LATE_GRADIENT or not tries_left:
-                    raise
-                self.late += 1
+        self._until_in_time(lambda: self._replay_pass(batch))
         self.step_s.append(time.monotonic() - started)
 
     def _replay_pass(self, batch: Batch) -> None:
@@ -116,30 +165,23 @@ class ReplayedLeg(Leg):
         if not forward.mean_row:
             self.steps = forward.stamp.step
             return
-        time.sleep(self._turnaround_s)
         backward = self._call(calls.BACKWARD, pb.BackwardRequest(stamp=forward.stamp, gradient=gradient))
         check_stamp(backward.stamp, forward.stamp)
-        if backward.HasField("receipt"):
-            self._keep_receipt(backward.receipt)
-        self.applied.append(pb.Stamp.FromString(backward.stamp.SerializeToString()))
-        self.steps, self._stepped_at = self.steps + 1, time.monotonic()
-
-
-class Fleet(NamedTuple):
-    """What a process's devices have in common."""
-
-    recording: Recording
-    histories: Path
-    token: pb.Token
-    examples: int
-    turnaround_s: float
+        self._count_pass(batch, backward)
 
 
 class Replayer:
-    def __init__(self, fleet: Fleet, task: str) -> None:
+    def __init__(self, fleet: Fleet, task: str, random: Random) -> None:
         with tempfile.TemporaryDirectory() as keys:
             credentials = join(fleet.token, Path(keys))
         self._fleet, self._task, self._link = fleet, task, GrpcLink(credentials)
+        self._leg_link: Link = self._link
+        self._is_slow = False
+        if fleet.has_links:
+            self._leg_link = DelayedLink(self._link, fleet, random)
+            self._is_slow = self._leg_link.is_slow
+        self._fitter = PassFitter()
+        self._fitter.width = fleet.recording.width
         self._servers = Servers(self._link, fleet.token.coordinators, credentials.name)
         self._history = fleet.histories / credentials.name / "history.jsonl"
         self._history.parent.mkdir(parents=True)
@@ -161,7 +203,7 @@ class Replayer:
         if not (hello := self._servers.hello()).open:
             return hello.call_again_s
         self._request.round, self._servers.era = hello.round, hello.era
-        self._record("read", position=0, usable=self._fleet.examples)
+        self._record("read", position=0, usable=self._fleet.examples, is_slow=self._is_slow)
         return 0.0
 
     def _check_in(self) -> float | None:
@@ -185,7 +227,7 @@ class Replayer:
         return 0.0
 
     def _train(self, reply: pb.CheckInReply, waited_s: float) -> float:
-        leg = ReplayedLeg(self._link, reply.ticket, self._fleet.recording, self._fleet.turnaround_s)
+        leg = ReplayedLeg(self._leg_link, reply.ticket, self._fleet.recording, self._fitter)
         request, ticket, backlog = self._request, leg.ticket, self._request.backlog
         handed = {name: getattr(ticket, name) for name in ("cluster", "version", "leg", "cut", "rank", "batch")}
         self._record("handed", **handed, why=reply.why, check_in_ms=round(1000 * waited_s, 1))
@@ -196,6 +238,7 @@ class Replayer:
         self._link.hang_up()
         self._record("rehearsed" if ticket.is_rehearsal else "trained", **leg.summary(), why=str(leg.failure or ""))
         request.avoid = ticket.server if leg.failure else ""
+        request.fitting_answers = self._fitter.fitting_answers()
         if receipt and not ticket.is_rehearsal:
             self._hand_in(receipt, ticket.cluster, [*reply.aggregators])
         self._failed_legs = 0 if receipt else self._failed_legs + 1
@@ -218,18 +261,18 @@ class Replayer:
             print(json.dumps({"t": time.time(), "night": self._request.round, "event": event} | fields), file=history)
 
 
-async def replay(fleet: Fleet, tasks: list[str], at_once: int) -> None:
+async def replay(fleet: Fleet, tasks: list[str], at_once: int, seed: int) -> None:
     """Takes a device for each of `tasks` through the next round. One that is resting has no thread."""
 
-    async def live(task: str) -> None:
+    async def live(number: int, task: str) -> None:
         async with joining:
-            device = await asyncio.to_thread(Replayer, fleet, task)
+            device = await asyncio.to_thread(Replayer, fleet, task, Random(f"{seed}/{number}"))
         while (rest_s := await asyncio.to_thread(device.take_turn)) is not None:
             await asyncio.sleep(rest_s)
 
     joining = asyncio.Semaphore(JOINING_AT_ONCE)
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(at_once))
-    await asyncio.gather(*map(live, tasks))
+    await asyncio.gather(*(live(number, task) for number, task in enumerate(tasks)))
 
 
 @click.command(help=__doc__, context_settings={"show_default": True})
@@ -239,7 +282,10 @@ async def replay(fleet: Fleet, tasks: list[str], at_once: int) -> None:
 @click.option("--task", "tasks", multiple=True, required=True, help="A declared task. Devices take them in turn.")
 @click.option("--devices", default=1000)
 @click.option("--examples", default=3000, help=f"Each device's, of {TOKENS} tokens.")
-@click.option("--turnaround", default=2.0, help="A device's seconds from a prediction to its gradient.")
+@click.option("--links", default=True, type=bool, help="Without them, no device is slow or silent either.")
+@click.option("--slow", default=0.15, help=f"The share of scanners whose links are {SLOWDOWN} times slower.")
+@click.option("--silent", default=0.02, help=f"The share of devices that freeze in mid-step for {SILENT_S:g} s.")
+@click.option("--seed", default=0)
 @click.option("--at-once", default=2000, help="The most devices that are in a call or a leg. Others that are due wait.")
 def main(
     recording: Path,
@@ -248,7 +294,10 @@ def main(
     tasks: tuple[str, ...],
     devices: int,
     examples: int,
-    turnaround: float,
+    links: bool,
+    slow: float,
+    silent: float,
+    seed: int,
     at_once: int,
 ) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
@@ -258,9 +307,11 @@ def main(
         histories=histories,
         token=read_token(token),
         examples=examples,
-        turnaround_s=turnaround,
+        has_links=links,
+        slow=slow,
+        silent=silent,
     )
-    asyncio.run(replay(fleet, [tasks[at % len(tasks)] for at in range(devices)], at_once))
+    asyncio.run(replay(fleet, [tasks[at % len(tasks)] for at in range(devices)], at_once, seed))
 
 
 if __name__ == "__main__":

@@ -5,8 +5,10 @@ copy of all that would cross the bus. The GPU's time is a sleep. Issuing is smal
 a product, both ways: by default the 20 that the compiled engine takes on a very narrow model (journal/gpu.md).
 
 With STAND_IN_OVERLAPS set, it stands for an engine that issues its next job while the GPU does the last.
+With STAND_IN_LOG set, it adds a line of JSON to that file for each backward product and each sum.
 """
 
+import json
 import os
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -32,6 +34,12 @@ def _issue(share: float) -> None:
     until, x = time.thread_time() + share * float(os.environ.get("STAND_IN_ISSUE_MS", 20)) / 1e3, torch.zeros(1)
     while time.thread_time() < until:
         x.add_(sum(range(1000)))  # some Python, and then a call that lets go of the interpreter's lock
+
+
+def _log(event: str, **facts: float) -> None:
+    if path := os.environ.get("STAND_IN_LOG"):
+        with open(path, "a") as log:
+            print(json.dumps({"t": time.time(), "event": event, "gpu": os.getpid()} | facts), file=log)
 
 
 class SleepingGpu(Gpu):
@@ -71,6 +79,7 @@ class StandIn(GpuHalf):
 
     def write_sum(self) -> Sequence[None]:
         self._sum[:] = self._noise
+        _log("sum")
         return ()
 
     def predict(self, hidden_TD: Floats, layout: Layout) -> Prediction:
@@ -111,6 +120,15 @@ class StandIn(GpuHalf):
         gradient_AD.copy()
         when_done = self._gpu.busy_for(self._gpu_s(whole) / (2 if has_graph else 1))
         _issue(0.5 if has_graph else 1.0)
+        answered = [each.layout for each, gradient in zip(passes, gradients, strict=True) if gradient is not None]
+        _log(
+            "product",
+            rows=whole.positions,
+            recomputed=0 if has_graph else whole.positions,
+            passes=len(answered),
+            tokens=sum(each.tokens for each in answered),
+            useful_s=sum(map(self._gpu_s, answered)),
+        )
 
         @when_done
         def replies() -> list[bytes | None]:
