@@ -111,9 +111,10 @@ TINY = {
     "speed.gpu": Tiny("{model} --device=cpu --step=4 --examples=2 --steps=1", "PEFT_BATCH = 4"),
     "speed.host": Tiny("{model} --devices=4 --device-processes=1 --clusters=1 --examples=1 --seconds=1"),
     "speed.phases": Tiny("{inputs}/workload {out}/run all={out}/times/seconds.npz", A_WATCHED_NIGHT),
+    "speed.pilot_night": Tiny("{out} --model={model} --devices=6 --examples=12 --heldout=20 -- --split-servers=1"),
     "speed.replayed_night": Tiny(
         "{model} {out} --engines=cores --split=1 --tasks=1 --devices=4 --real=1 --processes=1 "
-        "--examples=32 --turnaround=0"
+        "--examples=32 --links=false"
     ),
     "speed.slowest": Tiny(
         "--devices=4",
