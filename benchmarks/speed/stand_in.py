@@ -13,6 +13,7 @@ import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from itertools import chain
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -38,7 +39,7 @@ def _issue(share: float) -> None:
 
 def _log(event: str, **facts: float) -> None:
     if path := os.environ.get("STAND_IN_LOG"):
-        with open(path, "a") as log:
+        with Path(path).open("a") as log:
             print(json.dumps({"t": time.time(), "event": event, "gpu": os.getpid()} | facts), file=log)
 
 

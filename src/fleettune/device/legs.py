@@ -143,7 +143,9 @@ class Legs:
     def _leg(self, permit: Permit, base: BaseModel, sealed: pb.Sealed) -> Leg:
         self.fitter.width = base.config.width
         closing = closing_bytes(base.config, pb.Ticket.FromString(sealed.body))
-        return Leg(permit.over(self._link), base, sealed, lambda size: self._limits.require(size + closing), self.fitter)
+        return Leg(
+            permit.over(self._link), base, sealed, lambda size: self._limits.require(size + closing), self.fitter
+        )
 
     def _while_allowed(
         self, config: ModelConfig, first: Batch, rest: Iterator[Batch], ticket: pb.Ticket

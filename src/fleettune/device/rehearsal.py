@@ -54,5 +54,7 @@ def all_epochs(examples: Sequence[Tokens], ticket: pb.Ticket, fitter: PassFitter
     size = ticket.pass_examples or ticket.batch
     yield from in_batches(examples, size, ticket.max_positions, fitter.most_answers)
     for _ in range(1, ticket.epochs):
-        for batch in in_batches(random.sample(examples, len(examples)), size, ticket.max_positions, fitter.most_answers):
+        for batch in in_batches(
+            random.sample(examples, len(examples)), size, ticket.max_positions, fitter.most_answers
+        ):
             yield replace(batch, is_repeat=True)
