@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: install demo quick test lint promises bench gpu image arm proto rules-lock
+.PHONY: install demo quick test lint promises bench gpu gpu-speed image arm proto rules-lock
 
 install: .venv/installed
 
@@ -47,6 +47,9 @@ bench: .venv/installed-dev .venv-flower/installed
 
 gpu: .venv/installed-dev
 	$(BIN)/pytest tests/model/test_gpu.py
+	$(BIN)/python -m benchmarks.deployment.gpu_nights runs/gpu-$$(date +%s) $(OPTIONS)
+
+gpu-speed: .venv/installed-dev
 	$(BIN)/python -m benchmarks.speed.gpu runs/llama-1b
 
 image: .venv/installed-dev

@@ -14,6 +14,7 @@ from fleettune.ledger import recovery
 from fleettune.ledger import state as ledger
 from fleettune.ledger.review import Review
 from fleettune.model.base import SMALL_MODEL, BaseModel
+from fleettune.model.gpu import claim
 from fleettune.model.parts import identity_of
 from fleettune.ops.launch.deployment import Deployment
 from fleettune.ops.operator.heldout import is_worse
@@ -38,6 +39,27 @@ def test_init_does_not_size_other_machines_by_its_own_cores(tmp_path, monkeypatc
         servers = Deployment.load(tmp_path / name / "cluster.toml").of_role("split")
         assert [sum(x.cores for x in servers if x.host == host) for host in (socket.gethostname(), "far")] == counts
         assert ("one core each" in said.output) == (not options)
+
+
+@pytest.fixture
+def two_gpus(monkeypatch):
+    monkeypatch.setattr(claim, "_bus_addresses", lambda: [b"first", None, b"third"])
+
+
+def test_init_offers_the_gpus_that_it_finds_and_takes_them_when_asked(tmp_path, two_gpus):
+    assert "`split = 2`" in CliRunner().invoke(main, ["init", str(tmp_path / "cores")]).output
+    assert not Deployment.load(tmp_path / "cores/cluster.toml").split.gpu
+    assert "its cores" not in CliRunner().invoke(main, ["init", str(tmp_path / "gpus"), "--gpus=2"]).output
+    deployment = Deployment.load(tmp_path / "gpus/cluster.toml")
+    assert deployment.split.gpu and sum(server.cores for server in deployment.of_role("split")) == 2
+
+
+@pytest.mark.parametrize(("gpus", "compiler", "advice"), [(3, "sh", "2 of the 3"), (2, "no-such-cc", "C compiler")])
+def test_init_refuses_gpus_that_could_not_compute(tmp_path, monkeypatch, two_gpus, gpus, compiler, advice):
+    monkeypatch.setenv("CC", compiler)
+    result = CliRunner().invoke(main, ["init", str(tmp_path), f"--gpus={gpus}"])
+    assert result.exit_code == 1 and advice in result.stderr
+    assert not (tmp_path / "authority").exists()
 
 
 @pytest.mark.parametrize(

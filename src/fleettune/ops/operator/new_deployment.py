@@ -11,6 +11,7 @@ from fleettune.errors import UserError
 from fleettune.model.base import SMALL_MODEL, BaseModel, check_whole
 from fleettune.model.end_token import check_end_tokens
 from fleettune.model.gguf import as_setting
+from fleettune.model.gpu.claim import check_gpus, count_gpus
 from fleettune.ops.launch.deployment import LOOPBACK, Deployment, new_settings
 from fleettune.ops.launch.keys import REKEYING_FILE, discard_keys, issue_keys
 from fleettune.ops.launch.pool import issue_secret
@@ -32,15 +33,20 @@ def found(
     model: Path | None,
     assignments: Sequence[str],
     cores: int | None = None,
+    gpus: int | None = None,
 ) -> Deployment:
     """Everything is checked first. Until the file has its real name, the authority that it names may be made anew."""
     if (file := folder / DEPLOYMENT_FILE).exists():
         raise UserError(f"{file} exists already: edit it, or name another folder.")
-    settings = new_settings(machines(hosts or [LOOPBACK], port, cores))
+    settings = new_settings(machines(hosts or [LOOPBACK], port, cores, gpus))
+    if gpus:
+        settings["split"] = {"gpu": True}
     if model:
         settings["model"] = as_setting(model, folder / "model")
     override(settings, assignments)
     deployment = Deployment.new(settings, folder, "The options")
+    if gpus and any(map(is_here, deployment.hosts)):
+        _check_own_gpus(gpus)
     check_whole(deployment.model_folder)
     check_end_tokens(BaseModel(deployment.model_folder))
     _check_sizes(deployment)
@@ -67,11 +73,11 @@ def rekey(deployment: Deployment) -> None:
     erase_file(mark)
 
 
-def machines(hosts: Sequence[str], port: int, cores: int | None) -> list[dict[str, Any]]:
+def machines(hosts: Sequence[str], port: int, cores: int | None, gpus: int | None = None) -> list[dict[str, Any]]:
     """The first three hosts, or fewer, also run the store, coordinators and aggregators. Unknown cores count as one."""
 
     def split(host: str) -> int:
-        return min(max(1, (cores or (len(os.sched_getaffinity(0)) if is_here(host) else 1)) - 1), 128)
+        return gpus or min(max(1, (cores or (len(os.sched_getaffinity(0)) if is_here(host) else 1)) - 1), 128)
 
     first, others = hosts[:NODES_PER_GROUP], hosts[NODES_PER_GROUP:]
     stores = [len(range(index, NODES_PER_GROUP, len(first))) for index in range(len(first))]
@@ -85,6 +91,12 @@ def machines(hosts: Sequence[str], port: int, cores: int | None) -> list[dict[st
 
 def is_here(host: str) -> bool:
     return host in (LOOPBACK, "localhost", socket.gethostname(), socket.getfqdn())
+
+
+def _check_own_gpus(wanted: int) -> None:
+    check_gpus()
+    if count_gpus() < wanted:
+        raise UserError(f"The NVIDIA driver shows {count_gpus()} of the {wanted} GPUs here: lower --gpus.")
 
 
 def _check_sizes(deployment: Deployment) -> None:

@@ -23,6 +23,7 @@ _ROLES = ("store", "coordinator", "aggregator", "split")
     help="A server machine, as the others will reach it. Give it once for each.  [default: this one, on loopback]",
 )
 @click.option("--cores", type=click.IntRange(min=1), help="Of each server machine.  [default: known only for this one]")
+@click.option("--gpus", type=click.IntRange(1, 32), help="Of each server machine, to compute in place of its cores.")
 @click.option("--port", default=7400, show_default=True, help="The first of the 600 that a machine may use.")
 @click.option("--model", type=model_path, help="A Hub name, a folder or a GGUF file.  [default: the small model]")
 @click.option("--proxy", metavar="NAME:PORT", help="The one address that devices dial, as in fleet.example.com:443.")
@@ -31,22 +32,31 @@ def init(
     folder: Path,
     hosts: tuple[str, ...],
     cores: int | None,
+    gpus: int | None,
     port: int,
     model: Path | None,
     proxy: str | None,
     assignments: tuple[str, ...],
 ) -> None:
     """Write a new deployment's file, authority and keys into FOLDER."""
+    from fleettune.model.gpu.claim import count_gpus
     from fleettune.ops.launch.proxy import PROXY_FILE
     from fleettune.ops.operator.new_deployment import found, is_here
 
+    if cores and gpus:
+        raise UserError("Give either --cores or --gpus.")
     assignments += (f'proxy="{proxy}"',) if proxy else ()
-    deployment = found(folder, hosts, port, model, assignments, cores)
+    deployment = found(folder, hosts, port, model, assignments, cores, gpus)
     click.echo(
         f"Wrote {folder / DEPLOYMENT_FILE}, for {len(deployment.servers)} servers. Every setting is explained there."
     )
     click.echo(f"Keep {deployment.authority} to yourself, with a copy somewhere safe: it cannot be made again.")
-    if not cores and not all(map(is_here, deployment.hosts)):
+    if not deployment.split.gpu and any(map(is_here, deployment.hosts)) and (spare := count_gpus()):
+        click.echo(
+            f"This machine has {'a GPU' if spare == 1 else f'{spare} GPUs'}, but its cores will compute. To change "
+            f"that, set `gpu = true` under [split] and `split = {spare}` under [[machines]], and run `fleettune keys`."
+        )
+    if not (cores or gpus) and not all(map(is_here, deployment.hosts)):
         click.echo(
             "Other machines compute on one core each: raise `split` to their spare cores and run `fleettune keys`."
         )
