@@ -77,6 +77,9 @@ TINY = {
     "data.long_queue": Tiny("100"),
     "data.numbering_plans": Tiny("--count=2"),
     "data.real_histories": Tiny("{out} --devices=2 --nights=2"),
+    "deployment.gpu_nights": Tiny(
+        "{out} --gpus=0 --cores=1 --nights=2 --examples=40", f"TASKS, CHECKED = ('damage',), 20; {NO_VERDICT}"
+    ),
     "quality.feedback": Tiny(
         "{inputs}/task-specific-datasets/banking_data {out} --corrected=0.3", "DEVICES, LABELLED, NIGHT = 1, 200, 40"
     ),
